@@ -317,7 +317,7 @@ impl Core {
 
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let undated = self.lacks_dated_lease(turn.now);
-        // The endpoint that gave the last lease needs no new read of the directory, and a new circuit's may be cut off.
+        // The endpoint that gave the last lease reaches the directory, and a new circuit's may be cut off.
         let gave_last = |it: &Circuit| {
             undated
                 && it.is_open()
@@ -348,6 +348,8 @@ impl Core {
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
         let dated = |circuit: &Circuit| Some((circuit.id(), circuit.date(turn.now)?));
+        let clock = self.circuits[control].leads.own();
+        let is_in_use = |it: &&Circuit| it.is_open() && (it.is_chosen() || it.has_flights());
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
             relays: &Vec::from_iter(self.relays_in_use()),
@@ -355,6 +357,8 @@ impl Core {
             due,
             dates: &self.circuits.iter().filter(|it| it.prover.is_some()).filter_map(dated).collect::<Vec<_>>(),
             endpoint: self.circuits[control].endpoint,
+            clock,
+            for_another: self.circuits.iter().filter(is_in_use).any(|it| it.leads.own() != clock),
             riding,
             via: self.circuits[control].id(),
             timeout: self.circuits[control].wire.timeout() + self.lateness.get(),

@@ -6,6 +6,7 @@
 //!
 //! A host can stop either end's clocks, so a lease has two ages, and the greater counts. One rests on her clocks alone:
 //! the endpoint's only ever takes from it. The other rests on endpoints' clocks alone, and hers only takes from it.
+//! No third clock checks the endpoint that only gives the lease, so its word for a read's age counts on its own circuits alone.
 
 use std::time::Duration;
 
@@ -76,7 +77,8 @@ impl Footing {
 #[derive(Debug, Clone, Copy)]
 struct Read {
     endpoint: PublicKey,
-    /// By that endpoint's clock.
+    clock: ClockId,
+    /// By that clock.
     begun_ms: u64,
     freshness: Freshness,
 }
@@ -97,9 +99,7 @@ pub struct Grant {
     pub open_shards: Vec<u16>,
     head: VerifiedHead,
     read: Read,
-    /// The clock that dated that read.
-    clock: ClockId,
-    /// The earliest that each open circuit's date can have been when it was asked for.
+    /// The earliest that each open circuit's date can have been when it was asked for, if the read began after that.
     dates: Vec<(LinkId, Duration)>,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
     anchors: Vec<(PublicKey, Option<Entry>)>,
@@ -140,6 +140,9 @@ pub struct Needs<'a> {
     /// The circuit that it would go by, and who would answer.
     pub via: LinkId,
     pub endpoint: PublicKey,
+    pub clock: ClockId,
+    /// Payload takes, or is about to take, a circuit that ends at another clock.
+    pub for_another: bool,
     pub timeout: Duration,
 }
 
@@ -208,10 +211,10 @@ impl Leases {
     }
 
     pub fn footing(&self, far: ClockId, wire: &ClientCircuit) -> Option<Footing> {
-        let Grant { freshness, read, clock, dates, .. } = self.current()?;
+        let Grant { freshness, read, dates, .. } = self.current()?;
         // A circuit is vouched for only if it ends at the process that the lease lists, so no restart lies between them.
         // Nor does a stop that the endpoint has found, since it then renames its clock.
-        let begun = if *clock == far {
+        let begun = if read.clock == far {
             Some(wire.dates().at_reading(Duration::from_millis(read.begun_ms)))
         } else {
             dates.iter().find(|(id, _)| *id == wire.id()).map(|(_, asked)| asked.saturating_sub(freshness.read_age))
@@ -336,7 +339,8 @@ impl Leases {
             return None;
         }
         let answer_within = if needs.riding && !urgent { REPLY_WAIT } else { Duration::ZERO };
-        let after = self.read.filter(|read| read.endpoint == needs.endpoint && !self.doubted && !self.wants_read);
+        let is_renewal = !self.doubted && !self.wants_read && !needs.for_another;
+        let after = self.read.filter(|read| is_renewal && (read.endpoint, read.clock) == (needs.endpoint, needs.clock));
         let request = LeaseRequest {
             nonce: turn.shared.random.random(),
             // Only a read begun after she asks has an age that her own clocks can tell. And the disk may be old, so only
@@ -350,7 +354,8 @@ impl Leases {
         };
         self.asks.truncate(ASKS_REMEMBERED - 1);
         let (anchors, proven_under) = (request.landmarks.clone(), request.proven_under);
-        let (nonce, at, dates, &Needs { via, endpoint, .. }) = (request.nonce, turn.now, needs.dates.to_vec(), needs);
+        let (nonce, at, &Needs { via, endpoint, .. }) = (request.nonce, turn.now, needs);
+        let dates = if after.is_none() { needs.dates.to_vec() } else { Vec::new() };
         self.asks.insert(0, Ask { nonce, at, via, anchors, proven_under, dates, endpoint, after });
         self.quiet_until =
             turn.after(answer_within + needs.timeout + if self.asks.len() > 1 { READ_WAIT } else { FIRST_READ_WAIT });
@@ -426,8 +431,8 @@ impl Leases {
         let own_age = ask.after.map_or(Some(Duration::ZERO), |read| read.age_of_later(lease.read_begun_ms, ask.at))?;
         let read_age = own_age.max(Duration::from_millis(lease.read_age_ms.into()));
         let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
-        let read = Read { endpoint: ask.endpoint, begun_ms: lease.read_begun_ms, freshness };
-        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, read, clock, dates: ask.dates, anchors })
+        let read = Read { endpoint: ask.endpoint, clock, begun_ms: lease.read_begun_ms, freshness };
+        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, read, dates: ask.dates, anchors })
     }
 
     /// Takes word that this number is on disk.

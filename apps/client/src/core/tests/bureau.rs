@@ -36,6 +36,8 @@ pub struct Bureau {
     pub cut_off_since: Option<Stamp>,
     /// The older snapshot that it gives to a request that does not insist on a new read.
     pub lags_at: Option<u64>,
+    /// A circuit to an instance whose clocks stopped just after it read this snapshot, and which has yet to find that.
+    pub paused: Option<(Handle, u64, Stamp)>,
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
@@ -80,7 +82,7 @@ impl Bureau {
     fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
         self.plans_asked += usize::from(matches!(message, Up::Plan { .. }));
         let (answer, delay, within_ms) = match message {
-            Up::Lease(request) => (self.lease(&request, now), self.lease_delay, request.answer_within_ms),
+            Up::Lease(request) => (self.lease(circuit, &request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
@@ -117,11 +119,16 @@ impl Bureau {
         (head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }), anchors)
     }
 
-    fn lease(&self, request: &LeaseRequest, now: Stamp) -> Down {
+    fn lease(&self, circuit: Handle, request: &LeaseRequest, now: Stamp) -> Down {
         if request.fresh && self.cut_off_since.is_some() {
             return Down::NoLease { nonce: request.nonce };
         }
-        let (head, anchors) = self.head(self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot));
+        let (snapshot, now) = match self.paused {
+            _ if request.fresh => (self.snapshot, now),
+            Some((paused, snapshot, read)) if paused == circuit => (snapshot, read),
+            _ => (self.lags_at.unwrap_or(self.snapshot), now),
+        };
+        let (head, anchors) = self.head(snapshot);
         let paths = request.landmarks.iter().filter_map(|key| anchors.prove(key).cloned()).collect();
         Down::Lease(Box::new(Lease {
             nonce: request.nonce,

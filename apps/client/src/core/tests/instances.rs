@@ -1,4 +1,6 @@
-//! When she leaves an instance that has her streams and gives no lease.
+//! Leases from more than one instance, and when she leaves one that has her streams and gives none.
+
+use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey};
 use alibi_protocol::Contacts;
@@ -6,6 +8,7 @@ use alibi_protocol::service::{Request, Step};
 use alibi_records::snapshot::Entry;
 
 use super::sim::{ENDPOINT, Sim};
+use super::working;
 use crate::core::turn::Turn;
 
 /// She has a stream at the first of two instances. The other's answers are made up.
@@ -52,4 +55,18 @@ fn a_renewal_on_an_old_read_does_not_show_that_her_instance_is_cut_off() {
     assert_eq!(after(&mut sim, &[(hers, false), (other, true), (hers, false), (other, true)]), hers);
     sim.load(2, 5.0);
     assert!(!sim.core.leases.wants_read(), "no new read was asked for");
+}
+
+#[test]
+fn a_renewal_by_an_instance_that_was_paused_with_her_does_not_make_an_old_lease_count_at_another() {
+    for seed in 1..5 {
+        let mut sim = working(seed);
+        sim.stop_her_clocks_and_her_instances(Duration::from_secs(40));
+        sim.bureau.snapshot = 11;
+        // This has her build a new circuit while the old one is open.
+        let policy = alibi_proof::Policy::new(["US".parse().unwrap()], false);
+        sim.core.set_policy(policy, sim.own_now(), &mut sim.shared);
+        let trip = sim.try_one();
+        assert_eq!((trip.is_proved(), trip.sent.unwrap().snapshot), (true, 11), "{seed}");
+    }
 }

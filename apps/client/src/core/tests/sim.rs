@@ -256,6 +256,13 @@ impl Sim {
         self.stop_clocks(time);
     }
 
+    /// Has her one circuit stand for an instance that is stopped with her, and all later ones for another that ran.
+    pub fn stop_her_clocks_and_her_instances(&mut self, time: Duration) {
+        let hers = self.endpoint.circuits().map(|(circuit, _)| (circuit, self.bureau.snapshot, self.now)).next();
+        (self.bureau.paused, self.far_boot) = (hers, "another");
+        self.stop_clocks(time);
+    }
+
     /// Kills the client, and starts it on whatever is on its disk.
     pub fn restart(&mut self) {
         self.core =
