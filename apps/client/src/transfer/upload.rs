@@ -70,7 +70,7 @@ impl Upload {
         // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
         let terms = (profile.bureaus.to_string(), &service, &profile.policy, &profile.story);
         let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
-        let account = AccountFile::open(&reporter.home.path().join("uploads"), manifest.id(&secret))?;
+        let account = AccountFile::open(&reporter.home, manifest.id(&secret), manifest.size)?;
         account.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
         Ok(Self { file, manifest, secret, service, account: Arc::new(account.into()) })
     }
@@ -154,18 +154,18 @@ impl Upload {
         let attempts = Ask::Attempts(self.manifest.id(&self.secret));
         let offer = [attempts, Ask::Offer { secret: self.secret, manifest: self.manifest.clone() }];
         let offer = offer.map(|ask| frame(&ask)).concat();
-        let (greeting, size) = (greeting(self.account.lock().tag), self.manifest.size);
+        let greeting = greeting(self.account.lock().tag);
         inbox.write_all(&greeting).await?;
         let mut wait = Duration::ZERO;
         loop {
             inbox.write_all(&offer).await?;
             match next_answer(&mut inbox).await? {
-                Answer::Attempts(noted) => self.account.lock().compare(&noted, size),
+                Answer::Attempts(noted) => self.account.lock().compare(&noted),
                 other => return Err(other.into()),
             }
             match next_answer(&mut inbox).await? {
                 Answer::Stored(path) => {
-                    self.account.lock().found(size, size);
+                    self.account.lock().found(self.manifest.size);
                     return Ok(path);
                 }
                 Answer::Checking(bytes) => {
@@ -175,7 +175,7 @@ impl Upload {
                     sleep(wait).await;
                 }
                 Answer::Missing { pieces, held_bytes } => {
-                    self.account.lock().found(held_bytes, size);
+                    self.account.lock().found(held_bytes);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
                 }
                 other => return Err(other.into()),
@@ -326,7 +326,9 @@ mod tests {
     async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
         let (folder, manifest) =
             (tempfile::tempdir().unwrap(), Manifest { name: "a".into(), size: 0, sha256: Hash::ZERO });
-        let account = Arc::new(AccountFile::open(folder.path(), manifest.id(&Hash::ZERO)).unwrap().into());
+        let account = Arc::new(
+            AccountFile::open(&alibi_base::Home::new(folder.path()), manifest.id(&Hash::ZERO), 0).unwrap().into(),
+        );
         let upload = Upload {
             file: tempfile::tempfile().unwrap(),
             manifest,
