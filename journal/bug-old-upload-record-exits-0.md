@@ -15,5 +15,4 @@ A copy that was made during an attempt names it, but has bytes with no verdict, 
 
 **Passed over.** Naming only the attempt before. One that was noted, and killed before it heard the answer, would hide that for good.
 
-**Still open.** With several bureaus, a lost record also loses which bureau the file began at. If the next attempt goes to another, that inbox knows of no earlier one, and what it stores was all Proved. Only the first bureau could say more, and it may be down.
-Asking every bureau before any exit 0 would make each file depend on all of them. `known_issue_a_lost_record_of_an_attempt_at_another_bureau_is_noticed` is expected to fail.
+**Still open.** With several bureaus, [the next attempt may go to another](bug-lost-record-at-another-bureau.md).

@@ -10,4 +10,4 @@ Case: `u2/way-back-strands-reporters`. The independent test of the fixes to repl
 
 **Cost.** She gets new first relays, and must state her position again.
 
-**Uploads.** The independent test of these fixes found that 0.5.0 also refuses the record of an upload that 0.6 began (`v4/way-back-strands-uploads`). The steps for going back now name that folder.
+**Uploads.** The independent test of these fixes found that 0.5.0 also refuses the record of an upload that 0.6 began (`v4/way-back-strands-uploads`). [It now reads it](bug-way-back-forgets-unproved-bytes.md).

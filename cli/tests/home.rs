@@ -76,6 +76,7 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
     ana(&network, &["position", "Dakar, SN"]).ok();
     ana(&network, &["doctor"]).fails(1, "faster than light");
     fs::remove_dir_all(network.path("ana/data")).unwrap();
+    assert!(!network.path("ana/position.toml").exists(), "an earlier release would go by it");
     ana(&network, &["position"]).fails(1, "faster than light");
     ana(&network, &["position", PLACE]).ok();
 
