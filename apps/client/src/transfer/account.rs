@@ -86,7 +86,8 @@ impl AccountFile {
             let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
             made.with_context(|| folder.display().to_string())?;
         }
-        let lock = File::create(path.with_extension("lock"))?;
+        let lock = path.with_extension("lock");
+        let lock = File::create(&lock).with_context(|| lock.display().to_string())?;
         lock.try_lock().ok().context("another command is sending this file")?;
         let record = path.exists().then(|| files::read_toml(&path)).transpose()?;
         let is_lost = record.is_none() && mark.try_exists()?;
