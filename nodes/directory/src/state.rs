@@ -126,11 +126,13 @@ impl Machine for State {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
         let ((mut bars, mut marks, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
         roll_call.is_inherited = matches!(saved, None | Some([4, ..]));
-        let mut trail = Trail::default();
+        let mut trail = None;
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, ledger, bars, marks, tidemarks, roll_call, trail) = saved;
+                let kept;
+                (doubts, ledger, bars, marks, tidemarks, roll_call, kept) = saved;
+                trail = Some(kept);
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -144,6 +146,8 @@ impl Machine for State {
         };
         let ((view, listing, founded), mut memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
         let listing = Listing::with(listing, doubts, bars);
+        // An earlier release's restore ends a trail too: that of an upgrade from which it went back.
+        let trail = trail.unwrap_or_else(|| Trail::from(leapt_to));
         memory.marks = marks;
         let (history, recent) = (History::open(files)?, VecDeque::new());
         Ok(Self {
@@ -439,7 +443,7 @@ pub(crate) mod tests {
     use alibi_replica::{Options, Replica, Tuning};
     use alibi_rpc::Node;
 
-    use super::State;
+    use super::*;
 
     /// A group of one in this process, which saves after every command.
     pub struct Lone {
@@ -466,5 +470,39 @@ pub(crate) mod tests {
         while !holds() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+    }
+
+    /// The trail of a save of 0.5.0, whose last restore counted on from the given position.
+    struct Upgraded(Trail);
+
+    impl Machine for Upgraded {
+        type Config = u64;
+        type Command = ();
+        type Outcome = ();
+
+        fn open(leapt_to: &u64, _: Option<&[u8]>, files: Files) -> io::Result<Self> {
+            let State { view, listing, memory, doubted, .. } = State::open(&(), None, files.clone())?;
+            let saved = codec::encode(&(4_u8, view, &listing, true, memory, leapt_to, doubted, listing.doubts()));
+            Ok(Self(State::open(&(), Some(&saved), files)?.trail))
+        }
+
+        fn apply(&mut self, (): ()) -> io::Result<()> {
+            unreachable!("it has no commands")
+        }
+
+        fn save(&self) -> Vec<u8> {
+            unreachable!("it is only opened")
+        }
+    }
+
+    #[test]
+    fn an_earlier_releases_restore_makes_up_for_the_orders_of_an_upgrade_and_its_old_disks_do_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let founder = Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() };
+        alibi_replica::create(folder.path(), &[founder]).unwrap();
+        let upgraded = |leapt_to| alibi_replica::replay::<Upgraded>(folder.path(), &leapt_to).unwrap().0;
+        let mut first = upgraded(5);
+        first.extend(&"an order");
+        assert_eq!([0, 5, 9].map(|leapt_to| upgraded(leapt_to).loss_of(first.end()).is_some()), [true, true, false]);
     }
 }
