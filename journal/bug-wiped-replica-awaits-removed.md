@@ -1,11 +1,15 @@
 # A wiped replica waits for those that were removed
 
-**Found by** the independent test of [the fix that caused it](bug-two-founders-lead-alone.md). Case: `wiped-replica-awaits-removed`. It is **open**.
+**Found by** the independent test of [the fix that caused it](bug-two-founders-lead-alone.md). Case: `wiped-replica-awaits-removed`.
 
-**It shows** when a directory has shrunk from four or five replicas to two, which keep their old `network.toml`. One is wiped, and the group has no leader until it gets the present file.
+**It showed** when a directory had shrunk from four or five replicas to two, which kept their old `network.toml`. One was wiped, and the group had no leader until it got the present file.
 
-**Cause.** Voters that are no majority of all who are named wait for the rest, but for those that they saw leave. An empty disk saw none leave, and a report does not say who did.
+**Cause.** Voters that are no majority of all who are named wait for the rest, but for those that they saw leave. An empty disk saw none leave, and a report did not say who did.
 
-**Fix.** None was tried. A report could carry the departed. The fix that caused it stays, since its bug lost receipts.
+**Fix.** A report names those whose removal its replica has applied, and nobody waits for them.
 
-**Test.** `known_issue_a_wiped_replica_with_old_settings_waits_for_none_that_was_removed` is expected to fail.
+**Cost.** 32 bytes in each report for each replica that has left.
+
+**Left.** 0.5.0 recorded no removals, so a group that it shrank needs the present `network.toml`.
+
+**Test.** `a_wiped_replica_with_old_settings_waits_for_none_that_was_removed`, in `infra/replica/tests/faults/histories.rs`. It replaces a unit test that was expected to fail, which passed no report.

@@ -231,6 +231,7 @@ impl Member {
             rules: saved.rules,
             committed,
             newest,
+            departed: self.state.departed(),
             is_sound,
             takes_commands: self.disk.takes_commands(),
             is_fit: self.fitness.is_fit() && self.is_caught_up(),

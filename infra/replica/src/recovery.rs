@@ -41,7 +41,7 @@ impl Call for Ask {
 }
 
 /// What a replica holds, durable or not: it may have been acted on either way.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// `None` for an empty disk, until the replica has recovered.
     pub history: Option<History>,
@@ -53,6 +53,8 @@ pub(crate) struct Report {
     pub committed: Members,
     /// The newest membership in its log.
     pub newest: Members,
+    /// Those that it has recorded as having left.
+    pub departed: BTreeSet<PublicKey>,
     /// Whether its machine has opened, on a disk that is not empty.
     pub is_sound: bool,
     pub takes_commands: bool,
@@ -108,7 +110,7 @@ struct Known {
 struct Lists {
     committed: Members,
     newest: Members,
-    /// Those that this process has seen leave.
+    /// Those that have left, as this process has seen or been told.
     departed: BTreeSet<PublicKey>,
 }
 
@@ -170,7 +172,11 @@ impl Roll {
     }
 
     pub fn hear(&self, report: &Report) {
-        report.history.inspect(|&history| self.learn(history, &report.committed, &report.newest));
+        let Some(history) = report.history else { return };
+        self.learn(history, &report.committed, &report.newest);
+        let mut known = self.known.write();
+        let lists = known.lists.entry(history).or_default();
+        lists.departed.extend(report.departed.iter().filter(|key| lists.committed.get_node(key).is_none()));
     }
 
     pub fn learn(&self, history: History, committed: &Members, newest: &Members) {
@@ -363,21 +369,7 @@ mod tests {
         let answer = async move |script: Arc<watch::Sender<Script>>| {
             let term = script.subscribe().wait_for(|it| it.answered < it.may_answer).await.unwrap().term;
             script.send_modify(|it| it.answered += 1);
-            let (committed, newest) = Default::default();
-            let history = Some(History::default());
-            Report {
-                history,
-                term,
-                last: None,
-                saved: None,
-                rules: 0,
-                committed,
-                newest,
-                is_sound: true,
-                takes_commands: true,
-                is_fit: true,
-                reads_promptly: true,
-            }
+            Report { history: Some(History::default()), term, is_sound: true, ..Report::default() }
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));
         script
@@ -394,13 +386,6 @@ mod tests {
             roll.learn(History::default(), &members, &members);
         }
         roll.missing(History::default(), &roll.known.read(), &BTreeMap::new()).len()
-    }
-
-    /// Five have shrunk to two, and the other's report names only those two.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_wiped_replica_with_old_settings_waits_for_none_that_was_removed() {
-        assert_eq!(awaited(&[2], 5), 1, "a known issue");
     }
 
     #[test]

@@ -147,6 +147,10 @@ impl State {
         self.0.position.lock().1.clone()
     }
 
+    pub fn departed(&self) -> BTreeSet<PublicKey> {
+        self.0.departed.lock().clone()
+    }
+
     pub fn has_departed(&self, key: &PublicKey) -> bool {
         self.0.departed.lock().contains(key)
     }
@@ -209,7 +213,7 @@ impl State {
         let guard = self.0.machine.read();
         let Some(machine) = guard.as_ref() else { return Ok(self.saved()) };
         let (applied, members) = self.0.position.lock().clone();
-        let departed = self.0.departed.lock().clone();
+        let departed = self.departed();
         let (blob, capture) = (Some(machine.blob().into()), self.0.files.capture());
         self.0.unsaved_bytes.store(0, Relaxed);
         drop(guard);

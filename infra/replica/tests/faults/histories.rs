@@ -340,6 +340,19 @@ async fn a_power_cut_just_after_a_removal_leaves_nobody_waiting_for_that_replica
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_replica_with_old_settings_waits_for_none_that_was_removed() {
+    let (mut cluster, history) = (Cluster::new(4).await, History::default());
+    for host in 2..4 {
+        cluster.admin().remove(cluster.peers[host].key).await.unwrap();
+        cluster.kill(host);
+    }
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.wipe(0);
+    cluster.settle(0..2).await;
+    history.check(&cluster, 0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_founder_that_has_led_alone_on_its_first_disk_is_set_aside_once_it_hears_of_the_others() {
     let (mut cluster, history) = grown_with_first_disk().await;
     cluster.hints = cluster.peers[..1].into();
