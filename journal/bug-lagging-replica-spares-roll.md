@@ -13,4 +13,4 @@ So the one that lagged cannot vouch for a read before the others have asked. A l
 
 **Cost.** A restart of one replica of three while another is down calls the roll too, and takes 2 s longer. The leader makes one small call to each voter for each empty write.
 
-**Left.** A write is good for 5 s. If the cut, the order and the return on old disks all fall within those, one read can come before the roll call.
+A write is good for 5 s, which left [a gap](bug-recent-write-spares-roll.md).

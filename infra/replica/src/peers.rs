@@ -23,7 +23,7 @@ use crate::history::{History, Within};
 use crate::leadership::Watch;
 use crate::member::Member;
 use crate::raft::{self, Types, Vote};
-use crate::recovery::Ask;
+use crate::recovery::{Ask, Inquire};
 use crate::rejoining::Rejoin;
 use crate::skipping::LastSave;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
@@ -101,7 +101,12 @@ impl Member {
 
     pub fn serve_peers(self: &Arc<Self>) {
         let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
-        self.serve(|member, key| member.roll.may_ask(key), async |member, _, Ask| member.report());
+        let named = |member: &Self, key: &PublicKey| member.roll.may_ask(key);
+        self.serve(named, async |member, _, Ask| member.report());
+        self.serve(named, async |member, caller, Inquire(run)| {
+            member.roll.note_run(caller, run);
+            member.report()
+        });
         self.serve_within(members, async |member, _, Append(request)| member.append(request).await);
         self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);
         self.serve_within(members, async |member, caller, install| member.install(caller, install).await);

@@ -40,6 +40,15 @@ impl Call for Ask {
     type Reply = Report;
 }
 
+/// [`Ask`], in a survey. The number is drawn at the start of the caller's process.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inquire(pub u64);
+
+impl Call for Inquire {
+    const NAME: &'static str = "replica.inquire";
+    type Reply = Report;
+}
+
 /// What a replica holds, durable or not: it may have been acted on either way.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -84,6 +93,7 @@ pub(crate) struct Survey {
 /// Who the other replicas are, from this replica's disk and from what they report.
 pub(crate) struct Roll {
     own: PublicKey,
+    run: u64,
     known: RwLock<Known>,
 }
 
@@ -93,6 +103,9 @@ struct Known {
     history: Option<History>,
     /// How often that has changed, as it does whenever the disk is emptied or filled.
     fillings: u64,
+    /// The number with which each peer last [inquired](Inquire), and how often one was new.
+    runs: BTreeMap<PublicKey, u64>,
+    peer_starts: u64,
     lists: BTreeMap<History, Lists>,
     /// Those that the settings name, and those that have [shown a ticket](crate::recalling).
     hints: Vec<Peer>,
@@ -134,7 +147,7 @@ impl Known {
 
 impl Roll {
     pub fn new(own: PublicKey, history: Option<History>, hints: Vec<Peer>) -> Self {
-        Self { own, known: Known { history, hints, ..Known::default() }.into() }
+        Self { own, run: rand::random(), known: Known { history, hints, ..Known::default() }.into() }
     }
 
     pub fn history(&self) -> Option<History> {
@@ -148,6 +161,15 @@ impl Roll {
 
     pub fn fillings(&self) -> u64 {
         self.known.read().fillings
+    }
+
+    pub fn note_run(&self, peer: PublicKey, run: u64) {
+        let known = &mut *self.known.write();
+        known.peer_starts += u64::from(known.runs.insert(peer, run) != Some(run));
+    }
+
+    pub fn peer_starts(&self) -> u64 {
+        self.known.read().peer_starts
     }
 
     /// Returns whether it was unknown.
@@ -252,7 +274,7 @@ impl Roll {
         let (mut asking, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let ask = async |peer, pause| {
             tokio::time::sleep(pause).await;
-            (peer, Instant::now(), node.call_with_line(peer, &Ask, ASK_TIMEOUT).await)
+            (peer, Instant::now(), node.call_with_line(peer, &Inquire(self.run), ASK_TIMEOUT).await)
         };
         let history = loop {
             if let Some(history) = self.decide(&answers) {
@@ -371,7 +393,7 @@ mod tests {
             script.send_modify(|it| it.answered += 1);
             Report { history: Some(History::default()), term, is_sound: true, ..Report::default() }
         };
-        node.serve(|_| true, move |_, Ask| answer(shared.clone()));
+        node.serve(|_| true, move |_, Inquire(_)| answer(shared.clone()));
         script
     }
 

@@ -130,6 +130,11 @@ impl<M: Machine> Replica<M> {
         self.member.roll.fillings()
     }
 
+    /// Rises before a majority that has restarted can commit or read anything, since it must first ask this replica.
+    pub fn peer_starts(&self) -> u64 {
+        self.member.roll.peer_starts()
+    }
+
     pub fn history(&self) -> Option<History> {
         self.member.roll.history()
     }

@@ -368,7 +368,7 @@ impl Server {
     }
 
     async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
-        let mut arrived = Instant::now();
+        let arrived = Instant::now();
         if wait {
             let mut applied = self.replica.applied();
             let news = async {
@@ -378,9 +378,10 @@ impl Server {
         }
         // An endpoint gives leases on what it reads.
         if matches!(self.role(&caller), Some(Role::Endpoint { .. })) {
-            arrived = self.reads.confirm_writes(&self.group, arrived).await?;
+            self.reads.confirm_for_lease(&self.replica, &self.group, arrived).await?;
+        } else {
+            self.reads.confirm(&self.replica, arrived).await?;
         }
-        self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         let is_calling_roll = self.is_calling_roll();
