@@ -13,4 +13,21 @@ If they are such a majority and all went back, most disks are old, which marks a
 
 **Cost.** A whole group that restarts waits for replicas that are listed and have never run, if those are as many as its voters.
 
-**Left.** Directory replicas that all have their old `network.toml` too know of no others, and lead. Tickets call back only a lone one.
+## With their first `network.toml` too
+
+Such directory replicas knew of no others. They led for good, even beside the running group, since only a lone replica took a ticket. Given the present file, they joined the group with their own entries, which have the same ids as its.
+
+**Fix.** One rule in `infra/replica/src/outgrowing.rs`: a disk is *outgrown* if its voters are no majority of a later committed group, which has a voter that it never knew. It replaces the rule for a lone disk.
+
+- A ticket comes with its holder's members. A replica that they outgrow stops, as it does if a report or a leader shows that, and its disk is set aside.
+- Each of Raft's messages names the members that its sender knows. Otherwise a founder that had not been told would refill one that had.
+
+**Tests.** In `infra/replica/tests/faults/histories.rs`: `two_founders_that_lead_alone_stop_once_a_member_reaches_them`, `two_founders_that_have_led_alone_are_set_aside_once_they_hear_of_the_others`
+and `a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_others`.
+
+**Cost.** About 70 bytes for each member in each of Raft's messages. A replica that was away while half of the voters were added is refilled, although its disk was only behind.
+
+**Passed over.** Counting the ticket's holder as named, as a lone replica does: one name does not outnumber two voters, and three founders would rejoin through each other.
+
+**Left.** While no member with their tickets can reach them, they are in just the state of a group that never grew, which must lead. What they confirm meanwhile is set aside.
+`known_issue_two_founders_of_five_with_their_first_disks_and_hints_do_not_lead_alone` is expected to fail. They are not called back to a group that was restored after their disks.

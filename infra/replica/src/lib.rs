@@ -15,6 +15,7 @@ mod leadership;
 mod machine;
 mod member;
 mod options;
+mod outgrowing;
 mod peers;
 mod process;
 mod raft;

@@ -17,6 +17,7 @@ use crate::backing::Backing;
 use crate::fitness::Fitness;
 use crate::history::{History, Within};
 use crate::leadership::Leadership;
+use crate::outgrowing::outgrows;
 use crate::peers::{Network, ReadIndex};
 use crate::raft::{self, LogId, Raft};
 use crate::recovery::{Report, Roll, Survey};
@@ -108,7 +109,11 @@ impl Member {
             floor: None.into(),
             caught_up: false.into(),
         };
-        member.roll.hear(&member.report());
+        let report = member.report();
+        member.roll.hear(&report);
+        if report.history.is_some() {
+            member.roll.raise_base(&report.newest);
+        }
         Ok(member)
     }
 
@@ -175,30 +180,26 @@ impl Member {
                 }
             }
         };
+        let present = self.roll.committed(history);
         match self.roll.history() {
-            Some(own) if own == history && !self.is_outgrown() => term = term.max(self.wal.suffix().term()),
+            Some(own) if own == history && !outgrows(&present, &self.report().newest) => {
+                term = term.max(self.wal.suffix().term())
+            }
             Some(_) => self.start_empty(true).await?,
             None => {}
         }
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
         *self.floor.lock() = floor;
         self.roll.set_history(Some(history));
+        self.roll.raise_base(&present);
         self.settle(history).await;
         Ok(history)
-    }
-
-    /// Whether this disk is from when the group had no other replica. It may have led alone since, and its entries would
-    /// then pass for the group's.
-    fn is_outgrown(&self) -> bool {
-        let Report { committed, newest, .. } = self.report();
-        let mut known = raft::nodes(&committed).chain(raft::nodes(&newest));
-        known.all(|peer| peer.key == self.node.peer().key) && self.roll.has_other_voters()
     }
 
     pub async fn start_raft(&self, history: History) -> io::Result<Raft> {
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
         let (node, backing, fitness) = (self.node.clone(), self.backing.clone(), self.fitness.clone());
-        let network = Network { node, history, backing, fitness };
+        let network = Network { node, history, roll: self.roll.clone(), backing, fitness };
         let raft = Raft::new(own, config, network, self.wal.clone(), self.state.for_raft()).await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.write().insert(raft).clone())

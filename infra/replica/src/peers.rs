@@ -22,8 +22,9 @@ use crate::fitness::Fitness;
 use crate::history::{History, Within};
 use crate::leadership::Watch;
 use crate::member::Member;
+use crate::outgrowing::Stamped;
 use crate::raft::{self, Types, Vote};
-use crate::recovery::{Ask, Inquire};
+use crate::recovery::{Ask, Inquire, Roll};
 use crate::rejoining::Rejoin;
 use crate::skipping::LastSave;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
@@ -107,10 +108,10 @@ impl Member {
             member.roll.note_run(caller, run);
             member.report()
         });
-        self.serve_within(members, async |member, _, Append(request)| member.append(request).await);
-        self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);
-        self.serve_within(members, async |member, caller, install| member.install(caller, install).await);
-        self.serve_within(members, async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve_stamped(async |member, _, Append(request)| member.append(request).await);
+        self.serve_stamped(async |member, _, canvass| member.vote(canvass).await);
+        self.serve_stamped(async |member, caller, install| member.install(caller, install).await);
+        self.serve_stamped(async |member, _, HandOver(request)| member.take_over(request).await);
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
         self.serve_within(members, async |member, _, LastSave| member.state.saved());
@@ -187,6 +188,7 @@ fn stopping<E>(_: E) -> Unavailable {
 pub(crate) struct Network {
     pub node: Node,
     pub history: History,
+    pub roll: Arc<Roll>,
     pub backing: Arc<Backing>,
     pub fitness: Arc<Fitness>,
 }
@@ -210,7 +212,8 @@ impl Link {
         call: impl Call<Reply = Result<T, Unavailable>>,
         timeout: Duration,
     ) -> Result<T, Unreachable<Types>> {
-        let call = Within(self.network.history, call);
+        let stamp = self.network.roll.stamp().ok_or_else(|| Unreachable::new(&Unavailable::CatchingUp))?;
+        let call = Within(self.network.history, Stamped(stamp, call));
         let reply = self.network.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
         reply.map_err(|why| Unreachable::new(&why))
     }

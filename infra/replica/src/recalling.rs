@@ -4,6 +4,8 @@
 //! its own: each member gets a *ticket* from every other, and shows it to one that does not answer. The holder then
 //! counts as named in the settings, so that the [recovery rule](crate::recovery) does the rest.
 //!
+//! Several first replicas satisfy each other, so they take the holder's word on who has [outgrown](crate::outgrowing) them.
+//!
 //! A ticket is void on a disk that has recorded its holder's removal, or that is of a later restore.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{interval, timeout};
 
 use crate::member::Member;
+use crate::raft::Members;
 use crate::recovery::{ASK_TIMEOUT, Ask};
 use crate::store::record;
 use crate::{History, Phase, blocking, raft};
@@ -38,7 +41,11 @@ struct Ticket {
     door: [u8; 32],
 }
 
-impl Call for Ticket {
+/// A ticket, with its holder's history and committed members.
+#[derive(Serialize, Deserialize)]
+struct Show(Ticket, Option<(History, Members)>);
+
+impl Call for Show {
     const NAME: &'static str = "replica.show-ticket";
     type Reply = ();
 }
@@ -55,11 +62,11 @@ impl Member {
     pub fn serve_tickets(self: &Arc<Self>) {
         let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
         self.serve(members, async |member, holder, GetTicket| member.ticket_for(&holder));
-        let (door, roll, member) = (self.node.derive(DOOR).public(), self.roll.clone(), self.clone());
+        let (door, member) = (self.node.derive(DOOR).public(), self.clone());
         self.node.serve(
-            move |key| *key == door && !roll.has_other_voters(),
-            move |_, ticket: Ticket| {
-                member.honour(&ticket);
+            move |key| *key == door,
+            move |_, shown: Show| {
+                member.honour(&shown);
                 std::future::ready(())
             },
         );
@@ -71,12 +78,14 @@ impl Member {
         Some(Ticket { holder, history, signature, door: self.node.derive(DOOR).seed() })
     }
 
-    fn honour(&self, Ticket { holder, history, signature, .. }: &Ticket) {
-        if self.node.derive(TICKET).public().verifies(TICKET, &codec::encode(&(holder, history)), signature)
-            && Some(*history) >= self.roll.history()
-            && !self.state.has_departed(&holder.key)
-            && self.roll.add_hint(*holder)
-        {
+    fn honour(&self, Show(Ticket { holder, history, signature, .. }, present): &Show) {
+        let is_valid =
+            self.node.derive(TICKET).public().verifies(TICKET, &codec::encode(&(holder, history)), signature)
+                && Some(*history) >= self.roll.history()
+                && !self.state.has_departed(&holder.key);
+        if is_valid && self.roll.has_other_voters() {
+            present.iter().for_each(|(history, members)| self.meet(*history, members));
+        } else if is_valid && self.roll.add_hint(*holder) {
             tracing::warn!(by = %holder.address, "this replica is called back to a group that has grown since its disk");
             self.recall();
         }
@@ -109,7 +118,7 @@ impl Member {
                     continue;
                 }
             }
-            // No disk of a group that still has its founders is from when it had one.
+            // No disk of a group that still has its founders is from before it grew.
             if self.state.members().log_id().is_none_or(|id| id == raft::log_id(0, 0)) {
                 continue;
             }
@@ -129,7 +138,8 @@ impl Member {
                 shown.extend(ticket.filter(|_| calls_all).cloned().map(|ticket| async move {
                     // Its packets may be only refusals, if its service lets strangers connect.
                     if is_silent || self.node.call(peer, &Ask, ASK_TIMEOUT).await.is_err() {
-                        drop(show(peer, ticket).await);
+                        let present = self.roll.history().map(|history| (history, self.roll.committed(history)));
+                        drop(show(peer, Show(ticket, present)).await);
                     }
                 }));
             }
@@ -145,7 +155,7 @@ impl Member {
 }
 
 /// Each try dials afresh, since a handshake that has met silence is slow to send again.
-async fn show(peer: Peer, ticket: Ticket) -> Result<(), Error> {
-    let node = Node::caller(&Identity::from_seed(ticket.door), peer.address);
-    node.map_err(|why| Error::Unreachable(why.to_string()))?.call(peer, &ticket, ASK_TIMEOUT).await
+async fn show(peer: Peer, shown: Show) -> Result<(), Error> {
+    let node = Node::caller(&Identity::from_seed(shown.0.door), peer.address);
+    node.map_err(|why| Error::Unreachable(why.to_string()))?.call(peer, &shown, ASK_TIMEOUT).await
 }

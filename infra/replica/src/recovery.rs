@@ -25,6 +25,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use crate::outgrowing::outgrows;
 use crate::raft::{self, LogId, Members};
 use crate::{History, Phase};
 
@@ -103,6 +104,8 @@ struct Known {
     history: Option<History>,
     /// How often that has changed, as it does whenever the disk is emptied or filled.
     fillings: u64,
+    /// The newest members that this disk names, or else that it was found fit to catch up with.
+    base: Option<Members>,
     /// The number with which each peer last [inquired](Inquire), and how often one was new.
     runs: BTreeMap<PublicKey, u64>,
     peer_starts: u64,
@@ -143,6 +146,18 @@ impl Known {
         let lists = self.lists.iter().filter(|(history, _)| self.history.is_none_or(|own| own == **history));
         lists.flat_map(|(_, lists)| lists.nodes())
     }
+
+    fn committed(&self) -> Option<&Members> {
+        Some(&self.lists.get(&self.history?)?.committed)
+    }
+
+    fn is_outgrown_by(&self, present: &Members) -> bool {
+        self.base.as_ref().is_some_and(|base| outgrows(present, base))
+    }
+
+    fn is_outgrown(&self) -> bool {
+        self.committed().is_some_and(|present| self.is_outgrown_by(present))
+    }
 }
 
 impl Roll {
@@ -156,7 +171,38 @@ impl Roll {
 
     pub fn set_history(&self, history: Option<History>) {
         let known = &mut *self.known.write();
-        known.fillings += u64::from(std::mem::replace(&mut known.history, history) != history);
+        if std::mem::replace(&mut known.history, history) != history {
+            (known.fillings, known.base) = (known.fillings + 1, None);
+        }
+    }
+
+    /// The newest members that are known to be committed.
+    pub fn committed(&self, history: History) -> Members {
+        self.known.read().lists.get(&history).map(|lists| lists.committed.clone()).unwrap_or_default()
+    }
+
+    /// Notes members that have not outgrown this disk.
+    pub fn raise_base(&self, members: &Members) {
+        let base = &mut self.known.write().base;
+        if members.log_id() > base.as_ref().map_or(&None, Members::log_id) {
+            *base = Some(members.clone());
+        }
+    }
+
+    pub fn is_outgrown(&self) -> bool {
+        self.known.read().is_outgrown()
+    }
+
+    /// Whether these members are the first to show that.
+    pub fn would_be_outgrown(&self, history: History, present: &Members) -> bool {
+        let known = self.known.read();
+        known.history == Some(history) && known.is_outgrown_by(present) && !known.is_outgrown()
+    }
+
+    /// For [Raft's messages](crate::outgrowing), of which an outgrown replica sends and takes none.
+    pub fn stamp(&self) -> Option<Members> {
+        let known = self.known.read();
+        known.committed().filter(|_| !known.is_outgrown()).cloned()
     }
 
     pub fn fillings(&self) -> u64 {
@@ -231,9 +277,7 @@ impl Roll {
     }
 
     pub fn has_other_voters(&self) -> bool {
-        let known = self.known.read();
-        let lists = known.history.and_then(|history| known.lists.get(&history));
-        lists.is_some_and(|lists| raft::voters(&lists.committed).any(|voter| voter.key != self.own))
+        self.known.read().committed().is_some_and(|members| raft::voters(members).any(|voter| voter.key != self.own))
     }
 
     /// The others in any history, and those named in the settings, which this disk may be too old to know.

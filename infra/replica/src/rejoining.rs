@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::member::{COMMIT_TIMEOUT, Member};
+use crate::outgrowing::outgrows;
 use crate::raft::{self, LogId};
 use crate::recovery::Report;
 use crate::{History, Unavailable};
@@ -40,6 +41,7 @@ impl Member {
         let ask = async |peer| loop {
             if let Ok(Ok((entry, report))) = self.node.call(peer, &Rejoin, COMMIT_TIMEOUT).await
                 && let Some(history) = report.history
+                && !outgrows(&self.roll.committed(history), &report.newest)
             {
                 self.roll.hear(&report);
                 return (history, entry);

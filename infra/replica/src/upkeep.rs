@@ -78,6 +78,7 @@ impl Member {
         let mut metrics = raft.server_metrics();
         loop {
             let now = metrics.borrow_watched().clone();
+            self.roll.raise_base(&now.membership_config);
             self.roll.learn(history, &now.committed_membership_config, &now.membership_config);
             let current = Leadership {
                 term: now.vote.leader_id.term,
@@ -152,10 +153,13 @@ impl Member {
         newest.filter(|&index| Some(index) > suffix.base().map(|id| id.index))
     }
 
-    /// Returns once most of the group is found to be on another history.
+    /// Returns once most of the group is found to be on another history, or to have outgrown this disk.
     async fn ask_when_lonely(&self, history: History) {
         loop {
             sleep(LONELY / 2).await;
+            if self.roll.is_outgrown() {
+                return;
+            }
             let leads = self.raft().is_ok_and(|raft| self.leads(&raft));
             if self.heard.lock().elapsed() <= LONELY || leads && self.status().has_quorum {
                 continue;

@@ -77,18 +77,72 @@ async fn one_disk_among_empty_ones_is_no_group() {
 
 /// A stopped group that grew from one replica to three, with that one on its first disk again.
 pub async fn grown_with_first_disk() -> (Cluster, History) {
-    let (mut cluster, history) = (Cluster::new(1).await, History::default());
-    cluster.hints = cluster.peers[..3].into();
-    for host in 1..3 {
+    grown_with_first_disks(1, 3).await
+}
+
+/// The first replica to have joined has every founder's ticket.
+pub async fn grown_with_first_disks(founders: usize, size: usize) -> (Cluster, History) {
+    let (mut cluster, history) = (Cluster::new(founders).await, History::default());
+    cluster.hints = cluster.peers[..size].into();
+    for host in founders..size {
         cluster.start(host);
         cluster.admin().add(cluster.peers[host], PATIENCE).await.unwrap();
     }
     history.fill(&cluster.group(), 3, 1).await;
-    cluster.await_ticket(1, 0).await;
-    (0..3).for_each(|host| cluster.kill(host));
-    fs::remove_dir_all(cluster.data(0)).unwrap();
-    create(&cluster.data(0), &cluster.peers[..1]).unwrap();
+    for host in 0..founders {
+        cluster.await_ticket(founders, host).await;
+    }
+    (0..size).for_each(|host| cluster.kill(host));
+    for host in 0..founders {
+        fs::remove_dir_all(cluster.data(host)).unwrap();
+        create(&cluster.data(host), &cluster.peers[..founders]).unwrap();
+    }
     (cluster, history)
+}
+
+/// Two founders of five lead on their first disks and hints, and have confirmed more than the group, which is down.
+async fn two_founders_leading_alone() -> (Cluster, History) {
+    let (mut cluster, history) = grown_with_first_disks(2, 5).await;
+    cluster.hints = cluster.peers[..2].into();
+    (0..2).for_each(|host| cluster.start(host));
+    History::default().fill(&cluster.group(), 40, 1).await;
+    cluster.hints = cluster.peers[..5].into();
+    (cluster, history)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_founders_that_lead_alone_stop_once_a_member_reaches_them() {
+    let (mut cluster, history) = two_founders_leading_alone().await;
+    (2..5).for_each(|host| cluster.start(host));
+    cluster.wait_for(0, "called back", |status| status.voters.len() == 5).await;
+    cluster.settle(0..5).await;
+    history.fill(&cluster.group(), 3, 1).await;
+    history.check(&cluster, 0..5).await;
+    assert!((0..2).all(|host| examine(&cluster.data(host).join("aside-1")).unwrap().entries > 30));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_others() {
+    let (mut cluster, history) = two_founders_leading_alone().await;
+    cluster.kill(0);
+    for host in 2..5 {
+        let _ = fs::remove_file(cluster.data(host).join("tickets"));
+        cluster.start(host);
+    }
+    cluster.start(0);
+    cluster.wait_for(0, "set aside", |status| status.phase == Phase::CatchingUp).await;
+    assert!(History::default().write(&cluster.group(), 1, Duration::from_secs(5)).await.is_err());
+    cluster.kill(1);
+    cluster.start(1);
+    history.check(&cluster, 0..5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_founders_that_have_led_alone_are_set_aside_once_they_hear_of_the_others() {
+    let (mut cluster, history) = two_founders_leading_alone().await;
+    (0..2).for_each(|host| cluster.kill(host));
+    (0..5).for_each(|host| cluster.start(host));
+    history.check(&cluster, 0..5).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
