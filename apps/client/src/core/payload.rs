@@ -128,9 +128,12 @@ impl Core {
     }
 
     /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the
-    /// probes. A client that is never asked to send leaves nothing in the log.
-    fn open_session(&mut self, now: Stamp) {
+    /// probes. A client that is never asked to send leaves nothing in the log, and nor does one whose home could not keep
+    /// the closing count.
+    fn open_session(&mut self, turn: &Turn) {
+        let now = turn.now;
         if !self.waiting.is_empty()
+            && !turn.shared.store_failing
             && let Some(index) = self.in_role(Role::Active).or_else(|| self.control())
             && let Some(date) = self.circuits[index].date(now)
             && let Some(session) = &mut self.session
@@ -143,7 +146,7 @@ impl Core {
 
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
-        self.open_session(turn.now);
+        self.open_session(turn);
         self.return_to_streams(turn);
         let bar = self.bar(turn);
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);

@@ -45,6 +45,15 @@ fn a_home_that_cannot_be_written_sends_nothing_under_a_snapshot_that_it_has_stor
 }
 
 #[test]
+fn a_home_that_could_not_keep_a_closing_count_opens_no_session() {
+    let mut sim = working(52);
+    sim.disk_works = false;
+    sim.restart();
+    let openings = sim.bureau.openings.len();
+    assert_eq!((sim.try_one().refused, sim.bureau.openings.len()), (Some(Refusal::Storage), openings));
+}
+
+#[test]
 fn a_relay_that_was_dropped_since_her_plan_was_kept_is_not_used_again() {
     for (seed, planner_down) in (53..61).zip([false, true].into_iter().cycle()) {
         let mut sim = working(seed);
