@@ -10,6 +10,6 @@
 
 **Cost.** 32 bytes in each report for each replica that has left.
 
-**Left.** 0.5.0 recorded no removals, so a group that it shrank needs the present `network.toml`.
+**Left.** 0.5.0 recorded no removals, which is [another bug](bug-upgrade-awaits-removed.md).
 
 **Test.** `a_wiped_replica_with_old_settings_waits_for_none_that_was_removed`, in `infra/replica/tests/faults/histories.rs`. It replaces a unit test that was expected to fail, which passed no report.

@@ -63,7 +63,7 @@ pub(crate) struct Member {
 impl Member {
     /// Reads the folder. From here on the replica can answer the others' questions.
     pub async fn load(node: &Node, options: Options, tuning: Tuning, opener: Opener) -> io::Result<Self> {
-        let (Options { data, mut members, operator }, own) = (options, node.peer().key);
+        let (Options { data, mut members, oldest_first, operator }, own) = (options, node.peer().key);
         let (disk, saved, wal, members) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
             disk.finish_setting_aside()?;
@@ -87,7 +87,7 @@ impl Member {
             Ok((disk, saved, wal, members))
         })
         .await?;
-        let roll = Arc::new(Roll::new(node.peer().key, saved.history(), members));
+        let roll = Arc::new(Roll::new(node.peer().key, saved.history(), members, oldest_first));
         let files = Files::new(disk.clone(), transfer::donor(node.clone(), roll.clone()));
         let state = State::new(disk.clone(), wal.clone(), files.clone(), opener, saved);
         let member = Self {

@@ -11,6 +11,8 @@ pub struct Options {
     pub data: PathBuf,
     /// Whom to ask first. The group's own record of its members overrides this list.
     pub members: Vec<Peer>,
+    /// Whether they are in the order in which they were added.
+    pub oldest_first: bool,
     /// The key that may change the members, read the status and take backups.
     pub operator: PublicKey,
 }

@@ -95,6 +95,8 @@ pub(crate) struct Survey {
 pub(crate) struct Roll {
     own: PublicKey,
     run: u64,
+    /// Those that the settings name, the oldest first, or none if their order says nothing.
+    by_age: Vec<PublicKey>,
     known: RwLock<Known>,
 }
 
@@ -161,8 +163,9 @@ impl Known {
 }
 
 impl Roll {
-    pub fn new(own: PublicKey, history: Option<History>, hints: Vec<Peer>) -> Self {
-        Self { own, run: rand::random(), known: Known { history, hints, ..Known::default() }.into() }
+    pub fn new(own: PublicKey, history: Option<History>, hints: Vec<Peer>, oldest_first: bool) -> Self {
+        let by_age = hints.iter().filter(|_| oldest_first).map(|peer| peer.key).collect();
+        Self { own, run: rand::random(), by_age, known: Known { history, hints, ..Known::default() }.into() }
     }
 
     pub fn history(&self) -> Option<History> {
@@ -391,7 +394,10 @@ impl Roll {
         // If they are no majority of them all, that takes only a minority of old disks, so the rest must answer too.
         let named = raft::nodes(&lists.newest).chain(known.hints.iter().chain(&known.rumoured).copied());
         let is_other = |peer: &Peer| peer.key != self.own && needed.iter().all(|voter| voter.key != peer.key);
-        let rest = BTreeSet::from_iter(named.filter(|peer| is_other(peer) && !lists.departed.contains(&peer.key)));
+        // One that is older than a member, and is none itself, has left, although 0.5.0 kept no record of that.
+        let older = &self.by_age[..self.by_age.iter().rposition(|key| lists.has(key)).unwrap_or(0)];
+        let has_left = |key| lists.departed.contains(&key) || older.contains(&key) && !lists.has(&key);
+        let rest = BTreeSet::from_iter(named.filter(|peer| is_other(peer) && !has_left(peer.key)));
         if rest.len() > needed.len() {
             needed.extend(rest);
         }
@@ -441,17 +447,30 @@ mod tests {
         script
     }
 
-    /// How many a replica waits for, once it has heard of groups of these sizes in turn.
-    fn awaited(sizes: &[u8], named: u8) -> usize {
+    /// How many the first of the last group waits for, once it has heard of these groups in turn.
+    fn awaited_after(groups: &[Vec<u8>], named: u8, oldest_first: bool) -> usize {
         let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 1).into() };
-        let roll = Roll::new(peer(0).key, Some(History::default()), (0..named).map(peer).collect());
-        for (index, &size) in (0..).zip(sizes) {
-            let voters = BTreeMap::from_iter((0..size).map(peer).map(|peer| (peer.key, peer.address)));
+        let own = peer(groups.last().unwrap()[0]).key;
+        let roll = Roll::new(own, Some(History::default()), (0..named).map(peer).collect(), oldest_first);
+        for (index, group) in (0..).zip(groups) {
+            let voters = BTreeMap::from_iter(group.iter().copied().map(peer).map(|peer| (peer.key, peer.address)));
             let voters = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
             let members = Members::new(Some(raft::log_id(0, index)), voters);
             roll.learn(History::default(), &members, &members);
         }
         roll.missing(History::default(), &roll.known.read(), &BTreeMap::new()).len()
+    }
+
+    /// The same for groups of the oldest, of these sizes.
+    fn awaited(sizes: &[u8], named: u8) -> usize {
+        awaited_after(&Vec::from_iter(sizes.iter().map(|&size| Vec::from_iter(0..size))), named, true)
+    }
+
+    #[test]
+    fn none_that_is_older_than_a_member_is_taken_for_a_newer_one() {
+        let awaited = |group: &[u8], named, oldest_first| awaited_after(&[group.into()], named, oldest_first);
+        assert_eq!([awaited(&[3, 4, 5], 6, true), awaited(&[2], 3, true), awaited(&[0, 4], 5, true)], [2, 0, 1]);
+        assert_eq!([awaited(&[3, 4, 5], 6, false), awaited(&[1], 4, true), awaited(&[1, 2], 6, true)], [5, 2, 4]);
     }
 
     #[test]
@@ -469,7 +488,7 @@ mod tests {
         let voters = BTreeMap::from(voters);
         let membership = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
         let members = Members::new(Some(raft::log_id(0, 0)), membership);
-        let roll = Roll::new(own.peer().key, Some(History::default()), Vec::new());
+        let roll = Roll::new(own.peer().key, Some(History::default()), Vec::new(), false);
         roll.learn(History::default(), &members, &members);
 
         let (steady, before) = (play(&steady, 1, usize::MAX), play(&restarting, 1, 1));

@@ -414,7 +414,12 @@ mod tests {
     async fn start(scrub_pause: Duration) -> (Replica<Rereader>, tempfile::TempDir) {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
         let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
-        let options = Options { data: folder.path().into(), members: vec![node.peer()], operator: identity.public() };
+        let options = Options {
+            data: folder.path().into(),
+            members: vec![node.peer()],
+            oldest_first: true,
+            operator: identity.public(),
+        };
         crate::create(&options.data, &options.members).unwrap();
         let tuning = Tuning { save_after_bytes: 1, scrub_pause, ..Tuning::default() };
         let replica = Replica::<Rereader>::start_tuned(&node, options, tuning, ()).await.unwrap();

@@ -74,7 +74,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     alibi_replica::runtime(REUSED_BYTES)?.block_on(async {
         let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
         node.ready_when(|| false);
-        let options = Options { data: home.data(), members: network.directory_peers(), operator };
+        let options = Options { data: home.data(), members: network.directory_peers(), oldest_first: true, operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());

@@ -162,7 +162,7 @@ mod tests {
             let takes_writes = takes_writes.clone();
             let write = move || if takes_writes.load(SeqCst) { Ok(()) } else { Err(Unavailable::NoQuorum) };
             node.serve(|_| true, move |_, WriteNothing| std::future::ready(write()));
-            let options = Options { data, members: peers.into(), operator: identity(9).public() };
+            let options = Options { data, members: peers.into(), oldest_first: true, operator: identity(9).public() };
             (Replica::<State>::start(&node, options, ()).await.unwrap(), Group::new(&node, &peers))
         };
         (0..5).for_each(|disk| alibi_replica::create(&data(disk), &peers).unwrap());

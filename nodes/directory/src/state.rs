@@ -456,8 +456,12 @@ pub(crate) mod tests {
         pub async fn start() -> Self {
             let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([0; 32]));
             let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
-            let options =
-                Options { data: folder.path().into(), members: vec![node.peer()], operator: identity.public() };
+            let options = Options {
+                data: folder.path().into(),
+                members: vec![node.peer()],
+                oldest_first: true,
+                operator: identity.public(),
+            };
             alibi_replica::create(&options.data, &options.members).unwrap();
             let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
             let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();

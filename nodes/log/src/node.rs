@@ -128,7 +128,8 @@ impl Server {
             }
         };
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
-        let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
+        let options = Options { data: home.data(), members, oldest_first: false, operator };
+        let replica = Replica::start(&node, options, Limits::FORMAT_1).await?;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());

@@ -146,7 +146,8 @@ async fn process() {
     };
     let tuning = if setup.eager { eager } else { Tuning::default() };
     let node = Node::bind(&Identity::from_seed([setup.seed; 32]), setup.listen).unwrap();
-    let options = Options { data: setup.data, members: setup.members, operator: operator().public() };
+    let options =
+        Options { data: setup.data, members: setup.members, oldest_first: false, operator: operator().public() };
     serve(&node, Replica::start_tuned(&node, options, tuning, ()).await.unwrap());
     std::future::pending().await
 }

@@ -49,7 +49,12 @@ impl Machine for Lender {
 async fn new_log(limits: Limits) -> Log {
     let (folder, (lend, lent)) = (tempfile::tempdir().unwrap(), mpsc::channel());
     let node = alibi_rpc::Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap();
-    let options = Options { data: folder.path().into(), members: vec![node.peer()], operator: node.peer().key };
+    let options = Options {
+        data: folder.path().into(),
+        members: vec![node.peer()],
+        oldest_first: false,
+        operator: node.peer().key,
+    };
     alibi_replica::create(&options.data, &options.members).unwrap();
     Replica::<Lender>::start(&node, options, lend).await.unwrap().stop().await;
     Log::open(&limits, None, lent.recv().unwrap()).unwrap()
