@@ -2,11 +2,14 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 
+use signal_hook::iterator::Signals;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A handler can never be removed, so this has it end the process as if there were none.
-static IS_FATAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static IS_FATAL: AtomicBool = AtomicBool::new(true);
+static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 static HAS_COME: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Ctrl-C and `kill`, and the terminal's closing unless `nohup` has had that ignored.
@@ -20,20 +23,37 @@ static STOPS: LazyLock<Vec<SignalKind>> = LazyLock::new(|| {
 
 /// Ends at one of those signals, none of which ends the process from now on.
 pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
-    let mut streams = Vec::new();
-    for &kind in STOPS.iter() {
-        streams.push(signal(kind)?);
-        signal_hook::flag::register(kind.as_raw_value(), HAS_COME.clone())?;
-        signal_hook::flag::register_conditional_default(kind.as_raw_value(), IS_FATAL.clone())?;
-    }
+    let mut streams = STOPS.iter().map(|&kind| signal(kind)).collect::<Result<Vec<_>, _>>()?;
     IS_FATAL.store(false, Ordering::SeqCst);
+    end_after(|| ())?;
     Ok(std::future::poll_fn(move |context| {
-        let has_come = streams.iter_mut().any(|stream| stream.poll_recv(context).is_ready());
-        if has_come { std::task::Poll::Ready(()) } else { std::task::Poll::Pending }
+        let is_ready = streams.iter_mut().any(|stream| stream.poll_recv(context).is_ready());
+        if is_ready || HAS_COME.load(Ordering::SeqCst) { Poll::Ready(()) } else { Poll::Pending }
     }))
 }
 
-/// Set by the handler itself, from the first [`stop_signal`] on.
+/// Runs `last_words` before a signal that nothing listens for ends the process, whatever the command is waiting for.
+/// Only the first call counts.
+pub fn end_after(last_words: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    if IS_WATCHED.swap(true, Ordering::SeqCst) {
+        return Ok(());
+    }
+    let mut signals = Signals::new(STOPS.iter().map(SignalKind::as_raw_value))?;
+    for kind in STOPS.iter() {
+        signal_hook::flag::register(kind.as_raw_value(), HAS_COME.clone())?;
+    }
+    std::thread::spawn(move || {
+        // It is noted first, so a command that starts to listen just then sends nothing.
+        let mut noted = signals.forever().inspect(|_| HAS_COME.store(true, Ordering::SeqCst));
+        if let Some(signal) = noted.find(|_| IS_FATAL.load(Ordering::SeqCst)) {
+            last_words();
+            signal_hook::low_level::emulate_default_handler(signal).ok();
+        }
+    });
+    Ok(())
+}
+
+/// Set by the handler itself, from the first [`stop_signal`] or [`end_after`] on.
 pub fn has_come() -> Arc<AtomicBool> {
     HAS_COME.clone()
 }

@@ -5,7 +5,6 @@ mod common;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
-use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -204,10 +203,11 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
     network.names().iter().for_each(|name| network.kill(name));
     let landmark = UdpSocket::bind(network.address(7300)).unwrap();
     landmark.set_nonblocking(true).unwrap();
-    let mut send = network.command(&["send", "--home", "ana", "--via-landmark", "hello"]).spawn().unwrap();
+    let mut send = network.command(&["send", "--home", "ana", "--via-landmark", "hello"]);
+    let send = send.stderr(Stdio::piped()).spawn().unwrap();
     eventually("she calls the landmark", || landmark.recv(&mut [0]));
     kill_process(Pid::from_child(&send), Signal::INT).unwrap();
-    assert_eq!(send.wait().unwrap().signal(), Some(Signal::INT.as_raw()));
+    Ran::from(send.wait_with_output().unwrap()).fails(1, "nothing was sent: interrupted");
 }
 
 #[test]

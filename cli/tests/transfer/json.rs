@@ -1,10 +1,14 @@
 //! What a reporter's commands tell another program.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::REPORTER;
+use crate::common::FAR;
 use crate::files::Bureau;
 
 /// Runs a command, checks its exit code and these fields, and returns all that it printed.
@@ -46,4 +50,40 @@ fn each_command_prints_one_object_whatever_happens() {
     assert!(well["circuit"]["rtt_us"].as_u64().unwrap() < well["circuit"]["max_rtt_us"].as_u64().unwrap());
     let refused = tells(&bureau, &["doctor", "--never", "FR"], 1, &json!({ "circuit": null }));
     assert!(refused["problem"].as_str().unwrap().contains("you are in FR"));
+}
+
+/// Each is stopped while it reads a pipe, or waits for a circuit through relays that are paused.
+#[test]
+fn a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object() {
+    let bureau = Bureau::start();
+    fs::write(bureau.network.path("bytes"), "hello").unwrap();
+    let volunteers = bureau.network.names().into_iter().filter(|name| name.starts_with("volunteer"));
+    volunteers.for_each(|name| bureau.network.signal(&name, Signal::STOP));
+    for arguments in [&["send"][..], &["send-file", "bytes"], &["doctor"]] {
+        let mut command =
+            bureau.network.command(&[arguments, &["--home", REPORTER, "--never", FAR, "--json"]].concat());
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let _open = child.stdin.take();
+        let mut remarks = BufReader::new(child.stderr.take().unwrap()).lines();
+        assert!(remarks.next().unwrap().unwrap().starts_with("The policy is read as"));
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        let ran = child.wait_with_output().unwrap();
+        let told: Value = serde_json::from_slice(&ran.stdout).unwrap_or_else(|why| panic!("{why}: {ran:?}"));
+        assert_eq!((ran.status.code(), &told["error"]), (Some(1), &json!("nothing was sent: interrupted")));
+    }
+}
+
+#[test]
+fn a_failure_before_the_client_runs_says_that_nothing_was_sent() {
+    let bureau = Bureau::start();
+    fs::write(bureau.network.path("bytes"), "hello").unwrap();
+    let home = bureau.network.path(REPORTER);
+    fs::write(home.join("uploads"), "").unwrap();
+    let mut contacts: toml::Table = alibi_base::files::read_toml(&home.join("contacts.toml")).unwrap();
+    contacts["volunteers"] = toml::Value::Array(Vec::new());
+    fs::write(home.join("contacts.toml"), contacts.to_string()).unwrap();
+    for arguments in [["send-file", "bytes"], ["send", "hello"]] {
+        let told = tells(&bureau, &arguments, 1, &json!({}));
+        assert!(told["error"].as_str().unwrap().starts_with("nothing was sent: "), "{told}");
+    }
 }

@@ -1,33 +1,55 @@
 //! `--json`: one object on standard output, whatever became of the command.
 
-use std::cell::RefCell;
 use std::process::ExitCode;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
-#[derive(clap::Args)]
+/// Nothing listens for a signal only while no payload can have left.
+const INTERRUPTED: &str = "nothing was sent: interrupted";
+
+#[derive(clap::Args, Clone)]
 pub struct Json {
     /// Print one JSON object on standard output, and nothing else there
     #[arg(long = "json")]
     pub wanted: bool,
     #[arg(skip)]
-    fields: RefCell<Map<String, Value>>,
+    fields: Arc<Mutex<Map<String, Value>>>,
 }
 
 impl Json {
     /// Adds an object's fields, or replaces them.
     pub fn note(&self, fields: Value) {
-        self.fields.borrow_mut().extend(fields.as_object().expect("fields come in an object").clone());
+        self.fields.lock().extend(fields.as_object().expect("fields come in an object").clone());
     }
 
-    /// Prints what was noted, with the outcome, which it passes on.
-    pub fn finish(&self, outcome: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
-        if self.wanted {
-            let mut object = Value::Object(self.fields.take());
-            object["ok"] = matches!(outcome, Ok(ExitCode::SUCCESS)).into();
-            object["error"] = outcome.as_ref().err().map(|error| format!("{error:#}")).into();
-            println!("{object}");
-        }
+    pub fn says(&self, name: &str, word: &str) -> bool {
+        self.fields.lock().get(name).is_some_and(|value| value == word)
+    }
+
+    /// Runs the command, and prints what it noted, with its outcome or its interruption.
+    pub fn around(&self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+        let json = self.clone();
+        crate::signals::end_after(move || {
+            // The lock keeps the command from telling another outcome.
+            let mut fields = json.fields.lock();
+            if !fields.contains_key("ok") {
+                json.print(&mut fields, false, Some(INTERRUPTED.to_owned()));
+                eprintln!("alibi: {INTERRUPTED}");
+                std::process::exit(1);
+            }
+        })?;
+        let outcome = command();
+        let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        self.print(&mut self.fields.lock(), matches!(outcome, Ok(ExitCode::SUCCESS)), error);
         outcome
+    }
+
+    fn print(&self, fields: &mut Map<String, Value>, ok: bool, error: Option<String>) {
+        fields.extend([("ok".to_owned(), ok.into()), ("error".to_owned(), error.into())]);
+        if self.wanted {
+            println!("{}", Value::Object(fields.clone()));
+        }
     }
 }

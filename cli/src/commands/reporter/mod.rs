@@ -120,11 +120,16 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Position(asked) => setup::position(asked),
         Command::Confirm(asked) => setup::confirm(&asked),
         Command::Settings(asked) => setup::settings(asked),
-        Command::Send(asked) => asked.json.finish(block_on(send::run(&asked))),
-        Command::SendFile(asked) => asked.json.finish(block_on(send_file::run(&asked))),
+        Command::Send(asked) => asked.json.around(|| block_on(send::run(&asked))),
+        Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),
-        Command::Doctor(asked) => asked.json.finish(block_on(doctor::run(&asked))),
+        Command::Doctor(asked) => asked.json.around(|| block_on(doctor::run(&asked))),
     }
+}
+
+/// Says so of a failure before any payload left. Bad input's exit code says it already.
+fn nothing_sent(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<BadInput>() { error } else { error.context("nothing was sent") }
 }
 
 fn block_on(command: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {

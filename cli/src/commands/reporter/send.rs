@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
 use super::json::Json;
-use super::{SessionArgs, message};
+use super::{SessionArgs, message, nothing_sent};
 
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
@@ -34,10 +34,15 @@ pub struct Send {
 /// Writes the reply to standard output, and what became of the message to standard error.
 pub async fn run(asked: &Send) -> anyhow::Result<ExitCode> {
     asked.json.note(json!({ "delivery": "not_sent", "saved": false }));
+    let outcome = prepare_and_send(asked).await;
+    if asked.json.says("delivery", "not_sent") { outcome.map_err(nothing_sent) } else { outcome }
+}
+
+async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
     // Every option is checked before standard input is read, since that can be read only once.
     let (reporter, profile) = asked.session.profile()?;
     if let Some(cause) = profile.position.expired {
-        return Err(NoReply::Refused(Refusal::Position(cause)).into());
+        return Err(Refusal::Position(cause).into());
     }
     let request = Request::Message {
         service: asked.service.clone(),
@@ -96,6 +101,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
         }
         Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure).1)),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
+        Ok(Err(NoReply::Refused(cause))) => Err(cause.into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
         Err(_) => Err(anyhow!("the message may have arrived: the client stopped")),
     };

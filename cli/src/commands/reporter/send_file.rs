@@ -13,7 +13,7 @@ use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressSt
 use serde_json::json;
 
 use super::json::Json;
-use super::{SessionArgs, doctor, running};
+use super::{SessionArgs, doctor, nothing_sent, running};
 
 const BAR: &str = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left; {msg}";
 /// Where no terminal shows a bar, progress is a line this often.
@@ -38,11 +38,11 @@ pub struct SendFile {
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile()?;
-    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service.clone())?;
+    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
     json.note(json!({ "size": manifest.size, "sha256": manifest.sha256.to_string() }));
     let (line, outlook) =
-        asked.session.way_in.enter(reporter, profile, running::connect).await.context("nothing was sent")?;
+        asked.session.way_in.enter(reporter, profile, running::connect).await.map_err(nothing_sent)?;
     forecast(&upload, &outlook);
     let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
     json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));

@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, stderr, stdin};
 
-use alibi_client::{NoReply, Profile, Refusal, Reporter};
+use alibi_client::{Profile, Refusal, Reporter};
 
 const ALL_SILENT: &str =
     "None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.";
@@ -23,13 +23,9 @@ impl WayIn {
     /// Whether the outcome is that she has no volunteer to go by or no bureau to go to, and she agrees to turn to a landmark.
     pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>) -> bool {
         let Err(error) = outcome else { return false };
-        let refusal = match error.downcast_ref() {
-            Some(NoReply::Refused(refusal)) => Some(refusal),
-            _ => error.downcast_ref(),
-        };
         // No client is running, and the question and the search both block.
         let is_stopped = crate::signals::stop_listening;
-        match refusal {
+        match error.downcast_ref() {
             Some(Refusal::NoRelayAnswers) if !is_stopped() => self.via_landmark || agrees(ALL_SILENT),
             Some(Refusal::NoVolunteerKnown) if !is_stopped() => self.via_landmark || agrees(NONE_KNOWN),
             Some(Refusal::BureauSilent) if !is_stopped() => self.via_landmark || agrees(BUREAU_SILENT),
