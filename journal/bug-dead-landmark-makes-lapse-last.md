@@ -13,3 +13,6 @@
 
 **Still open.** After a restart or a longer lapse it waits until the dead one is back or revoked. A move toward the living shortens every way that is left, and delay can make up each time exactly. No rule can then admit the honest anchor and refuse the moved one.
 `known_issue_an_anchor_restarts_while_its_only_witness_on_one_side_is_down` shows it.
+
+It also waits after a brief lapse if no other site is left at all, as the independent test of this fix found (`brief-stall-lasts-with-lone-landmark-dead`). Letting it return was passed over:
+with no times to compare, the stall is the only sign that a virtual machine was moved. `known_issue_an_anchor_returns_from_a_brief_lapse_with_every_witness_down` shows it.

@@ -53,3 +53,14 @@ fn known_issue_an_anchor_restarts_while_its_only_witness_on_one_side_is_down() {
     scene.restart();
     assert!(scene.run(20, |_| 0) > 0, "a known issue: it looks just like a move toward the others, with delay added");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_returns_from_a_brief_lapse_with_every_witness_down() {
+    let mut scene = Scene::new(&[WORLD[1], WORLD[8]]);
+    (scene.anchors[1].alive, scene.anchors[1].listed_run) = (false, None);
+    scene.run(40, |_| 0);
+    assert_eq!(scene.run(20, |_| 0), 200, "it carries on alone");
+    scene.now = scene.now + Duration::from_secs(12);
+    assert!(scene.run(20, |_| 0) > 0, "a known issue: a stall is all that a move to another host would show");
+}
