@@ -13,8 +13,4 @@ Replicas are compared too, since the old directory may list a shard's replaced h
 
 **Cost.** One more call to each shard for each audit. An editor of 0.5.0 does not make it.
 
-**Left.** If the directory and every shard were replaced, and all their old hosts run on with their old files, she reaches a whole network that nothing tells from the real one. If those shards have restarted, audits of the days since wait for the bureaus, and so fail.
-
-No full fix is possible. Cut every node that has the new `network.toml` off from her and from the old hosts. What she then reaches has the same keys, disks and packets as a sound network whose bureaus are down, and that one's audits must pass:
-`a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn` demands it. She could ask each bureau which directory it follows, which would cover the times when one is in reach. That was not tried.
-`known_issue_an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+**Left.** If the directory and every shard were replaced, and all their old hosts run on, [only a bureau can tell](bug-replaced-network-passes-audit.md).

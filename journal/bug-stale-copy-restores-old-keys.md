@@ -13,5 +13,4 @@ Found while mending [the same in `replace-replica`](bug-stale-copy-replaces-dire
 
 **Cost.** Up to 3 s if the directory runs with no majority. If the newer folder is lost, she must take `network.toml` from a node. After two missed changes, `--replace` also needs the signing keys in use, from the nodes' `signing.key`.
 
-**Left.** If the source is older than the change too, and no replica runs with the new file, the restore has just what it would have had if the keys had never been changed. It must go ahead then.
-`known_issue_a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_backup_did_too_and_no_replica_runs`, in `cli/tests/orders/known_issues.rs`, is expected to fail.
+**Left.** If the source is older than the change too, and no replica runs with the new file, [only a bureau can tell](bug-restore-asks-no-bureau-about-keys.md).

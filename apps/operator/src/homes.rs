@@ -85,7 +85,7 @@ impl Homes<'_> {
         Ok(homes)
     }
 
-    fn with_keys(&self) -> anyhow::Result<Vec<(PublicKey, Home)>> {
+    pub fn with_keys(&self) -> anyhow::Result<Vec<(PublicKey, Home)>> {
         Ok(self.all()?.into_iter().filter_map(|home| Some((home.identity().ok()?.public(), home))).collect())
     }
 

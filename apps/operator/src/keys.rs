@@ -3,19 +3,20 @@
 //! Each change leaves an empty order in the directory, whose id shows any copy of the folder whether it has those keys.
 //!
 //! No command hands out a `network.toml`, or changes what one lists, before it has made that check. One that must work while
-//! the directory is down asks whatever else may know: a copy of the directory, and the replicas that still run.
+//! the directory is down asks whatever else may know: a copy of the directory, and the replicas and endpoints that still run.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, Identity, Peer, PublicKey, files};
-use alibi_directory::{Ledger, ListedKeys, Order, View};
+use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
+use alibi_directory::{ListedKeys, Order, Tidings, View, key_changes};
 use alibi_records::Network;
 use anyhow::Context;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::session::UNREAD;
@@ -25,10 +26,6 @@ use crate::{Folder, Session};
 const CHANGING: &str = "changing-keys.toml";
 /// A new network's keys, and their spares.
 const FIRST_PAIRS: usize = 2;
-/// How far ahead of a folder's keys others are looked for. A release before 0.6 left no order for its changes.
-const LATER_PAIRS: usize = 100;
-/// The part of an id that tells apart keys which two copies made.
-const WHICH_KEYS: u64 = (1 << 20) - 1;
 /// For those who may be down.
 const ASK_TIME: Duration = Duration::from_secs(3);
 
@@ -37,16 +34,6 @@ const ASK_TIME: Duration = Duration::from_secs(3);
 struct Changing {
     /// How many pairs of keys `network.toml` listed before.
     from: usize,
-}
-
-/// The ids of the changes after which so many pairs are listed.
-fn ids_for(pairs: usize) -> RangeInclusive<u64> {
-    let first = id_of(&(pairs as u64)) & !WHICH_KEYS;
-    first..=first | WHICH_KEYS
-}
-
-fn id_of(what: &impl Serialize) -> u64 {
-    u64::from_le_bytes(*Hash::of("alibi change of keys", what).0.first_chunk().expect("a hash is longer"))
 }
 
 fn outdated() -> BadInput {
@@ -58,7 +45,7 @@ impl Session {
     pub(crate) async fn present_keys(&self) -> anyhow::Result<(Network, View)> {
         loop {
             let (view, ledger) = self.read_and_record().await?;
-            let (network, id) = self.folder.keys_unless_outdated(&ledger)?;
+            let (network, id) = self.folder.keys_unless_outdated(&ledger.done)?;
             if network.log_keys.len() <= FIRST_PAIRS || ledger.done.contains(&id) {
                 return Ok((network, view));
             }
@@ -69,22 +56,25 @@ impl Session {
     /// The check alone. It needs no more of the directory than a change of its members does.
     pub(crate) async fn check_keys(&self) -> anyhow::Result<()> {
         let (ledger, _) = self.directory.ledger().await.context(UNREAD)?;
-        Ok(self.folder.keys_unless_outdated(&ledger).map(drop)?)
+        Ok(self.folder.keys_unless_outdated(&ledger.done).map(drop)?)
     }
 
     /// The same, for a command without which the directory may never answer. Silence says nothing.
-    pub(crate) async fn check_keys_by(&self, copy: Option<&Path>, replicas: &[Peer]) -> Result<(), BadInput> {
+    pub(crate) async fn check_keys_by(&self, copy: Option<&Path>, replicas: &[Peer]) -> anyhow::Result<()> {
         let ask = async |replica: &Peer| self.node.call(*replica, &ListedKeys, ASK_TIME).await.ok();
         let directory = self.folder.network.directory_peers();
         let may_answer = replicas.iter().any(|replica| directory.contains(replica));
         let live = async { timeout(ASK_TIME, may_answer.then(|| self.directory.ledger())?).await.ok()?.ok() };
-        let (live, lists) = tokio::join!(live, join_all(replicas.iter().map(ask)));
+        let endpoints = self.folder.endpoints()?;
+        let tidings = spawn_blocking(|| Tidings::gather(endpoints));
+        let (live, lists, tidings) = tokio::join!(live, join_all(replicas.iter().map(ask)), tidings);
+        self.folder.keys_unless_outdated(&tidings??.key_changes)?;
         let copied = copy.and_then(|copy| alibi_directory::ledger_in(copy).ok());
         for ledger in live.map(|(ledger, _)| ledger).into_iter().chain(copied) {
-            self.folder.keys_unless_outdated(&ledger)?;
+            self.folder.keys_unless_outdated(&ledger.done)?;
         }
         let own = Network::of(self.folder.home())?.log_keys;
-        lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)
+        Ok(lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)?)
     }
 
     /// Puts the spare signing keys to use, and lists new spares. `tell` hears whether that finished an earlier change.
@@ -117,13 +107,19 @@ impl Session {
 
 impl Folder {
     /// Its `network.toml`, and the id of the change that made those keys.
-    fn keys_unless_outdated(&self, ledger: &Ledger) -> Result<(Network, u64), BadInput> {
-        // It is read after the ledger, since a change writes the file before it gives its order.
+    fn keys_unless_outdated(&self, orders: &BTreeSet<u64>) -> Result<(Network, u64), BadInput> {
+        // It is read after the orders, since a change writes the file before it gives its order.
         let network = Network::of(self.home())?;
-        let pairs = network.log_keys.len();
-        let id = ids_for(pairs).start() | id_of(&network.log_keys) & WHICH_KEYS;
-        let mut changes = (pairs..pairs + LATER_PAIRS).flat_map(|pairs| ledger.done.range(ids_for(pairs)));
-        changes.all(|change| *change == id).then_some((network, id)).ok_or_else(outdated)
+        let (id, mut changes) =
+            (key_changes::change_to(&network), key_changes::changes_from(network.log_keys.len(), orders));
+        changes.all(|change| change == id).then_some((network, id)).ok_or_else(outdated)
+    }
+
+    /// Those whose homes it has. No other node's `node.toml` reads as an endpoint's.
+    fn endpoints(&self) -> anyhow::Result<Vec<Peer>> {
+        let peer =
+            |(key, home): (_, Home)| Some(Peer { key, address: home.config::<alibi_endpoint::Config>().ok()?.listen });
+        Ok(self.hosts().with_keys()?.into_iter().filter_map(peer).collect())
     }
 
     /// The spares, or else the keys in use. A copy of the folder that missed a change has no secret for the former.

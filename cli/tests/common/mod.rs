@@ -230,6 +230,16 @@ impl Network {
         });
     }
 
+    /// Waits until the bureau tells such tidings.
+    pub fn await_tidings(&self, are_such: impl Fn(&alibi_directory::Tidings) -> bool) {
+        let key = alibi_base::Home::new(self.home_of("endpoint-7400")).identity().unwrap().public();
+        eventually("the bureau's tidings", || {
+            let told =
+                alibi_directory::Tidings::gather(vec![alibi_base::Peer { key, address: (self.ip, 7400).into() }]);
+            told.map_err(drop).and_then(|told| are_such(&told).then_some(()).ok_or(()))
+        });
+    }
+
     pub fn invite(&self, name: &str) -> String {
         self.run(&["admin", "invite", name]).ok().trim().to_owned()
     }

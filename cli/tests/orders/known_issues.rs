@@ -4,12 +4,14 @@ use crate::common::Network;
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_backup_did_too_and_no_replica_runs() {
+fn known_issue_a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_backup_did_too_and_no_replica_or_bureau_runs()
+ {
     let mut network = Network::start();
     let copy = network.copy_folder();
     network.say("admin backup backup").ok();
     network.say("admin change-keys").ok();
     network.kill_replicas();
+    network.kill("endpoint-7400");
     let ran = network.say(&format!("{} --home {copy}", network.restore_with_a_new_replica("backup")));
     if ran.code != Some(0) {
         ran.fails(2, "another copy of this folder has changed the keys");

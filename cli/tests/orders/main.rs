@@ -11,6 +11,7 @@ mod restored;
 mod shards;
 mod status;
 mod together;
+mod told;
 
 use std::fs;
 

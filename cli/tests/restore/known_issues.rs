@@ -2,9 +2,8 @@
 
 use std::process::Command;
 
-use rustix::process::Signal;
-
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+use crate::common::Network;
+use crate::replaced::AUDIT;
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -35,30 +34,8 @@ fn known_issue_a_backup_shows_the_operator_no_receipt() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on() {
-    let mut network = Network::start();
-    network.add_editor("eve");
-    network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
-    network.run(&["admin", "backup", "backup"]).ok();
-    let old = [network.stop("directory"), network.stop("log")].concat();
-    for (name, program) in old.iter().map(|name| (name, name.split('-').next().unwrap())) {
-        network.copy(&network.home_of(name), name);
-        network.spawn(name, &[program, "--home", name]);
-    }
-    let audit = ["audit", "--home", "eve"];
-    network.run(&audit).ok();
-
-    old.iter().for_each(|name| network.signal(name, Signal::STOP));
-    for (group, ports) in [("directory", DIRECTORY_PORTS), ("log-0", LOG_PORTS)] {
-        let moves = ports.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
-        network.restore(&["backup", "--group", group, &moves[0], &moves[1], &moves[2]]);
-        eventually("the new directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
-    }
+fn known_issue_an_audit_refuses_a_network_that_was_replaced_whole_and_runs_on_while_every_bureau_is_down() {
+    let mut network = Network::replaced_whole();
     network.kill("endpoint-7400");
-    let handed_out = network.home_of("endpoint-7400").join("network.toml");
-    std::fs::copy(network.path("alibi-network/network.toml"), handed_out).unwrap();
-    network.start_node("endpoint-7400");
-    old.iter().for_each(|name| network.signal(name, Signal::CONT));
-    assert_ne!(network.run(&audit).code, Some(0), "a known issue: she has audited the old hosts");
+    assert_ne!(network.run(&AUDIT).code, Some(0), "a known issue: she has audited the old hosts");
 }

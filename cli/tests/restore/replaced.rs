@@ -8,7 +8,7 @@ use alibi_rpc::Node;
 
 use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
 
-const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
+pub const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
 
 impl Network {
     /// One with a receipt, a backup, and an editor who keeps her first `network.toml`.
@@ -38,6 +38,20 @@ impl Network {
         }
         old.iter().for_each(|name| self.start_node(name));
         eventually("the new directory", || self.admin(&["members"]).out.find("eve").ok_or(()));
+    }
+
+    /// The directory and the shard run twice. The bureau has gone over to the new ones.
+    pub fn replaced_whole() -> Self {
+        let mut network = Self::to_be_replaced();
+        network.replace_and_run_on("directory", DIRECTORY_PORTS);
+        network.replace_and_run_on("log-0", LOG_PORTS);
+        network.run(&AUDIT).ok();
+        network.kill("endpoint-7400");
+        network.hand_out_to("endpoint-7400");
+        network.start_node("endpoint-7400");
+        let hears = || network.run(&["status", "--home", "operator", "--json"]).out.find("\"saves_to\":[0]");
+        eventually("the bureau saves to the new shard", || hears().ok_or(()));
+        network
     }
 
     fn hand_out_to(&self, name: &str) {
@@ -71,4 +85,20 @@ async fn a_replaced_directory_vouches_for_no_reader_to_a_node_that_has_seen_the_
     follower.heed_file(home).await;
     assert!(follower.view().position > before + 1000);
     assert!(follower.role_now(&eve).await.is_err());
+}
+
+#[test]
+fn an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on() {
+    let mut network = Network::replaced_whole();
+    network.run(&AUDIT).fails(1, "the present network.toml");
+
+    // The bureau remembers, if it starts with the new hosts down.
+    let note = network.home_of("endpoint-7400").join("data/tidings-1");
+    let position = || Some(alibi_base::codec::decode_prefix::<u64>(&fs::read(&note).ok()?).ok()?.0);
+    eventually("its note", || position().filter(|it| alibi_directory::has_leapt(0, *it)).ok_or(()));
+    network.stop("directory-701");
+    network.kill("endpoint-7400");
+    network.start_node("endpoint-7400");
+    network.await_tidings(|it| it.position > 0);
+    network.run(&AUDIT).fails(1, "the present network.toml");
 }

@@ -75,6 +75,8 @@ pub enum Unavailable {
     NoWitness,
     #[error("the directory is on old disks, and may have lost a revocation: have the operator restore it")]
     OldDisks,
+    #[error("a bureau follows a directory that has replaced this one: ask the operator for the present network.toml")]
+    Replaced,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

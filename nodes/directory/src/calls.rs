@@ -73,10 +73,17 @@ call!(GetSnapshot, "directory.snapshot", Option<(SignedHead, Arc<Anchors>)>, 64)
 pub struct GetDeltas(pub u64);
 call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
 
-/// The replicas of each log shard.
+/// The replicas of each log shard, unless an endpoint in reach has followed a directory that was restored since.
 #[derive(Serialize, Deserialize)]
 pub struct GetLogShards;
 call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
+
+/// From an endpoint: the newest [change of keys](crate::key_changes) after which at least so many pairs were listed.
+#[derive(Serialize, Deserialize)]
+pub struct GetKeyChange {
+    pub pairs: usize,
+}
+call!(GetKeyChange, "directory.key-change", Option<u64>, 64);
 
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]

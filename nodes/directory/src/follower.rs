@@ -19,11 +19,12 @@ use tokio::sync::{broadcast, watch};
 use tokio::task::spawn_blocking;
 
 use crate::calls::{
-    Accuse, Attend, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, Retrace, SetFull, Testify,
+    Accuse, Attend, Feed, Follow, GetDeltas, GetKeyChange, GetSnapshot, Redeem, Remember, Report, Retrace, SetFull,
+    Testify,
 };
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
-use crate::{Case, Error, Finding, Footprint, Recalled, View};
+use crate::{Case, Error, Finding, Footprint, Recalled, View, has_leapt};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for an election.
@@ -283,6 +284,11 @@ impl Follower {
         self.0.group().call(call, TIMEOUT).await
     }
 
+    /// For endpoints: the newest change of keys after which at least so many pairs were listed.
+    pub async fn newest_key_change(&self, pairs: usize) -> Result<Option<u64>, Error> {
+        self.0.group().call_any(&GetKeyChange { pairs }, TIMEOUT).await
+    }
+
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.
     pub async fn redeem(&self, invitation: PublicKey, client: PublicKey) -> Result<bool, Error> {
         let enrolled = self.0.group().call(&Redeem { invitation, client }, TIMEOUT).await?;
@@ -337,7 +343,7 @@ impl Following {
         let refused = match feed {
             Feed::Unvouched(_) | Feed::RollCall(_) => return Err(Unavailable::CatchingUp.into()),
             // What was replaced hears of no revocation and no new shard, so it vouches for nobody.
-            Feed::Whole(whole) if whole.is_a_restore_behind(seen) => Some(Arc::default()),
+            Feed::Whole(whole) if has_leapt(whole.position, seen) => Some(Arc::default()),
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
             Feed::Whole(whole) => {
                 self.take_whole(*whole, is_unvouched);

@@ -11,6 +11,7 @@ mod doubts;
 mod follower;
 mod history;
 mod inheriting;
+pub mod key_changes;
 mod ledger;
 mod listed_keys;
 mod listing;
@@ -23,6 +24,7 @@ mod second_address;
 mod sites;
 mod state;
 mod tidemarks;
+mod tidings;
 mod trail;
 mod view;
 
@@ -40,5 +42,6 @@ pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, creat
 pub use restoring::{Seen, ledger_in, restore};
 pub use sites::{same_site, sites_of};
 pub use tidemarks::{Marked, SetTidemark};
+pub use tidings::{Tidings, Told};
 pub use trail::Footprint;
-pub use view::{Event, View};
+pub use view::{Event, View, has_leapt};

@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Accuse, Attend, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings,
-    HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, Retrace, SetFull, Testify, WriteNothing,
+    Accuse, Attend, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators, GetSnapshot,
+    GetStandings, HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, Retrace, SetFull, Testify,
+    WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -28,7 +29,8 @@ use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
-use crate::{Case, Footprint, ListedKeys, Recalled, Testimony, inheriting};
+use crate::tidings::Rounds;
+use crate::{Case, Footprint, ListedKeys, Recalled, Testimony, inheriting, key_changes};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -91,6 +93,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             has_resumed,
             roll_called,
             allowances,
+            rounds: Rounds::default(),
         };
         server.serve_all();
         tokio::spawn(server.resume());
@@ -148,6 +151,7 @@ struct Server {
     has_resumed: Arc<AtomicBool>,
     roll_called: Arc<tokio::sync::Mutex<Option<Instant>>>,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
+    rounds: Rounds,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -249,6 +253,7 @@ impl Server {
             server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
+            server.rounds.need_none_ahead(&server.replica).await?;
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
             server.replica.local(|state| shards(&state.view.roster))
         });
@@ -291,6 +296,9 @@ impl Server {
             let (shard, new) = (server.shard_of(&replica)?, set.new.clone());
             server.replica.propose(&Command::Tidemark { shard, set }).await?;
             server.replica.local(|state| state.tidemarks.of(shard) == Some(&new))
+        });
+        self.serve(Callers::Endpoints, |server, _, GetKeyChange { pairs }| async move {
+            server.replica.local(|state| key_changes::changes_from(pairs, &state.ledger.done).last())
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;

@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 /// Less than any restore adds to the position, and more than old disks lack.
 const LEAST_LEAP: u64 = 1 << 20;
 
+/// Whether a restore lies between a position and a later one.
+pub fn has_leapt(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) >= LEAST_LEAP
+}
+
 /// The roster and the newest snapshot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {
@@ -39,11 +44,6 @@ impl View {
 
     pub fn snapshot(&self) -> Option<SnapshotId> {
         self.head.map(|signed| signed.head.id())
-    }
-
-    /// Whether a restore lies between this view and one at that position.
-    pub(crate) fn is_a_restore_behind(&self, position: u64) -> bool {
-        position.saturating_sub(self.position) >= LEAST_LEAP
     }
 
     /// What the next snapshot names as the one before it.

@@ -12,6 +12,7 @@ use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
+use alibi_survey::Teller;
 use parking_lot::{Mutex, RwLock};
 
 use crate::comparing::Rounds;
@@ -22,6 +23,7 @@ pub struct Backend {
     pub directory: Follower,
     pub log: Submitter,
     pub planners: Planners,
+    pub teller: Arc<Teller>,
     pub streams: Streams,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,

@@ -17,6 +17,7 @@ use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_rpc::Node;
 use alibi_stream::Streams;
+use alibi_survey::Teller;
 use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
@@ -59,6 +60,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone(), &home.data()),
             planners: Planners::new(node.clone(), directory.clone()),
+            teller: Teller::start(home, identity.clone(), &network, directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
             senders: Default::default(),

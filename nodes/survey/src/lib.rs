@@ -19,6 +19,7 @@ mod schedule;
 mod signs;
 mod surveyor;
 mod targets;
+mod teller;
 mod testifier;
 mod timekeeping;
 mod tracker;
@@ -29,6 +30,7 @@ pub use driver::{REPORT_EVERY, next_turn, run, start};
 pub use lookout::Lookout;
 pub use places::Timed;
 pub use surveyor::Surveyor;
+pub use teller::Teller;
 
 #[cfg(test)]
 mod tests;
