@@ -474,6 +474,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_none_is_awaited_that_an_old_release_removed_as_the_newest() {
+        assert_eq!(awaited(&[3], 6), 2, "a known issue: it looks like a disk from before the group grew");
+    }
+
+    #[test]
     fn voters_wait_for_the_others_that_are_named_unless_they_are_a_majority_of_them_all() {
         assert_eq!([awaited(&[1], 2), awaited(&[2], 4), awaited(&[2], 5), awaited(&[3], 7)], [1, 3, 4, 6]);
         assert_eq!([awaited(&[2], 3), awaited(&[3], 5), awaited(&[5, 2], 5)], [1, 2, 1]);
