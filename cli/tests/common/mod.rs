@@ -240,6 +240,12 @@ impl Network {
         });
     }
 
+    /// The same, and lets them fall. A first time is the least of a few, which a busy machine can all make late.
+    pub fn await_settled_times(&self, name: &str, count: usize) {
+        self.await_times(name, count);
+        thread::sleep(Duration::from_secs(2));
+    }
+
     pub fn invite(&self, name: &str) -> String {
         self.run(&["admin", "invite", name]).ok().trim().to_owned()
     }

@@ -99,9 +99,7 @@ fn a_landmark_checks_its_place_whatever_its_options_say_and_is_no_volunteer_once
     fs::write(&config, options.replace("landmark = true", "")).unwrap();
     fs::remove_file(&testimony).ok();
     network.start_node(name);
-    eventually("its survey", || fs::metadata(&testimony));
-    // Nothing shows when its first times are remembered, which takes about a second.
-    std::thread::sleep(Duration::from_secs(3));
+    network.await_settled_times(name, 1);
     switch.delay(LANDMARK, 20);
     await_problem(&network, &["place_unconfirmed"], "tower");
 

@@ -295,7 +295,8 @@ fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restart
     network.run(&["admin", "resurvey", BUREAU, LYON]).ok();
     for name in LOG_PORTS.map(|port| format!("log-{port}")) {
         network.kill(&name);
-        network.start_node(&name);
+        network.start_and_catch_up(&name);
+        // Nothing shows when it has taken the roll over, which takes a round trip.
         sleep(Duration::from_secs(2));
     }
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();

@@ -200,8 +200,7 @@ fn times_that_the_copy_lacks_still_show_a_later_move() {
     network.run(&["admin", "backup", "backup"]).ok();
     network.start_node("relay-7301");
     network.await_status("2 landmarks");
-    // Nothing shows when its first times are remembered, which takes about a second.
-    std::thread::sleep(Duration::from_secs(3));
+    network.await_settled_times("relay-7301", 2);
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);

@@ -11,7 +11,7 @@ use crate::switch;
 const ENDPOINT: u16 = 7400;
 
 impl Network {
-    fn start_and_catch_up(&mut self, name: &str) {
+    pub fn start_and_catch_up(&mut self, name: &str) {
         let times = |network: &Self| network.log_of(name).matches("caught up").count();
         let before = times(self);
         self.start_node(name);
