@@ -11,6 +11,7 @@ use alibi_directory::Order;
 use alibi_records::roster::{Role, Roster};
 use alibi_replica::Admin;
 use anyhow::{bail, ensure};
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::homes::{Homes, Program};
@@ -94,9 +95,23 @@ impl Session {
         Ok(self.look_for_replica(address).await?.ok_or_else(|| no_replica(address))?)
     }
 
-    /// The same, but an earlier try may have removed it.
+    /// A shard can have a replica that the roster lacks, once the directory and this folder have both gone back.
+    async fn ask_shards_for_replica(&self, address: SocketAddr) -> anyhow::Result<Option<(Group, Peer)>> {
+        let ask = async |group: Group| {
+            let answers = Admin::new(&self.node, &group.members).status().await;
+            let newest = answers.into_iter().filter_map(|(_, status)| status.ok()).max_by_key(|it| it.applied)?;
+            let peer = newest.voters.into_iter().chain(newest.joining).find(|peer| peer.address == address)?;
+            Some((group, peer))
+        };
+        Ok(join_all(self.log_groups().await?.into_iter().map(ask)).await.into_iter().flatten().next())
+    }
+
+    /// As [`Self::find_replica`], but only its shard may know of it, or an earlier try may have removed it.
     async fn find_old_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, Peer)> {
         if let Some(found) = self.look_for_replica(address).await? {
+            return Ok(found);
+        }
+        if let Some(found) = self.ask_shards_for_replica(address).await? {
             return Ok(found);
         }
         let (shard, key) = *self.folder.orders()?.removed.get(&address).ok_or_else(|| no_replica(address))?;

@@ -139,3 +139,27 @@ fn a_damaged_record_is_named_and_stops_no_other_check() {
     status.fails(1, "folder_unusable");
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
+
+#[test]
+fn a_replica_that_a_restored_directory_and_an_old_folder_have_forgotten_can_be_removed() {
+    let mut network = Network::start();
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    let [dead, forgotten] = [7102, 7112].map(|port| network.address(port));
+    network.kill("log-7102");
+    let replace = format!("admin replace-replica {dead} --new {forgotten} --wait-s");
+    network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+    network.start_node("log-7112");
+    network.say(&format!("{replace} 60")).ok();
+
+    ["log-7100", "log-7101", "log-7112"].iter().for_each(|name| network.kill(name));
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    ["log-7100", "log-7101"].iter().for_each(|name| network.start_node(name));
+    let both_serve = || ["log-7100", "log-7101"].map(|name| network.log_of(name).matches("serving").count()) == [2, 2];
+    eventually("the others wait for it", || both_serve().then_some(()).ok_or(()));
+    network.say(&format!("admin remove-replica {forgotten} --force")).ok();
+    network.say(&format!("admin remove-replica {dead}")).ok();
+    assert!(!network.await_status("log-0").contains(&forgotten));
+}
