@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 
 use crate::common::{Network, Ran, echo_service, eventually, own_ip};
-use crate::{REPORTER, Running, agrees_with_the_log, audit, noise};
+use crate::{REPORTER, Running, agrees_with_the_log, noise};
 
 pub const PIECE_BYTES: usize = 32_640;
 
@@ -39,15 +39,17 @@ impl Bureau {
         fs::read(self.network.path("inbox").join(rest.split([',', '\n']).next().unwrap())).unwrap()
     }
 
-    /// Waits until the one upload under way has this many more pieces in the inbox.
+    /// The pieces that the inbox has of the one upload under way.
+    fn held(&self) -> Option<usize> {
+        let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
+        Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
+    }
+
+    /// Waits until it has this many more.
     #[track_caller]
     pub fn await_pieces(&self, more: usize) {
-        let held = || {
-            let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
-            Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
-        };
-        let wanted = held().unwrap_or(0) + more;
-        eventually("more pieces", || held().filter(|held| *held >= wanted).ok_or(wanted));
+        let wanted = self.held().unwrap_or(0) + more;
+        eventually("more pieces", || self.held().filter(|held| *held >= wanted).ok_or(wanted));
     }
 }
 
@@ -101,6 +103,7 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     sending.says("Resuming");
     bureau.await_pieces(20);
     drop(sending);
+    let lacking = bytes.len() - bureau.held().unwrap() * PIECE_BYTES;
 
     let sending = bureau.send("film", "leak");
     sending.says("Resuming");
@@ -114,8 +117,11 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     let ran = sending.wait();
     assert!(bureau.stored(&ran) == bytes);
 
-    let (verdicts, _) = audit(&bureau.network, "leak");
-    assert!(verdicts.len() < bytes.len() / PIECE_BYTES * 5 / 4, "it did not resume: {} receipts", verdicts.len());
+    // Receipts would be no measure, since one cell that is lost early makes a hundred more. To begin again at any of
+    // the three breaks would cost at least 40 pieces.
+    let proved_mb = ran.out.rsplit_once(" Proved and saved (").unwrap().1.split_once(" MB)").unwrap().0;
+    let repeated = proved_mb.parse::<f64>().unwrap() * 1e6 - lacking as f64;
+    assert!(repeated < 40.0 * PIECE_BYTES as f64, "it did not resume: {repeated} bytes were sent again");
     assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
     assert!(number_before(&ran, " more have no known verdict").unwrap() > 0, "{ran:?}");
     ran.fails(1, "delivered, but not all of it is Proved and saved");
