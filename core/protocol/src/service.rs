@@ -227,6 +227,8 @@ pub enum Failure {
         "what answered is not the inbox; it may be a forwarder whose inbox is down, or a program that the bureau must list with `protocol = \"custom\"`"
     )]
     NotTheInbox,
+    #[error("the bureau serves nobody until it has read the directory again; try again shortly")]
+    NoDirectory,
 }
 
 #[cfg(test)]

@@ -276,8 +276,7 @@ impl Reception {
             };
         }
         let failure = match request {
-            // She takes this as "not delivered, try again". The cause reaches her with the refused lease.
-            _ if !leases::knows_roster(directory, now) => Failure::Busy,
+            _ if !leases::knows_roster(directory, now) => Failure::NoDirectory,
             Some((request, _)) => return Some(Errand::Serve { asker, client, request }),
             None => Failure::Malformed,
         };

@@ -226,7 +226,18 @@ fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
     match cause {
         StreamError::Endpoint(Failure::Unlisted { .. }) => ReplyError::ConnectionNotAllowed,
         StreamError::Endpoint(Failure::Unreachable) => ReplyError::ConnectionRefused,
-        StreamError::Carrier(_) => ReplyError::NetworkUnreachable,
+        StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => ReplyError::NetworkUnreachable,
         _ => ReplyError::GeneralFailure,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bureau_without_the_directory_is_not_taken_for_one_with_too_many_connections() {
+        let code = |failure| socks_code(&StreamError::Endpoint(failure)).as_u8();
+        assert_eq!([Failure::Busy, Failure::NoDirectory].map(code), [1, 3]);
     }
 }

@@ -146,7 +146,7 @@ fn advice(reporter: &Reporter, reason: Reason) -> Option<String> {
 /// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
 fn fate(failure: &Failure) -> (&'static str, &'static str) {
     match failure {
-        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => {
+        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy | Failure::NoDirectory => {
             ("not_delivered", "not delivered")
         }
         Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox | Failure::StreamGone => {

@@ -173,7 +173,7 @@ impl<C: Carrier> Stream<C> {
             match self.step(Step::Exchange(exchange.clone())).await {
                 Ok(Reply::Slice(slice)) => return Ok((exchange.number, slice)),
                 Ok(_) => return Err(StreamError::Garbled),
-                Err(StreamError::Endpoint(Failure::Busy)) => {}
+                Err(StreamError::Endpoint(Failure::Busy | Failure::NoDirectory)) => {}
                 Err(error) => return Err(error),
             }
             sleep(BUSY_WAIT).await;
