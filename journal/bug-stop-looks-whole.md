@@ -13,3 +13,6 @@ Case: `transfer/stop-looks-whole`.
 **Tests.** `a_connection_that_is_cut_as_it_opens_never_ends_in_good_order`.
 
 **Cost.** None.
+
+**Also.** A signal hushes the client before the proxy hears of it, so a connection in between got a refusal and an orderly end, and that test failed now and then.
+It is reset too. The test is `a_connection_is_reset_if_the_client_stops_before_the_proxy_does`.

@@ -1,11 +1,15 @@
 //! What a reporter, her program and a service are told when something is cut short.
 
 use std::fs;
+use std::future::pending;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
+use alibi_base::Home;
+use alibi_client::transfer::{Line, proxy};
+use alibi_client::{Client, Reporter, Settings};
 use rustix::process::Signal;
 
 use crate::bureaus::add_endpoint;
@@ -54,6 +58,20 @@ fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
     eventually("the proxy stops listening", || TcpStream::connect(&address).err().ok_or(()));
     network.signal(ENDPOINT, Signal::CONT);
     programs.into_iter().for_each(|program| assert_eq!(how_it_ends(program), Err(ErrorKind::ConnectionReset)));
+}
+
+/// A signal's handler hushes the client before the proxy hears of it.
+#[test]
+fn a_connection_is_reset_if_the_client_stops_before_the_proxy_does() {
+    let ((network, _desk), runtime) = (with_desk(), tokio::runtime::Runtime::new().unwrap());
+    network.join(REPORTER);
+    let reporter = Reporter::open(Home::new(network.path(REPORTER))).unwrap();
+    let client = Client::start(&reporter, reporter.profile(Settings::default(), None).unwrap()).unwrap();
+    client.hush();
+    let listener = runtime.block_on(proxy::listen(([127, 0, 0, 1], 0).into())).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    runtime.spawn(async { proxy::serve(listener, Vec::new(), &Line::new(client), pending::<()>(), drop).await });
+    assert_eq!(how_it_ends(opening(&address, b"")), Err(ErrorKind::ConnectionReset));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::NoReply;
+use crate::{NoReply, Refusal};
 use alibi_base::BadInput;
 use alibi_protocol::service::Failure;
 use alibi_stream::{Guests, Program, Stranger, Stream, StreamError};
@@ -126,6 +126,8 @@ async fn attend(
         Ok(Some(opened)) => opened,
         Ok(None) => return Ok(()),
         Err(_) if stopping.has_changed().is_err() => return Ok(()),
+        // A signal hushes the client before the proxy hears of it.
+        Err(Complaint::Refused { cause: StreamError::Carrier(NoReply::Refused(Refusal::Closed)), .. }) => return Ok(()),
         Err(complaint) => {
             program.turn_away().await;
             return Err(complaint);
