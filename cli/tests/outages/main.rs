@@ -195,40 +195,17 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
         network.join(reporter);
         network.send(reporter, "harbour", "before").ok();
     }
-    let time = |reporter: &String| {
+    switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
+    switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
+    let send = |reporter: &String| {
         let start = Instant::now();
         network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
-        start.elapsed()
+        assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
     };
-    let slowest_at_once = || {
-        std::thread::scope(|scope| {
-            let sending = Vec::from_iter(reporters.iter().map(|reporter| scope.spawn(|| time(reporter))));
-            sending.into_iter().map(|it| it.join().unwrap()).max().unwrap()
-        })
-    };
-    let cut_anew = || {
-        switch.heal();
-        network.await_status("2 endpoints");
-        switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
-        switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
-    };
-    let limit = Duration::from_secs(3);
-
-    // Before the instance has found out for itself: one by one, and then all at once.
-    for reporter in &reporters {
-        cut_anew();
-        let took = time(reporter);
-        assert!(took < limit, "{took:?}");
-    }
-    switch.heal();
-    network.await_status("2 endpoints");
-    // Each sets its time-outs by its first round trips, so on a machine that eight overload they wait in proportion.
-    let uncut = slowest_at_once();
-    cut_anew();
-    let took = slowest_at_once();
-    assert!(took < limit.max(10 * uncut), "{took:?}, and {uncut:?} with no cut");
-
-    // And after.
-    std::thread::sleep(Duration::from_secs(7).saturating_sub(took));
-    reporters.iter().map(time).for_each(|took| assert!(took < limit, "{took:?}"));
+    // Both before the instance has found out for itself, and after.
+    std::thread::scope(|scope| {
+        reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));
+        std::thread::sleep(Duration::from_secs(7));
+    });
+    reporters.iter().for_each(send);
 }
