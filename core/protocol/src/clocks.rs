@@ -11,14 +11,24 @@ use serde::{Deserialize, Serialize};
 pub struct ClockId(pub [u8; 8]);
 
 impl ClockId {
+    /// The bytes that all names of one clock share.
+    const LASTING: usize = 4;
+
     /// Clones and containers share a `boot`, but not a clock.
     pub fn new(node: &PublicKey, boot: &str) -> Self {
         Self(*Hash::of("alibi clock 1", &(node, boot)).0.first_chunk().expect("a hash is longer"))
     }
 
-    /// The name that an endpoint gives its own clock once it has found that it stopped.
-    pub fn after_stop(self) -> Self {
-        Self::new(&PublicKey(Hash::of_parts(&[&self.0]).0), "")
+    /// Another name for the same clock. An endpoint keeps one only while it knows that its clock has not stopped.
+    pub fn renamed(mut self, salt: u64) -> Self {
+        let new = Hash::of("alibi clock's name 1", &(self, salt));
+        self.0[Self::LASTING..].copy_from_slice(&new.0[Self::LASTING..size_of::<Self>()]);
+        self
+    }
+
+    /// Whether they name one clock, which may have stopped between the two names.
+    pub fn is_same_clock(self, other: Self) -> bool {
+        self.0[..Self::LASTING] == other.0[..Self::LASTING]
     }
 }
 

@@ -51,6 +51,10 @@ impl Comparison {
             (self.reading.as_micros() as i64, (raw_us(now) - raw_us(self.sent)).abs() / DRIFT_PART + 2);
         [reading_us - raw_us(self.arrived) - drift_us, reading_us - raw_us(self.sent) + drift_us]
     }
+
+    fn has_gained_on(&self, earlier: &Self) -> bool {
+        self.bracket_us(self.arrived)[0] > earlier.bracket_us(self.arrived)[1] + LEAST_STOP_US
+    }
 }
 
 fn raw_us(stamp: Stamp) -> i64 {
@@ -68,6 +72,8 @@ struct Known {
     is_steady: bool,
     replicas: Vec<PublicKey>,
     heard: BTreeMap<PublicKey, Heard>,
+    /// Those that had shown no gain when a stop was found, until they answer again.
+    set_aside: BTreeMap<PublicKey, Heard>,
     /// When each replica last answered, if only to refuse.
     reached: BTreeMap<PublicKey, Stamp>,
     /// When the latest round of calls began, and the first since a stall.
@@ -144,8 +150,8 @@ impl Known {
     }
 
     fn stop(&mut self, now: Stamp) {
-        (self.own, self.stopped, self.until) = (self.own.after_stop(), Some(now), Some(now));
-        self.heard.retain(|_, it| it.gained.take().is_some());
+        (self.own, self.stopped, self.until) = (self.own.renamed(0), Some(now), Some(now));
+        self.set_aside.extend(self.heard.extract_if(.., |_, it| it.gained.take().is_none()));
         self.heard.values_mut().for_each(|it| it.limit.lowest = it.latest);
     }
 }
@@ -177,6 +183,11 @@ impl Clocks {
         Self(Arc::new(Known { own, ..Known::default() }.into()))
     }
 
+    /// For a new process, which cannot know whether this clock has stopped since an earlier one named it.
+    pub fn starting(own: ClockId) -> Self {
+        Self::new(own.renamed(rand::random()))
+    }
+
     /// Takes word that these replicas are being called, and whether this endpoint is listed as steady.
     pub fn begin_round(&self, replicas: Vec<PublicKey>, is_steady: bool, now: Stamp) {
         let mut known = self.0.lock();
@@ -197,7 +208,9 @@ impl Clocks {
         if known.stopped.is_some_and(|found| answer.sent < found) {
             return;
         }
-        let [least_us, most_us] = answer.bracket_us(answer.arrived);
+        // A clock that shows none across that stop can speak against the next gain at once. Any other starts anew.
+        let has_kept_time = |it: &Heard| it.ceiling.clock == answer.clock && !answer.has_gained_on(&it.ceiling);
+        known.heard.extend(known.set_aside.remove_entry(&replica).filter(|(_, it)| has_kept_time(it)));
         let limit = Limit { lowest: answer, leeway_us: LEEWAY_US };
         let mut heard = Heard { latest: answer, ceiling: answer, since: answer.arrived, gained: None, limit };
         if let Some(&Heard { latest, ceiling, since, gained, limit }) = known.heard.get(&replica) {
@@ -207,9 +220,9 @@ impl Clocks {
             let is_same = ceiling.clock == answer.clock;
             // A new boot's clock was at zero no sooner than the old one was last read.
             let earlier = if is_same { ceiling } else { Comparison { reading: Duration::ZERO, ..latest } };
-            let [_, ceiling_us] = earlier.bracket_us(answer.arrived);
+            let [ceiling_us, most_us] = [earlier, answer].map(|it| it.bracket_us(answer.arrived)[1]);
             (heard.since, heard.gained) = (if is_same { since } else { heard.since }, gained);
-            if least_us > ceiling_us + LEAST_STOP_US {
+            if answer.has_gained_on(&earlier) {
                 heard.gained = (!known.is_steady).then_some(answer.arrived);
             } else if is_same && ceiling_us < most_us && answer.sent < ceiling.sent + KEPT {
                 heard.ceiling = ceiling;
@@ -247,7 +260,8 @@ impl Clocks {
         Check { stopped: known.stopped, until: known.awaits_majority(now).then(|| known.until.unwrap_or_default()) }
     }
 
-    /// What a welcome says. `None` until a replica has answered, and again after a suspend, which the raw clock misses.
+    /// What a welcome says. `None` until a replica has answered, or a majority while one is in reach, since a minority may
+    /// have stopped. That begins again after a stop, and after a suspend, which the raw clock misses.
     pub fn leads(&self, now: Stamp) -> Option<Leads> {
         let lead = |clock, [least_us, most_us]: [i64; 2]| Lead {
             clock,
@@ -258,12 +272,15 @@ impl Clocks {
         let latest = || known.heard.values().filter(|it| !now.slept_since(it.latest.sent));
         let newest = latest().map(|it| it.latest.sent).max()?;
         // A clock may have stood still since it was read. One that alone is silent would only make her position older.
-        let replicas =
-            latest().filter(|it| newest < it.latest.sent + PATIENCE).map(|Heard { latest, limit, .. }| {
-                let most_us = latest.bracket_us(now)[1];
-                let most_us = if known.gives_leeway() { most_us.max(limit.lead_us(now)) } else { most_us };
-                lead(latest.clock, [latest.reading.as_micros() as i64 - raw_us(now), most_us])
-            });
+        let named = || latest().filter(|it| newest < it.latest.sent + PATIENCE);
+        if 2 * named().count() <= known.replicas.len() && known.awaits_majority(now) {
+            return None;
+        }
+        let replicas = named().map(|Heard { latest, limit, .. }| {
+            let most_us = latest.bracket_us(now)[1];
+            let most_us = if known.gives_leeway() { most_us.max(limit.lead_us(now)) } else { most_us };
+            lead(latest.clock, [latest.reading.as_micros() as i64 - raw_us(now), most_us])
+        });
         Some(Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(replicas)))
     }
 }
@@ -410,6 +427,39 @@ mod tests {
         }
     }
 
+    /// The first is fast and beside it, so it gains again before the others have answered twice.
+    #[test]
+    fn a_fast_clock_that_answers_first_ends_circuits_once_after_a_start_and_once_as_it_passes_its_leeway() {
+        let (clocks, mut stops) = (Clocks::new(ClockId::default()), Vec::new());
+        for ms in (0..300_000).step_by(100) {
+            clocks.begin_round(REPLICAS.into(), false, at(ms));
+            clocks.hear(REPLICAS[0], Comparison { arrived: at(ms + 1), ..after_a_stop(0, ms, ms / 20) });
+            (1..3).for_each(|replica| clocks.hear(REPLICAS[replica], answer(replica, ms)));
+            stops.extend(clocks.check(at(ms + 50)).stopped.map(|found| found.raw_ns / 1_000_000_000));
+        }
+        stops.dedup();
+        assert_eq!((stops, clocks.check(at(300_000)).until), (vec![2, 203], Some(at(299_900))));
+    }
+
+    #[test]
+    fn after_a_stop_no_welcome_names_a_minority_while_a_majority_is_in_reach() {
+        for (replicas, named) in [(&[0, 1][..], [2, 2]), (&[0], [0, 1])] {
+            let clocks = following(false);
+            let named_by = |ms: std::ops::Range<u64>| {
+                ms.clone().step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
+                run(&clocks, ms.clone(), replicas, |_, _| 70_000);
+                clocks.leads(at(ms.end)).map_or(0, |leads| leads.all().len() - 1)
+            };
+            assert_eq!([named_by(1_000..1_200), named_by(1_200..3_200)], named);
+        }
+    }
+
+    #[test]
+    fn each_start_gives_the_same_clock_a_new_name() {
+        let [one, other] = [(); 2].map(|()| Clocks::starting(ClockId([1; 8])).0.lock().own);
+        assert!(one != other && one.is_same_clock(other));
+    }
+
     #[test]
     fn a_replica_that_stopped_with_it_hides_no_stop_whether_or_not_the_third_answers() {
         let stop = |replica, _| 500 * u64::from(replica != 0);
@@ -427,7 +477,11 @@ mod tests {
             for ms in (1_000..400_000).step_by(100) {
                 let lost_ms = ms / every_ms * pause_ms;
                 let stopped = run(&clocks, ms..ms + 1, &[0, 1, 2], |it, _| lost_ms * u64::from(it == 2)).stopped;
-                let Lead { least_ms, doubt_ms, .. } = *clocks.leads(at(ms + 40)).unwrap().all().last().unwrap();
+                let Some(leads) = clocks.leads(at(ms + 40)) else {
+                    assert_eq!(stopped, Some(at(ms + 40)), "no circuit opens until the next round");
+                    continue;
+                };
+                let Lead { least_ms, doubt_ms, .. } = *leads.all().last().unwrap();
                 // She allows for drift, and no call shows less than its own length.
                 let (most_ms, drift_ms) = (least_ms + i64::from(doubt_ms), ms as i64 / DRIFT_PART);
                 told = (stopped, (most_ms - drift_ms).min(if stopped == told.0 { told.1 } else { i64::MAX }));

@@ -117,7 +117,7 @@ impl Sighting {
 pub struct Floors {
     /// Those of the latest word. The endpoint's own comes first.
     clocks: Vec<(ClockId, i64)>,
-    /// Replicas that only earlier words named. They serve at an endpoint that is cut off from all of the others.
+    /// Replicas that only earlier words named. They serve where too few of those are known.
     spares: Vec<(ClockId, i64)>,
     /// A date that is right shows a stop of all those clocks together. This is a guess at any endpoint's.
     any_date_ms: i64,
@@ -138,15 +138,20 @@ impl Floors {
         self.dates.iter().filter(|(known, _)| *known == endpoint).fold(self.any_date_ms, |ms, it| ms.max(it.1))
     }
 
-    /// At least the time since that moment, if any clock that both name has run since. `None` if they name none alike,
-    /// or those have all gone back, as a machine's does when it is put back to an earlier state.
+    /// At least the time since that moment, unless most of the replicas have stopped since or are out of the endpoint's reach.
+    /// `None` if too few clocks are in both, or those have all gone back, as a machine's does when it is put back to an
+    /// earlier state.
     pub(crate) fn age(&self, told: Told<'_>) -> Option<Duration> {
-        let gone_ms = |floors: &[(ClockId, i64)]| {
-            let floor_ms = |clock| floors.iter().find(|(known, _)| *known == clock).map(|&(_, ms)| ms);
-            told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(floor_ms(clock)?))).max()
+        let gone_ms = |spares: &[(ClockId, i64)]| {
+            let floor = |clock: ClockId| self.clocks.iter().chain(spares).find(|(known, _)| known.is_same_clock(clock));
+            let (own, replicas) = told.leads.all().split_first()?;
+            // One of those has run: the endpoint's own if it has kept its name, or else one in any majority.
+            let has_run = floor(own.clock).is_some_and(|(known, _)| *known == own.clock)
+                || 2 * replicas.iter().filter_map(|lead| floor(lead.clock)).count() > replicas.len();
+            let gone_ms = told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(floor(clock)?.1)));
+            gone_ms.max().filter(|_| has_run)
         };
-        let gone_ms =
-            gone_ms(&self.clocks).or_else(|| gone_ms(&self.spares)).filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
+        let gone_ms = gone_ms(&[]).or_else(|| gone_ms(&self.spares)).filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
         let by_date_ms = (told.date.as_millis() as i64).saturating_sub(self.date_of(told.endpoint));
         let gone_ms = gone_ms.max(by_date_ms);
         Some(Duration::from_millis(gone_ms.saturating_add(gone_ms / DRIFT_PART + 1).try_into().unwrap_or(0)))

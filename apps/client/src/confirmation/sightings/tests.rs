@@ -38,6 +38,8 @@ struct World {
     erred_alike: bool,
     /// Whether the first bureau and the first replica are cut off from the rest.
     is_split: bool,
+    /// How often the bureaus' processes have been restarted.
+    starts: u64,
 }
 
 struct Confirmed {
@@ -83,9 +85,16 @@ impl World {
         self.machines[machine] = Machine { origin_ms: self.true_ms, boot: self.machines[machine].boot + 1 };
     }
 
+    /// A bureau renames its clock after each stop.
+    fn name(&self, index: usize) -> ClockId {
+        let Machine { origin_ms, boot } = self.machines[index];
+        let clock = ClockId::new(&PublicKey([index as u8; 32]), &boot.to_string());
+        if index < BUREAUS { clock.renamed(origin_ms as u64 + self.starts) } else { clock }
+    }
+
     fn hear(&mut self, bureau: usize, take: impl FnOnce(Told<'_>)) {
         let lead = |index: usize| Lead {
-            clock: ClockId::new(&PublicKey([index as u8; 32]), &self.machines[index].boot.to_string()),
+            clock: self.name(index),
             least_ms: self.machines[bureau].origin_ms - self.machines[index].origin_ms - 20,
             doubt_ms: 50,
         };
@@ -171,14 +180,18 @@ impl World {
 }
 
 impl Confirmed {
-    /// Whether `docs/proof.md` promises anything: not if every clock that is common to both words has stopped since she confirmed.
+    /// Whether `docs/proof.md` promises anything: not if every clock that is common to both words has stopped since she confirmed,
+    /// and most of the replicas' among them.
     fn is_covered(&self, bureau: usize, now: &World) -> bool {
         let (heard, then) = self.world.heard;
         let mut common = (BUREAUS..MACHINES)
             .chain((heard == bureau).then_some(bureau))
             .filter(|&index| then[index].boot == now.machines[index].boot)
             .peekable();
-        common.peek().is_none() || common.any(|index| self.world.machines[index] == now.machines[index])
+        let has_run = |index: usize| self.world.machines[index] == now.machines[index];
+        let has_stopped =
+            |&index: &usize| self.world.machines[index].boot == now.machines[index].boot && !has_run(index);
+        common.peek().is_none() || common.any(has_run) || (BUREAUS..MACHINES).filter(has_stopped).count() < 2
     }
 }
 
@@ -224,7 +237,7 @@ fn a_refusal_and_one_more_confirmation_let_her_send_whatever_the_dates_are() {
     }
 }
 
-/// But she cannot know that every machine whose clock she heard has restarted, or that two dates which agreed were both wrong.
+/// But she cannot know that the bureau's clock and most replicas' have new names since she heard them, or that two dates which agreed were both wrong.
 #[test]
 fn once_dates_are_right_one_confirmation_lets_her_send() {
     let (mut random, mut tried) = (StdRng::seed_from_u64(4), 0);
@@ -232,8 +245,8 @@ fn once_dates_are_right_one_confirmation_lets_her_send() {
         let (mut world, bureau) = (World::after_a_history(&mut random), case % BUREAUS);
         (world.error_ms, world.errors_ms) = Default::default();
         let (heard, then) = world.heard;
-        let mut known = (BUREAUS..MACHINES).chain((heard == bureau).then_some(bureau));
-        if world.erred_alike || known.all(|index| then[index].boot != world.machines[index].boot) {
+        let rebooted = (BUREAUS..MACHINES).filter(|&index| then[index].boot != world.machines[index].boot).count();
+        if world.erred_alike || rebooted > 1 && (heard != bureau || then[bureau] != world.machines[bureau]) {
             continue;
         }
         tried += 1;
@@ -243,13 +256,42 @@ fn once_dates_are_right_one_confirmation_lets_her_send() {
 }
 
 #[test]
-fn her_position_holds_while_one_clock_that_she_heard_runs_on_and_expires_with_the_last() {
-    for (rebooted, bureau, holds) in [(0..MACHINES - 1, 1, true), (1..MACHINES, 0, true), (1..MACHINES, 1, false)] {
+fn her_position_holds_while_her_bureaus_clock_or_most_replicas_run_on_and_expires_otherwise() {
+    for (rebooted, bureau, holds) in
+        [(0..MACHINES - 2, 1, true), (0..MACHINES - 1, 1, false), (1..MACHINES, 0, true), (1..MACHINES, 1, false)]
+    {
         let mut world = World::new();
         let confirmed = world.confirm(Some(0));
         rebooted.for_each(|machine| world.reboot(machine));
         assert_eq!(world.send(&confirmed, bureau).is_some(), holds);
     }
+}
+
+#[test]
+fn one_replica_that_was_paused_with_her_and_her_bureau_hides_no_pause_though_no_other_is_in_both_words() {
+    for were_rebooted in [false, true] {
+        let mut world = World::new();
+        world.hear(0, |_| {});
+        (world.is_split, world.true_ms) = (!were_rebooted, world.true_ms + 5_000);
+        let confirmed = world.confirm(Some(0));
+        world.is_split = false;
+        (BUREAUS + 1..MACHINES).filter(|_| were_rebooted).for_each(|replica| world.reboot(replica));
+        world.pause(HOUR_MS, &[0, BUREAUS]);
+        world.errors_ms[0] = -HOUR_MS;
+        let age = world.send(&confirmed, 0);
+        assert!(if were_rebooted { age.is_none() } else { age >= Some(time(HOUR_MS)) }, "{age:?}");
+    }
+}
+
+#[test]
+fn a_restarted_bureaus_clock_adds_to_the_age_and_alone_does_not_bound_it() {
+    let mut world = World::new();
+    let confirmed = world.confirm(Some(0));
+    world.pause(HOUR_MS, &Vec::from_iter(BUREAUS..MACHINES));
+    (world.starts, world.errors_ms[0]) = (1, -HOUR_MS);
+    assert!(world.clone().send(&confirmed, 0) >= Some(time(HOUR_MS)));
+    (BUREAUS..MACHINES).for_each(|replica| world.reboot(replica));
+    assert_eq!(world.send(&confirmed, 0), None);
 }
 
 #[test]
