@@ -65,7 +65,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
-            clocks: Clocks::new(ClockId::new(&identity.public(), &clock::boot_id()?)),
+            clocks: Clocks::starting(ClockId::new(&identity.public(), &clock::boot_id()?)),
             rounds: Default::default(),
             replicas: network.directory.clone().into(),
             registrar: Mutex::new(registrar),
