@@ -95,6 +95,13 @@ struct Heard {
     limit: Limit,
 }
 
+impl Heard {
+    /// Whether welcomes wait for it, once it is set aside.
+    fn is_awaited(&self, now: Stamp) -> bool {
+        now < self.latest.arrived + PATIENCE
+    }
+}
+
 /// The most that a clock may lead by. It rises only by drift until a stop is found, so no open circuit was told less.
 #[derive(Debug, Clone, Copy)]
 struct Limit {
@@ -208,9 +215,11 @@ impl Clocks {
         if known.stopped.is_some_and(|found| answer.sent < found) {
             return;
         }
-        // A clock that shows none across that stop can speak against the next gain at once. Any other starts anew.
+        // A clock that shows none across that stop can speak against the next gain at once. One that shows it starts anew,
+        // unless circuits may have opened without it.
         let has_kept_time = |it: &Heard| it.ceiling.clock == answer.clock && !answer.has_gained_on(&it.ceiling);
-        known.heard.extend(known.set_aside.remove_entry(&replica).filter(|(_, it)| has_kept_time(it)));
+        let aside = known.set_aside.remove_entry(&replica);
+        known.heard.extend(aside.filter(|(_, it)| has_kept_time(it) || !it.is_awaited(answer.arrived)));
         let limit = Limit { lowest: answer, leeway_us: LEEWAY_US };
         let mut heard = Heard { latest: answer, ceiling: answer, since: answer.arrived, gained: None, limit };
         if let Some(&Heard { latest, ceiling, since, gained, limit }) = known.heard.get(&replica) {
@@ -261,7 +270,7 @@ impl Clocks {
     }
 
     /// What a welcome says. `None` until a replica has answered, or a majority while one is in reach, since a minority may
-    /// have stopped. That begins again after a stop, and after a suspend, which the raw clock misses.
+    /// have stopped. So it is after a suspend, which the raw clock misses. After a stop it waits for all that it heard of late.
     pub fn leads(&self, now: Stamp) -> Option<Leads> {
         let lead = |clock, [least_us, most_us]: [i64; 2]| Lead {
             clock,
@@ -273,7 +282,8 @@ impl Clocks {
         let newest = latest().map(|it| it.latest.sent).max()?;
         // A clock may have stood still since it was read. One that alone is silent would only make her position older.
         let named = || latest().filter(|it| newest < it.latest.sent + PATIENCE);
-        if 2 * named().count() <= known.replicas.len() && known.awaits_majority(now) {
+        let lacks_majority = 2 * named().count() <= known.replicas.len() && known.awaits_majority(now);
+        if lacks_majority || known.set_aside.values().any(|it| it.is_awaited(now)) {
             return None;
         }
         let replicas = named().map(|Heard { latest, limit, .. }| {
@@ -442,8 +452,8 @@ mod tests {
     }
 
     #[test]
-    fn after_a_stop_no_welcome_names_a_minority_while_a_majority_is_in_reach() {
-        for (replicas, named) in [(&[0, 1][..], [2, 2]), (&[0], [0, 1])] {
+    fn after_a_stop_welcomes_wait_for_every_replica_and_no_circuit_outlasts_the_return_of_one_that_they_left_out() {
+        for (replicas, named) in [(&[0, 1, 2][..], [3, 3]), (&[0, 1], [0, 2]), (&[0], [0, 1])] {
             let clocks = following(false);
             let named_by = |ms: std::ops::Range<u64>| {
                 ms.clone().step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
@@ -451,6 +461,22 @@ mod tests {
                 clocks.leads(at(ms.end)).map_or(0, |leads| leads.all().len() - 1)
             };
             assert_eq!([named_by(1_000..1_200), named_by(1_200..3_200)], named);
+            let stopped = run(&clocks, 3_200..9_000, &[0, 1, 2], |_, _| 70_000).stopped;
+            assert_eq!(stopped.is_some_and(|found| at(3_200) < found && found < at(3_500)), replicas.len() < 3);
+            assert_eq!(clocks.leads(at(9_000)).unwrap().all().len(), 4);
+        }
+    }
+
+    #[test]
+    fn a_first_welcome_waits_for_a_majority_unless_none_is_in_reach() {
+        for (replicas, first_ms) in [(&[0, 1][..], 0), (&[0], 2_000)] {
+            let clocks = Clocks::new(ClockId::default());
+            let welcomes = |&ms: &u64| {
+                clocks.begin_round(REPLICAS.into(), false, at(ms));
+                run(&clocks, ms..ms + 1, replicas, |_, _| 0);
+                clocks.leads(at(ms + 40)).is_some()
+            };
+            assert_eq!((0..9_000).step_by(100).find(welcomes), Some(first_ms));
         }
     }
 
