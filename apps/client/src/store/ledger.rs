@@ -39,8 +39,8 @@ pub struct Ledger {
     values: Values,
     /// The files that the next rewrite replaces, each with its lock. Commits go to the last.
     held: Vec<(PathBuf, File)>,
-    /// The bytes that may still be appended. Zero after a failed write, whose remains would hide later commits.
-    room: usize,
+    /// The bytes until the next rewrite is due. `None` after a failed write, whose remains would hide later commits.
+    room: Option<usize>,
     /// What is left of the room that was set aside.
     reserve: u64,
 }
@@ -56,7 +56,7 @@ impl Ledger {
             program,
             values: Values::default(),
             held: Vec::new(),
-            room: 0,
+            room: None,
             reserve: 0,
         };
         // NFS locks only a file that is open for writing.
@@ -90,17 +90,18 @@ impl Ledger {
     /// Makes the changes durable. If that fails, the next commit includes them.
     pub fn commit(&mut self, mut changes: Changes) -> io::Result<()> {
         changes.retain(|key, value| value.as_ref() != self.values.get(key));
-        if changes.is_empty() && self.room > 0 {
+        if changes.is_empty() && self.room.is_some() {
             return Ok(());
         }
         let frame = frame(changes.iter().map(|(key, value)| (key, value.as_deref())));
         changes.into_iter().for_each(|(key, value)| apply(&mut self.values, key, value));
-        let room = std::mem::take(&mut self.room);
-        match self.held.last_mut().filter(|_| frame.len() < room) {
-            Some((_, file)) => {
+        // However long the file is: the room that was set aside is in it, and a full disk has none for another.
+        match self.held.last_mut().zip(self.room.take()) {
+            Some(((_, file), room)) => {
                 file.write_all(&frame)?;
                 file.sync_data()?;
-                (self.room, self.reserve) = (room - frame.len(), self.reserve.saturating_sub(frame.len() as u64));
+                self.room = Some(room.saturating_sub(frame.len()));
+                self.reserve = self.reserve.saturating_sub(frame.len() as u64);
                 Ok(())
             }
             None => self.rewrite(),
@@ -109,11 +110,11 @@ impl Ledger {
 
     /// Fails unless the disk has room for what payload may leave to write.
     pub fn reserve(&mut self) -> io::Result<()> {
+        if self.room == Some(0) {
+            self.rewrite()?;
+        }
         if let Some((_, file)) = self.held.last().filter(|_| self.reserve < RESERVE_BYTES / 2) {
-            match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
-                Ok(()) | Err(Errno::OPNOTSUPP) => self.reserve = RESERVE_BYTES,
-                Err(why) => return Err(why.into()),
-            }
+            self.reserve = set_aside(file)?;
         }
         Ok(())
     }
@@ -131,13 +132,23 @@ impl Ledger {
         let mut write = || {
             file.write_all(&[HEADER, &frame].concat())?;
             file.sync_data()?;
-            File::open(&self.folder)?.sync_all()
+            File::open(&self.folder)?.sync_all()?;
+            // A file that still takes commits gives way only to one that has its room.
+            if self.room.is_some() { set_aside(&file) } else { Ok(0) }
         };
         // A full disk must not gather a file for every attempt.
-        write().inspect_err(|_| drop(fs::remove_file(&path)))?;
-        (self.room, self.reserve) = (frame.len() + SLACK_BYTES, 0);
+        let reserve = write().inspect_err(|_| drop(fs::remove_file(&path)))?;
+        (self.room, self.reserve) = (Some(frame.len() + SLACK_BYTES), reserve);
         let replaced = std::mem::replace(&mut self.held, vec![(path, file)]);
         replaced.into_iter().try_for_each(|(path, _)| fs::remove_file(path))
+    }
+}
+
+/// Sets room aside after a file's end, and returns how much.
+fn set_aside(file: &File) -> io::Result<u64> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(RESERVE_BYTES),
+        Err(why) => Err(why.into()),
     }
 }
 

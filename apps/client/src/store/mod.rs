@@ -300,6 +300,32 @@ mod tests {
     }
 
     #[test]
+    fn a_long_ledger_that_cannot_be_written_anew_still_keeps_claims() {
+        let home = tempfile::tempdir().unwrap();
+        let [folder, moved] = ["state", "moved"].map(|name| home.path().join(name));
+        let (mut store, _) = open(&folder);
+        put(&store, Slot::Snapshot, Some(number(1)));
+        // As on a full disk, the open file can be added to, and no other can be made.
+        std::fs::rename(&folder, &moved).unwrap();
+        store.write(CLIENT, Slot::Contacts, Some(vec![0; 2 << 20]), true);
+        store.write(CLIENT, RUN, Some(vec![9]), true);
+        store.close().unwrap();
+        assert_eq!(peek(&moved, CLIENT, RUN).unwrap(), Some(vec![9]));
+        assert!(!store.is_writable());
+    }
+
+    #[test]
+    fn a_ledger_that_is_written_on_stays_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, _) = open(folder.path());
+        (0..20).for_each(|n| put(&store, RUN, Some(vec![n; 200_000])));
+        drop(store);
+        let files = ledger::open_all(folder.path(), false).unwrap();
+        assert!(files.len() == 1 && files[0].1.metadata().unwrap().len() < 2 << 20);
+        assert_eq!(peek(folder.path(), CLIENT, RUN).unwrap(), Some(vec![19; 200_000]));
+    }
+
+    #[test]
     fn an_unknown_format_is_an_error_and_the_file_stays() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("00.ledger");
