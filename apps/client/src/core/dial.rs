@@ -264,10 +264,12 @@ impl Dialer {
         })
     }
 
-    /// Why no circuit is open.
-    pub fn trouble(&self, ipv6_only: bool) -> Refusal {
+    /// Why no circuit is open, once she can tell. Silence leads her to a landmark, so one lost circuit must not pass for it.
+    pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
         let silence = if self.roll_call.is_answered() { Refusal::BureauSilent } else { Refusal::NoRelayAnswers };
-        self.out_of_reach(ipv6_only).or(self.trouble.clone()).unwrap_or(silence)
+        let trouble = self.out_of_reach(ipv6_only).or(self.trouble.clone()).unwrap_or(silence);
+        let is_silence = matches!(trouble, Refusal::BureauSilent | Refusal::NoRelayAnswers);
+        (!is_silence || self.roll_call.has_tried(now)).then_some(trouble)
     }
 }
 

@@ -109,7 +109,7 @@ impl Knock {
             self.outcome.get_or_insert(Err(if open.is_some() {
                 Refusal::NoLease
             } else {
-                self.dialer.trouble(self.ipv6_only)
+                self.dialer.trouble(self.ipv6_only, now).unwrap_or(Refusal::NoCircuit)
             }));
         } else if let Some(circuit) = open {
             if let Some(redemption) = self.redemption.filter(|_| turn.reached(self.ask_at)) {

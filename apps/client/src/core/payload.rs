@@ -82,7 +82,7 @@ impl Core {
             match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
-                    Some(self.dialer.trouble(self.link.is_ipv6()))
+                    self.dialer.trouble(self.link.is_ipv6(), turn.now)
                 }
                 refusal => Some(self.with_growth(refusal)),
             }
@@ -94,7 +94,8 @@ impl Core {
         if turn.shared.store_failing {
             return Err(Refusal::Storage);
         }
-        self.control().ok_or_else(|| self.dialer.trouble(self.link.is_ipv6()))?;
+        self.control()
+            .ok_or_else(|| self.dialer.trouble(self.link.is_ipv6(), turn.now).unwrap_or(Refusal::NoCircuit))?;
         let no_lease = || self.leases.trouble();
         if !self.leases.allow_payload(turn.now) {
             return Err(no_lease());

@@ -20,12 +20,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const FIRST_CALLED: usize = 12;
 /// If one link takes longer than this, there and back, a circuit's four will not open in time.
 const PROMPT: Duration = Duration::from_millis(600);
+/// From the first call until all have been called, and a circuit through one that answered has had time to open.
+const FAIR_TRY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct RollCall {
     /// The one that was called longest ago comes first.
     roll: Vec<Called>,
     calls: u32,
+    first_at: Option<Stamp>,
     next_at: Option<Stamp>,
     /// Whether a prompt answer has come since the call before the latest.
     prompt: [bool; 2],
@@ -49,6 +52,7 @@ impl RollCall {
             return;
         }
         if self.calls == 0 {
+            self.first_at = Some(turn.now);
             self.roll = volunteers.map(|(relay, is_last_resort)| Called::new(relay, is_last_resort, turn)).collect();
         }
         let strangers = match self.calls {
@@ -98,6 +102,11 @@ impl RollCall {
     /// Whether nothing suggests that the network is too slow for a circuit.
     pub fn is_clear(&self) -> bool {
         self.calls == 0 || self.prompt.contains(&true)
+    }
+
+    /// Whether it has gone on for long enough that silence means anything.
+    pub fn has_tried(&self, now: Stamp) -> bool {
+        self.first_at.is_some_and(|at| at + FAIR_TRY <= now)
     }
 
     pub fn is_answered(&self) -> bool {

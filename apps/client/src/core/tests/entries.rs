@@ -138,3 +138,24 @@ fn no_list_of_contacts_leads_her_to_the_cooperative() {
     sim.try_one();
     assert!(!sim.shown_to.contains(&LANDMARK));
 }
+
+#[test]
+fn a_circuit_that_is_lost_just_before_she_gives_up_is_no_reason_to_ask_a_landmark() {
+    for lost_ms in (4_000..10_000).step_by(100) {
+        for is_bureau in [false, true] {
+            let mut sim = Sim::new(lost_ms, |_| {});
+            sim.bureau.log_down = true;
+            let tag = sim.offer();
+            sim.run(Duration::from_millis(lost_ms));
+            let entries = Vec::from_iter(sim.core.circuits.iter().map(|circuit| circuit.relays[0]));
+            let is_lost = |&node: &usize| {
+                if is_bureau { node == ENDPOINT } else { entries.contains(&sim.bureau.listed[node].key) }
+            };
+            sim.dead = (0..=ENDPOINT).filter(is_lost).collect();
+            sim.run_s(7);
+            let cause = sim.history()[&tag].refused.clone().unwrap();
+            let is_false = cause == Refusal::NoRelayAnswers || cause == Refusal::BureauSilent && !is_bureau;
+            assert!(!is_false, "{cause:?} for a loss of {:?} at {lost_ms} ms", sim.dead);
+        }
+    }
+}
