@@ -20,7 +20,8 @@ fn reason(flaw: Flaw) -> Reason {
         Flaw::Lost | Flaw::Stopped => Reason::LostCell,
         Flaw::TimedOut | Flaw::Closed => Reason::TimedOut,
         Flaw::NoToken | Flaw::NoAck | Flaw::NoTrailer => Reason::MissingLegTime,
-        Flaw::Impossible => Reason::TooFast,
+        // No position makes a hold longer than the time around it, but a clock that stops does.
+        Flaw::Impossible => Reason::Suspended,
     }
 }
 

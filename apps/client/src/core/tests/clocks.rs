@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use alibi_base::{Stamp, codec};
 use alibi_proof::{Disc, Reason, Verdict};
+use alibi_records::snapshot::Kind;
 
 use super::growth::travelling;
 use super::history::Trip;
-use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim, place};
+use super::sim::{CLIENT, Detour, ENDPOINT, LANDMARK, LINK, Sim, place};
 use super::{RELAYS, RTT, ask_twice, working, working_with};
 use crate::confirmation::sightings::{Reading, Sighting};
 use crate::store::Slot;
@@ -759,4 +760,24 @@ fn a_position_expires_if_no_clock_that_she_heard_has_run_on() {
     assert_eq!(run_command(&mut sim, Duration::ZERO), Some(Refusal::Position(Expiry::Undated)));
     confirm(&mut sim, Duration::ZERO);
     assert_eq!(run_command(&mut sim, Duration::ZERO), None);
+}
+
+#[test]
+fn a_stop_within_the_first_stage_or_beyond_it_is_not_called_a_wrong_position() {
+    for stop in (1..30).map(ms) {
+        let mut sim = Sim::new(1, |_| {});
+        let Kind::Landmark { steady, .. } = &mut sim.bureau.listed[LANDMARK].kind else { unreachable!() };
+        *steady = true;
+        (sim.bureau.planned, sim.bureau.routes) = (sim.bureau.listed[..RELAYS].to_vec(), vec![[0, LANDMARK as u8, 2]]);
+        sim.run_s(2);
+        leave(&mut sim);
+        sim.stop_clocks(stop);
+        sim.run_s(10);
+        let verdict = sim.events.iter().find_map(|(_, event)| match event {
+            Event::Ended { verdict, .. } => Some(*verdict),
+            _ => None,
+        });
+        assert!(verdict == SUSPENDED || stop < RTT / 2 && verdict.unwrap().is_proved(), "{stop:?}: {verdict:?}");
+        assert!(sim.try_one().sent.is_some());
+    }
 }
