@@ -16,3 +16,8 @@ Holding every round trip that awaits its verdict against the count would bound t
 
 By reading: a round trip that a pause spoils puts no relay on her list of those to avoid, or of suspects. If one pause spoils enough to stop the circuit, that stop is treated as any other.
 It gives her entry one of the three strikes that it takes to be replaced, and may be reported once to the planners, where one circle's blame can only about halve a relay's circuits for some minutes.
+
+## A directory that kept changing its leader
+
+In the set-up of the first lead, the two replicas that ran held an election every few seconds, and five of eight new commands were refused a lease, in each of two runs.
+They were over 300 ms of round trip apart, and [the manual](../docs/replication.md) allows 200.
