@@ -9,6 +9,8 @@ Found by the independent test of 0.6.0's clients and connectors. Cases: `read-on
 **Fix.** `send` adds the words to any failure while its delivery is `not_sent`, and `send-file` to any before it has a circuit. For all three commands, a thread takes each signal that nothing listens for, prints the object and exits 1.
 That also covers the reading of standard input, the hashing of a large file and the search through a landmark. Listening earlier in each command was passed over, since those three block.
 
-**Tests.** `a_failure_before_the_client_runs_says_that_nothing_was_sent` and `a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object`. Each fails without the fix.
+The independent test of that found that a full output pipe then kept the command from ending (`stalled-output-ignores-kill`), and that the earliest objects lacked `delivery`. The signal now ends it after 2 s, and the field is noted first.
+
+**Tests.** `a_failure_before_the_client_runs_says_that_nothing_was_sent` and `a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object_unless_its_reader_has_stalled`. Each fails without the fix.
 
 **Cost.** One thread. Such a command now exits 1, where the signal ended it.

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
+use std::time::Duration;
 
 use signal_hook::iterator::Signals;
 use tokio::signal::unix::{SignalKind, signal};
@@ -25,16 +26,16 @@ static STOPS: LazyLock<Vec<SignalKind>> = LazyLock::new(|| {
 pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
     let mut streams = STOPS.iter().map(|&kind| signal(kind)).collect::<Result<Vec<_>, _>>()?;
     IS_FATAL.store(false, Ordering::SeqCst);
-    end_after(|| ())?;
+    end_after(Duration::ZERO, || ())?;
     Ok(std::future::poll_fn(move |context| {
         let is_ready = streams.iter_mut().any(|stream| stream.poll_recv(context).is_ready());
         if is_ready || HAS_COME.load(Ordering::SeqCst) { Poll::Ready(()) } else { Poll::Pending }
     }))
 }
 
-/// Runs `last_words` before a signal that nothing listens for ends the process, whatever the command is waiting for.
-/// Only the first call counts.
-pub fn end_after(last_words: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+/// Gives `last_words` some time before a signal that nothing listens for ends the process, whatever either is waiting
+/// for. Only the first call counts.
+pub fn end_after(time: Duration, last_words: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
     if IS_WATCHED.swap(true, Ordering::SeqCst) {
         return Ok(());
     }
@@ -46,7 +47,8 @@ pub fn end_after(last_words: impl FnOnce() + Send + 'static) -> std::io::Result<
         // It is noted first, so a command that starts to listen just then sends nothing.
         let mut noted = signals.forever().inspect(|_| HAS_COME.store(true, Ordering::SeqCst));
         if let Some(signal) = noted.find(|_| IS_FATAL.load(Ordering::SeqCst)) {
-            last_words();
+            std::thread::spawn(last_words);
+            std::thread::sleep(time);
             signal_hook::low_level::emulate_default_handler(signal).ok();
         }
     });

@@ -1,14 +1,17 @@
 //! What a reporter's commands tell another program.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ChildStdin, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::REPORTER;
-use crate::common::FAR;
+use crate::common::{FAR, eventually};
 use crate::files::Bureau;
 
 /// Runs a command, checks its exit code and these fields, and returns all that it printed.
@@ -52,25 +55,38 @@ fn each_command_prints_one_object_whatever_happens() {
     assert!(refused["problem"].as_str().unwrap().contains("you are in FR"));
 }
 
+/// Starts a command with a pipe that stays open as its input, and asks it to end once it has read its options.
+fn stopped(bureau: &Bureau, arguments: &[&str], output: Stdio) -> (Child, ChildStdin) {
+    let mut command = bureau.network.command(&[arguments, &["--home", REPORTER, "--never", FAR, "--json"]].concat());
+    let mut child = command.stdin(Stdio::piped()).stdout(output).stderr(Stdio::piped()).spawn().unwrap();
+    let remark = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(remark.starts_with("The policy is read as"), "{remark}");
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    let input = child.stdin.take().unwrap();
+    (child, input)
+}
+
 /// Each is stopped while it reads a pipe, or waits for a circuit through relays that are paused.
 #[test]
-fn a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object() {
+fn a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object_unless_its_reader_has_stalled() {
     let bureau = Bureau::start();
     fs::write(bureau.network.path("bytes"), "hello").unwrap();
     let volunteers = bureau.network.names().into_iter().filter(|name| name.starts_with("volunteer"));
     volunteers.for_each(|name| bureau.network.signal(&name, Signal::STOP));
     for arguments in [&["send"][..], &["send-file", "bytes"], &["doctor"]] {
-        let mut command =
-            bureau.network.command(&[arguments, &["--home", REPORTER, "--never", FAR, "--json"]].concat());
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        let _open = child.stdin.take();
-        let mut remarks = BufReader::new(child.stderr.take().unwrap()).lines();
-        assert!(remarks.next().unwrap().unwrap().starts_with("The policy is read as"));
-        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        let (child, _input) = stopped(&bureau, arguments, Stdio::piped());
         let ran = child.wait_with_output().unwrap();
         let told: Value = serde_json::from_slice(&ran.stdout).unwrap_or_else(|why| panic!("{why}: {ran:?}"));
         assert_eq!((ran.status.code(), &told["error"]), (Some(1), &json!("nothing was sent: interrupted")));
     }
+
+    let (mut full, _unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0; 4096]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let (mut child, _input) = stopped(&bureau, &["send"], OwnedFd::from(full).into());
+    let status = eventually("it to end", || child.try_wait().unwrap().ok_or(()));
+    assert_eq!(status.signal(), Some(Signal::TERM.as_raw()));
 }
 
 #[test]

@@ -2,12 +2,15 @@
 
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
 /// Nothing listens for a signal only while no payload can have left.
 const INTERRUPTED: &str = "nothing was sent: interrupted";
+/// How long a reader that has stalled may keep an interrupted command from ending.
+const OUTPUT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Clone)]
 pub struct Json {
@@ -31,7 +34,7 @@ impl Json {
     /// Runs the command, and prints what it noted, with its outcome or its interruption.
     pub fn around(&self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
         let json = self.clone();
-        crate::signals::end_after(move || {
+        crate::signals::end_after(OUTPUT_PATIENCE, move || {
             // The lock keeps the command from telling another outcome.
             let mut fields = json.fields.lock();
             if !fields.contains_key("ok") {

@@ -120,7 +120,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Position(asked) => setup::position(asked),
         Command::Confirm(asked) => setup::confirm(&asked),
         Command::Settings(asked) => setup::settings(asked),
-        Command::Send(asked) => asked.json.around(|| block_on(send::run(&asked))),
+        Command::Send(asked) => send::run(&asked),
         Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),
         Command::Doctor(asked) => asked.json.around(|| block_on(doctor::run(&asked))),

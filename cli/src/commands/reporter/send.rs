@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
 use super::json::Json;
-use super::{SessionArgs, message, nothing_sent};
+use super::{SessionArgs, block_on, message, nothing_sent};
 
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
@@ -28,14 +28,16 @@ pub struct Send {
     #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
-    pub json: Json,
+    json: Json,
 }
 
 /// Writes the reply to standard output, and what became of the message to standard error.
-pub async fn run(asked: &Send) -> anyhow::Result<ExitCode> {
+pub fn run(asked: &Send) -> anyhow::Result<ExitCode> {
     asked.json.note(json!({ "delivery": "not_sent", "saved": false }));
-    let outcome = prepare_and_send(asked).await;
-    if asked.json.says("delivery", "not_sent") { outcome.map_err(nothing_sent) } else { outcome }
+    asked.json.around(|| {
+        let outcome = block_on(prepare_and_send(asked));
+        if asked.json.says("delivery", "not_sent") { outcome.map_err(nothing_sent) } else { outcome }
+    })
 }
 
 async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
