@@ -18,6 +18,7 @@ mod restoring;
 mod retention;
 mod session;
 mod status;
+mod strays;
 mod unfinished;
 
 pub use folder::Folder;

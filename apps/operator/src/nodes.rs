@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use alibi_base::{BadInput, Hash, Home, Identity, Peer, files};
+use alibi_directory::View;
+use alibi_log::Started;
 use alibi_proof::{Disc, Point};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{DirectoryReplica, Network};
@@ -13,6 +15,7 @@ use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
 use crate::layout::{check_family, registry_of};
 use crate::session::{Change, find};
+use crate::strays::taken_back;
 use crate::unfinished::Unfinished;
 use crate::{Folder, Layout, Session};
 
@@ -162,7 +165,7 @@ impl Folder {
 impl Session {
     /// Enrols a layout's nodes in the running network, and `tell`s their homes.
     ///
-    /// Its one shard may be `instead_of` one that has never started.
+    /// Its one shard may be `instead_of` one that has never started, or one that the directory has forgotten, which has its homes.
     pub async fn add(
         &self,
         layout: &Layout,
@@ -175,7 +178,14 @@ impl Session {
         let one_shard = instead_of.is_none() || layout.log_shards.len() == 1;
         ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));
         let folder = self.folder.lock()?;
-        self.present_keys().await?;
+        let (_, view) = self.present_keys().await?;
+        let strays = if layout.log_shards.is_empty() { Started::new() } else { self.strays(&view.roster).await };
+        let next = instead_of.unwrap_or(view.roster.log_shards());
+        if let Some(replicas) = taken_back(&strays, next, layout)? {
+            let is_missing = |view: &View| view.roster.log_shards() == next;
+            let change = |view: &View| Change::enrol(if is_missing(view) { replicas.clone() } else { Vec::new() });
+            return self.order(|view| Ok((change(view), ()))).await.map(|()| tell(&[]));
+        }
         let pending = folder.pending(&format!("{:.16}", Hash::of("alibi layout", &(layout, instead_of))));
         self.order(|view| {
             let (roster, first_shard) = (&*view.roster, instead_of.unwrap_or(view.roster.log_shards()));

@@ -233,7 +233,11 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
         Action::Add { layout, instead_of } => {
-            session(folder)?.add(&Layout::read(&layout)?, instead_of, to_start).await?
+            let tell = |homes: &[Home]| match homes {
+                [] => println!("Enrolled. No new home was needed."),
+                homes => to_start(homes),
+            };
+            session(folder)?.add(&Layout::read(&layout)?, instead_of, tell).await?
         }
         Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
         Action::Resurvey { who, place, radius_m, steady } => {

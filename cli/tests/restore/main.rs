@@ -11,6 +11,7 @@ mod lagging;
 mod misplaced;
 mod pruning;
 mod replaced;
+mod strays;
 #[path = "../outages/switch.rs"]
 mod switch;
 mod testifying;

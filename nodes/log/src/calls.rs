@@ -14,7 +14,7 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::witness::Reached;
-use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
+use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Started, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -70,6 +70,10 @@ pub enum Refusal {
     Pruned(Box<SignedPruned>),
     #[error("that segment, or a hold, has changed since it was found prunable")]
     Changed,
+    #[error(
+        "the directory has forgotten log shard {0}, so receipts could be missed: have the operator run `alibi status`"
+    )]
+    ShardForgotten(u16),
 }
 
 /// The outer error says to try again or elsewhere. The inner one is final.
@@ -100,6 +104,15 @@ pub struct Followed;
 impl Call for Followed {
     const NAME: &'static str = "log.followed";
     type Reply = u64;
+}
+
+/// From the operator to one replica: the shards that it knows to have started, and that the directory does not list.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Strays;
+
+impl Call for Strays {
+    const NAME: &'static str = "log.strays";
+    type Reply = Result<Started, Unavailable>;
 }
 
 /// Asks when the shard was restored, or went back to old disks, in a way that touches these days.

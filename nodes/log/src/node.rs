@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::calendar::Calendar;
 use crate::calls::{
     AllShards, AskScope, Consistency, FindPrunable, Followed, GetStatus, HeldSessions, Latest, Losses, Read, Retain,
-    Spare, Submit, Trial,
+    Spare, Strays, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
@@ -144,6 +144,7 @@ impl Server {
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(log.clone().keep_witness());
         tasks.spawn(log.clone().keep_roll());
+        tasks.spawn(log.clone().keep_started());
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, home, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
@@ -202,6 +203,8 @@ fn serve(node: &Node, home: &Home, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     let directory = log.directory.clone();
     node.serve(operator.clone(), move |_, Followed| std::future::ready(directory.view().position));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, Strays| it.clone().strays());
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
@@ -217,8 +220,9 @@ fn serve(node: &Node, home: &Home, log: Arc<Reading>, intake: Intake) {
 /// The gate has just brought the view up to the directory that is followed.
 async fn all_shards(log: Arc<Reading>, home: Home) -> <AllShards as Call>::Reply {
     log.directory.heed_file(home).await;
+    let whole = log.clone().need_no_stray().await?;
     let roster = log.directory.view().roster.clone();
-    Ok(Ok((0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
+    Ok(whole.map(|()| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
 }
 
 fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {

@@ -14,12 +14,12 @@ use alibi_rpc::Node;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::Filter;
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::roll::Witnesses;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
+use crate::{Filter, Started};
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
 const READS_A_READER: usize = 2;
@@ -32,6 +32,7 @@ pub struct Reading {
     pub replica: Replica<Log>,
     pub calendar: Calendar,
     pub witnesses: Witnesses,
+    pub started: Mutex<Started>,
     /// With the history that they were read from.
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
@@ -57,6 +58,7 @@ impl Reading {
             replica,
             calendar,
             witnesses: Witnesses::new(node),
+            started: Mutex::default(),
             dictionaries,
             turns,
             shares: Mutex::default(),

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::machine::{Command, Log};
 use crate::reading::Reading;
-use crate::{Filter, Loss};
+use crate::{Filter, Loss, Started};
 
 const CALL_EVERY: Duration = Duration::from_millis(500);
 const CATCH_UP_POLL: Duration = Duration::from_millis(5);
@@ -33,13 +33,13 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 const LISTED_IS_DUE: Duration = Duration::from_secs(10);
 const OTHER_IS_DUE: Duration = Duration::from_secs(3);
 
-/// Asks another replica which endpoints are on its roll.
+/// Asks another replica which endpoints are on its roll, and which shards it knows to have started.
 #[derive(Serialize, Deserialize)]
 pub struct Cleared;
 
 impl Call for Cleared {
     const NAME: &'static str = "log.cleared.2";
-    type Reply = (Seats, BTreeSet<PublicKey>);
+    type Reply = (Seats, BTreeSet<PublicKey>, Started);
 }
 
 /// What this process has heard.
@@ -117,7 +117,7 @@ impl Reading {
 
     pub fn cleared(&self) -> <Cleared as Call>::Reply {
         let roll = self.roll();
-        (roll.seats.clone(), roll.cleared.clone())
+        (roll.seats.clone(), roll.cleared.clone(), self.started.lock().clone())
     }
 
     fn note_cleared(&self, process: u64, endpoints: &[PublicKey]) -> Result<(), Unavailable> {
@@ -201,17 +201,20 @@ impl Reading {
     /// The endpoints that half of the voters have on their rolls, after this call began.
     async fn call_roll(&self) -> Result<BTreeSet<PublicKey>, Unavailable> {
         // A replica that lags may not know who votes.
-        let (process, (seats, own)) = self.replica.read(|_| ()).await.map(|()| (self.process(), self.cleared()))?;
+        let (process, own) = self.replica.read(|_| ()).await.map(|()| (self.process(), self.cleared()))?;
+        let seats = own.0.clone();
         let mut calls =
             JoinSet::from_iter(seats.voters.iter().map(|&voter| {
-                let (node, own) = (self.witnesses.node.clone(), (seats.clone(), own.clone()));
+                let (node, own) = (self.witnesses.node.clone(), own.clone());
                 async move {
                     if voter.key == node.peer().key { Ok(own) } else { node.call(voter, &Cleared, CALL_TIME).await }
                 }
             }));
         let (mut awaited, mut counts, mut cleared) = (self.endpoints(), BTreeMap::new(), Vec::new());
         while let Some(answer) = calls.join_next().await {
-            for key in answer.into_iter().flatten().filter(|(of, _)| *of == seats).flat_map(|(_, roll)| roll) {
+            let (of, roll, started) = answer.ok().and_then(Result::ok).unwrap_or_default();
+            self.hear_of_started(started);
+            for key in roll.into_iter().filter(|_| of == seats) {
                 let count = counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
                 cleared.extend((*count == seats.voters.len().div_ceil(2)).then_some(key));
             }

@@ -19,7 +19,7 @@ use crate::calls::{Losses, Reply};
 use crate::machine::{Command, Log};
 use crate::reading::Reading;
 use crate::tidemark::{Lost, Span, Tidemark};
-use crate::{Filter, Loss};
+use crate::{Filter, Loss, Started};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The least time between two marks.
@@ -47,8 +47,10 @@ impl Call for Witness {
 }
 
 /// The same to every replica of every shard, even with no mark, so that each knows when nobody knows of more.
+///
+/// With them come the shards to which it has saved that the directory [may have forgotten](crate::strays).
 #[derive(Serialize, Deserialize)]
-pub struct Attest(pub Vec<Tidemark>);
+pub struct Attest(pub Vec<Tidemark>, pub Started);
 
 impl Call for Attest {
     const NAME: &'static str = "log.attest.2";
@@ -61,6 +63,9 @@ impl Reading {
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         // An endpoint is content only once its loss is on record, so this is asked first.
         let (unheard, days) = (self.unheard().await?, Filter { from, to, ..Filter::default() });
+        if let Err(refusal) = self.clone().need_no_stray().await? {
+            return Ok(Err(refusal));
+        }
         let Marked { mark, savers } = self.ask_directory().await?;
         let found = self.compare(decoded(mark.as_deref())).await?;
         let found = found.iter().flat_map(|lost| lost.spans.iter().map(Span::days).chain(lost.losses.iter().copied()));
@@ -118,7 +123,12 @@ impl Reading {
     }
 
     /// Once is enough, for as long as this replica's [roll](crate::roll) lasts. The leader records any loss.
-    pub async fn hear_attest(self: Arc<Self>, endpoint: PublicKey, Attest(marks): Attest) -> Result<(), Unavailable> {
+    pub async fn hear_attest(
+        self: Arc<Self>,
+        endpoint: PublicKey,
+        Attest(marks, started): Attest,
+    ) -> Result<(), Unavailable> {
+        self.hear_of_started(started);
         if !self.is_content(&endpoint) {
             let process = self.process();
             for seen in marks {

@@ -19,6 +19,7 @@ use serde::Serialize;
 use crate::Session;
 use crate::replicas::log_groups;
 use crate::session::GoneBack;
+use crate::strays::advice;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -78,7 +79,11 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
-        Ok(Status { groups, bureaus, listing: Some(listing?), ..Status::default() })
+        let ((bureaus, groups), listing, strays) =
+            tokio::join!(saving, self.listing(&view, &standings), self.strays(&view.roster));
+        let forgotten =
+            |(shard, replicas): (u16, Vec<_>)| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&replicas));
+        let problems = strays.into_iter().map(forgotten).collect();
+        Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -28,6 +28,7 @@ pub enum Cause {
     Lagging,
     DiskFull,
     LogFull,
+    ShardForgotten,
     BureauDown,
     CannotSave,
     PlaceUnconfirmed,

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use crate::Started;
 use crate::witness::{Attest, Reached};
 
 /// Saving receipts goes on if the endpoint's disk is slower than this, or fails.
@@ -86,6 +87,20 @@ impl Marks {
         self.shards.lock().entry(shard).or_insert_with(new).clone()
     }
 
+    /// The shards with records that are not among so many listed, and the last in any case: the list may be outdated.
+    fn beyond(&self, listed: u16) -> Started {
+        let mut beyond = Started::new();
+        for (&shard, kept) in self.shards.lock().iter().rev() {
+            if shard < listed && !beyond.is_empty() {
+                break;
+            }
+            let held = kept.held.borrow();
+            let filled = held.marks.values().find(|reached| !reached.mark.spans.is_empty());
+            beyond.extend(filled.map(|reached| (shard, reached.mark.seats.voters.clone())));
+        }
+        beyond
+    }
+
     /// Keeps showing every log replica its shard's marks.
     pub async fn attest(marks: Weak<Self>, node: Node, directory: Follower) {
         let (mut calls, mut under_way) = (JoinSet::new(), BTreeMap::new());
@@ -93,12 +108,13 @@ impl Marks {
             while calls.try_join_next().is_some() {}
             under_way.retain(|_, call: &mut tokio::task::AbortHandle| !call.is_finished());
             let roster = directory.view().roster.clone();
+            let beyond = marks.beyond(roster.log_shards());
             for shard in (0..roster.log_shards()).filter(|shard| roster.has_started(*shard)) {
                 for replica in roster.log_replicas(shard) {
-                    let (node, kept) = (node.clone(), marks.of(shard));
+                    let (node, kept, beyond) = (node.clone(), marks.of(shard), beyond.clone());
                     let call = async move {
                         let marks = kept.all().into_values().map(|reached| reached.mark).collect();
-                        drop(node.call(replica, &Attest(marks), ATTEST_TIME).await);
+                        drop(node.call(replica, &Attest(marks, beyond), ATTEST_TIME).await);
                     };
                     under_way.entry(replica).or_insert_with(|| calls.spawn(call));
                 }

@@ -1,0 +1,65 @@
+//! A directory that is restored from a backup and a folder that are both older than a shard forgets that shard.
+
+use std::fs;
+
+use crate::common::{Network, Ran, eventually};
+
+const FORGOTTEN: &str = "has forgotten log shard 1";
+
+impl Network {
+    /// Returns how many receipts were saved, some in the second shard. `meanwhile` runs while the directory is down.
+    fn forget_a_shard(&mut self, meanwhile: impl FnOnce(&mut Self)) -> usize {
+        self.add_editor("eve");
+        self.run(&["admin", "backup", "backup"]).ok();
+        fs::copy(self.path("alibi-network/orders"), self.path("orders")).unwrap();
+        let told = self.add_shard(7120).ok();
+        self.start_listed(&told);
+        self.await_status("saves to 2 of 2 shards");
+        // A reporter's key picks her shard.
+        let mut sent = 0;
+        while !self.run(&["retention", "show"]).ok().contains("shard 1: 0.0 MB, receipts since") {
+            let reporter = format!("reporter-{sent}");
+            self.join(&reporter);
+            self.send(&reporter, "harbour", "hello").ok();
+            sent += 1;
+        }
+        self.stop("directory");
+        meanwhile(self);
+        fs::copy(self.path("orders"), self.path("alibi-network/orders")).unwrap();
+        self.restore(&["backup", "--group", "directory"]);
+        sent
+    }
+
+    fn add_shard(&self, port: u16) -> Ran {
+        fs::write(self.path("more.toml"), format!("log_shards = [[\"{}\"]]", self.address(port))).unwrap();
+        self.run(&["admin", "add", "more.toml"])
+    }
+
+    fn await_the_problem(&self) {
+        let named = || self.run(&["status"]).out.find("PROBLEM: log-1: the directory has forgotten it");
+        eventually("status names the shard", || named().ok_or(()));
+    }
+}
+
+#[test]
+fn no_audit_runs_without_a_forgotten_shard_though_the_bureau_is_down_and_add_takes_it_back() {
+    let mut network = Network::start();
+    let sent = network.forget_a_shard(|network| network.kill("endpoint-7400"));
+    network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
+    network.await_the_problem();
+    network.add_shard(7130).fails(2, "there is already a log-1");
+    network.add_shard(7120).ok();
+    network.start_node("endpoint-7400");
+    eventually("the bureau is back", || network.run(&["status"]).out.find("saves to 2 of 2 shards").ok_or(()));
+    let (ran, receipts) = network.audit("harbour");
+    assert_eq!((ran.code, receipts), (Some(0), sent), "{ran:?}");
+}
+
+#[test]
+fn after_a_power_cut_the_bureaus_marks_show_a_forgotten_shard() {
+    let (mut network, mut stopped) = (Network::start(), Vec::new());
+    network.forget_a_shard(|network| stopped = [network.stop("log-710"), network.stop("endpoint")].concat());
+    stopped.iter().for_each(|name| network.start_node(name));
+    network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
+    network.await_the_problem();
+}
