@@ -82,6 +82,20 @@ pub fn eventually<T, E: std::fmt::Debug>(what: &str, mut check: impl FnMut() -> 
     }
 }
 
+fn copy_what_stays(from: &Path, to: &Path) -> io::Result<()> {
+    let metadata = from.metadata()?;
+    if !metadata.is_dir() {
+        return fs::copy(from, to).map(drop);
+    }
+    fs::create_dir(to).and_then(|()| fs::set_permissions(to, metadata.permissions()))?;
+    for entry in from.read_dir()? {
+        let name = entry?.file_name();
+        let copied = copy_what_stays(&from.join(&name), &to.join(&name));
+        copied.or_else(|why| if why.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(why) })?;
+    }
+    Ok(())
+}
+
 /// One of 16 million loopback addresses. On it a test may use any port below those that the kernel hands out.
 pub fn own_ip() -> Ipv4Addr {
     Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
@@ -147,6 +161,11 @@ impl Network {
     /// A path in the folder in which every command runs. The operator's folder is `alibi-network`.
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    /// Copies the operator's folder. The nodes run in it, so a file of theirs may be gone as soon as it is listed.
+    pub fn copy_folder_to(&self, name: &str) {
+        copy_what_stays(&self.path("alibi-network"), &self.path(name)).unwrap();
     }
 
     pub fn command(&self, arguments: &[&str]) -> Command {

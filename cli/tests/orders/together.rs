@@ -1,6 +1,5 @@
 //! Pairs of orders at once, from one folder and from two copies of it.
 
-use std::process::Command;
 use std::{fs, thread};
 
 use alibi_directory::{Admin, Order};
@@ -12,7 +11,7 @@ use crate::common::{Network, PLACE};
 impl Network {
     /// Returns the name of a second copy of the operator's folder.
     pub fn copy_folder(&self) -> &'static str {
-        assert!(Command::new("cp").args(["-r", FOLDER, "copy"]).current_dir(self.path("")).status().unwrap().success());
+        self.copy_folder_to("copy");
         "copy"
     }
 

@@ -19,7 +19,7 @@ impl Network {
         network.send("ana", "harbour", "hello").ok();
         network.run(&["admin", "backup", "backup"]).ok();
         // The nodes run in the first folder, so they get no file that is not handed to them.
-        network.copy(&network.path("alibi-network"), "operator");
+        network.copy_folder_to("operator");
         network
     }
 
