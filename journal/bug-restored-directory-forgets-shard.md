@@ -19,3 +19,4 @@ So a replica that has restarted knows by the time that an audit may go on. While
 - Having the directory enrol the shard on an endpoint's word: one stolen endpoint could then have all receipts sent to hosts of its choice.
 
 **Left.** The replicas keep this in memory. If they have all restarted, and every endpoint that saved to the shard was revoked or has lost its disk, nothing knows of it, as with any other loss.
+`known_issue_a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_marks` is expected to fail.

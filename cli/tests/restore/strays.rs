@@ -63,3 +63,16 @@ fn after_a_power_cut_the_bureaus_marks_show_a_forgotten_shard() {
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
     network.await_the_problem();
 }
+
+#[test]
+#[should_panic(expected = "Audit passed")]
+fn known_issue_a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_marks() {
+    let (mut network, mut stopped) = (Network::start(), Vec::new());
+    network.forget_a_shard(|network| stopped = [network.stop("log-710"), network.stop("endpoint")].concat());
+    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
+    stopped.iter().for_each(|name| network.start_node(name));
+    network.await_status("saves to 1 of 1 shards");
+    network.join("ana");
+    network.send("ana", "harbour", "hello").ok();
+    network.audit("harbour").0.fails(1, FORGOTTEN);
+}
