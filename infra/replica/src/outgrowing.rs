@@ -20,10 +20,15 @@ const MAX_STAMP: usize = 16 << 10;
 
 /// Whether the `old` voters are no majority of the `present` ones, of which they never knew some.
 pub(crate) fn outgrows(present: &Members, old: &Members) -> bool {
-    let was_voter = |key: &PublicKey| old.voter_ids().any(|voter| voter == *key);
     present.log_id() > old.log_id()
-        && 2 * present.voter_ids().filter(was_voter).count() <= present.voter_ids().count()
+        && outnumber(present.voter_ids(), old)
         && present.voter_ids().any(|key| old.get_node(&key).is_none())
+}
+
+/// Whether the `old` voters are no majority of these.
+pub(crate) fn outnumber(voters: impl Iterator<Item = PublicKey>, old: &Members) -> bool {
+    let (kept, added): (Vec<_>, Vec<_>) = voters.partition(|key| old.voter_ids().any(|voter| voter == *key));
+    kept.len() <= added.len()
 }
 
 /// One of Raft's messages, with the newest members that its sender knows to be committed.

@@ -85,6 +85,7 @@ impl Member {
                 && !self.state.has_departed(&holder.key);
         if is_valid && self.roll.has_other_voters() {
             present.iter().for_each(|(history, members)| self.meet(*history, members));
+            self.roll.vouch_for(&[*holder]);
         } else if is_valid && self.roll.add_hint(*holder) {
             tracing::warn!(by = %holder.address, "this replica is called back to a group that has grown since its disk");
             self.recall();

@@ -114,8 +114,8 @@ struct Known {
     lists: BTreeMap<History, Lists>,
     /// Those that the settings name, and those that have [shown a ticket](crate::recalling).
     hints: Vec<Peer>,
-    /// Voters by [a caller's word](crate::seats) alone. They are waited for, but neither asked nor believed.
-    rumoured: Vec<Peer>,
+    /// A history's voters by [a caller's word](crate::seats) alone. They are waited for, but neither asked nor believed.
+    rumoured: (History, Vec<Peer>),
     /// Peers that the operator has declared dead.
     excused: BTreeSet<PublicKey>,
     waiting_for: Vec<Peer>,
@@ -151,6 +151,16 @@ impl Known {
 
     fn committed(&self) -> Option<&Members> {
         Some(&self.lists.get(&self.history?)?.committed)
+    }
+
+    /// The rumoured voters that no replica of this history has accounted for. A later restore has members of its own.
+    fn strangers(&self, history: History) -> impl Iterator<Item = Peer> {
+        let (lists, (rumoured_in, voters)) = (self.lists.get(&history), &self.rumoured);
+        let is_known = move |key| lists.is_some_and(|lists| lists.has(key) || lists.departed.contains(key));
+        voters
+            .iter()
+            .filter(move |it| history <= *rumoured_in && !is_known(&it.key) && !self.excused.contains(&it.key))
+            .copied()
     }
 
     fn is_outgrown_by(&self, present: &Members) -> bool {
@@ -228,17 +238,18 @@ impl Roll {
         is_new
     }
 
-    /// Waits for those of these voters that it has never heard of. If there are any, returns whether that is news.
-    pub fn await_strangers(&self, mut voters: Vec<Peer>) -> Option<bool> {
-        let everyone = self.everyone();
-        let known = &mut *self.known.write();
-        let is_known = |key| key == self.own || everyone.iter().any(|it| it.key == key) || known.excused.contains(&key);
-        voters.retain(|voter| !is_known(voter.key));
-        (!voters.is_empty()).then(|| std::mem::replace(&mut known.rumoured, voters) != known.rumoured)
+    /// Waits for these voters too. Returns whether that is news.
+    pub fn await_strangers(&self, history: History, voters: Vec<Peer>) -> bool {
+        let rumoured = &mut self.known.write().rumoured;
+        std::mem::replace(rumoured, (history, voters)) != *rumoured
+    }
+
+    pub fn awaits_strangers(&self, history: History) -> bool {
+        self.known.read().strangers(history).next().is_some()
     }
 
     pub fn vouch_for(&self, peers: &[Peer]) {
-        let rumoured = self.known.read().rumoured.clone();
+        let (_, rumoured) = self.known.read().rumoured.clone();
         peers.iter().filter(|peer| rumoured.contains(peer)).for_each(|peer| _ = self.add_hint(*peer));
     }
 
@@ -294,6 +305,10 @@ impl Roll {
         let mut known = self.known.write();
         known.excused.insert(dead);
         known.waiting_for.retain(|peer| peer.key != dead);
+    }
+
+    pub fn is_excused(&self, key: &PublicKey) -> bool {
+        self.known.read().excused.contains(key)
     }
 
     /// Notes which other voters are still awaited. Returns whether none is, and this replica is a voter itself.
@@ -392,7 +407,7 @@ impl Roll {
         let mut needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| peer.key != self.own).collect();
         // These voters' disks may all be from before the group grew, and any node that is named may have a vote by now.
         // If they are no majority of them all, that takes only a minority of old disks, so the rest must answer too.
-        let named = raft::nodes(&lists.newest).chain(known.hints.iter().chain(&known.rumoured).copied());
+        let named = raft::nodes(&lists.newest).chain(known.hints.iter().copied());
         let is_other = |peer: &Peer| peer.key != self.own && needed.iter().all(|voter| voter.key != peer.key);
         // One that is older than a member, and is none itself, has left, although 0.5.0 kept no record of that.
         let older = &self.by_age[..self.by_age.iter().rposition(|key| lists.has(key)).unwrap_or(0)];
@@ -401,6 +416,7 @@ impl Roll {
         if rest.len() > needed.len() {
             needed.extend(rest);
         }
+        needed.extend(known.strangers(history));
         needed.retain(|peer| !known.excused.contains(&peer.key));
         let all_ran = needed.iter().filter_map(|peer| answers.get(&peer.key)).map(|answer| answer.running_since).max();
         let is_missing = |peer: &Peer| answers.get(&peer.key).is_none_or(|answer| Some(answer.asked) <= all_ran);

@@ -44,7 +44,10 @@ impl Member {
                 && !outgrows(&self.roll.committed(history), &report.newest)
             {
                 self.roll.hear(&report);
-                return (history, entry);
+                // A leader that knows nothing of them has an old disk too.
+                if !self.roll.awaits_strangers(history) {
+                    return (history, entry);
+                }
             }
             sleep(ASK_AGAIN).await;
         };

@@ -143,7 +143,7 @@ impl<M: Machine> Replica<M> {
         self.member.seats()
     }
 
-    /// Fails if these show that this replica is alone only because its disk is old. It then waits for the others.
+    /// Fails if these show that the group has outgrown this disk. Unless the replica follows, it then waits for the others.
     pub fn heed(&self, shown: &Seats) -> Result<(), Unavailable> {
         self.member.heed(shown)
     }

@@ -155,6 +155,11 @@ impl State {
         self.0.departed.lock().contains(key)
     }
 
+    /// Whether it is a member, or has been one.
+    pub fn has_had(&self, key: &PublicKey) -> bool {
+        self.members().get_node(key).is_some() || self.has_departed(key)
+    }
+
     pub fn saved(&self) -> Arc<Manifest> {
         self.0.saved.lock().clone()
     }
