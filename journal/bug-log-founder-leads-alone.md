@@ -21,3 +21,25 @@ Taking an endpoint's word for members would let it hand the shard, and every rec
 **Left.** If the directory's founder leads alone too, and a bureau has no mark from since the growth, nothing within reach knows. What the founder saves for that bureau is set aside later, and the day's audit fails.
 That is the open case of [the directory's founder](bug-grown-group-splits.md).
 Its test is `known_issue_a_shards_founder_beside_an_old_directory_saves_nothing_for_a_bureau_with_no_mark`.
+
+## Several founders
+
+Case: `r1/two-log-founders-save-and-lose`, also with `--seven` and `--quiet`. The independent test of the fix for [two founders](bug-two-founders-lead-alone.md) found it.
+
+**How it showed.** Two founders of five led on their first disks, and called receipts saved that were then set aside, although the bureau's mark named all five.
+
+**Cause.** Only a replica that was the one voter heeded a mark.
+
+**Fix.** The rule for an outgrown disk: a mark counts if the replica's voters are no majority of its, and it names one that the replica never knew. A leader or a recovering replica then stops, and a follower only refuses the mark.
+One that has stopped waits for all those strangers, and rejoins through no leader that knows nothing of them. Otherwise three founders would each stop once, and let each other back in.
+
+**Why no sound shard stops.** A mark names committed voters. Within one history a rightful leader has that entry, so each is in its log, a member, or on record as having left, however old or new the mark.
+A follower that lags is not stopped. One that is recovering hears of them from the leader or the survey that it needs anyway. A restore starts a later history, to which earlier marks and the waits that they caused do not apply.
+
+**Tests.** `three_founders_of_six_are_stopped_by_the_bureaus_mark` and `no_mark_that_a_shard_gave_stops_it_as_it_grows_is_replaced_shrinks_and_is_restored`, in `cli/tests/restore/grown.rs`.
+
+**Cost.** An endpoint that lies can now stop a shard of any size. So can a true mark, if a restore [counted too low](bug-second-restore-counts-lower.md) and half of the earlier one's replicas are unknown to it. Restoring again mends that.
+
+**Passed over.** Comparing where in the log the two sets of voters were made: founders that changed their own members would then pass for the newer.
+
+**Left.** A node that followed the directory's founders meanwhile may have a snapshot that the true directory never made. It refuses that one until its numbers pass, since it looks just like a directory on old disks. A restart mends it.

@@ -15,8 +15,12 @@ const STOPPED: &str = "before its group grew";
 
 impl Network {
     /// Saves nothing, as the bureau, and returns the seats in the shard's mark.
+    fn submit_naming(&self, seats: Vec<Seats>) -> Result<Seats, GroupError> {
+        self.submit_within(seats, Duration::from_secs(1))
+    }
+
     #[tokio::main(flavor = "current_thread")]
-    async fn submit_naming(&self, seats: Vec<Seats>) -> Result<Seats, GroupError> {
+    async fn submit_within(&self, seats: Vec<Seats>, patience: Duration) -> Result<Seats, GroupError> {
         let identity = |name: &str| Home::new(self.home_of(name)).identity().unwrap();
         let running = self.names().into_iter().filter_map(|name| {
             let address = self.address(name.strip_prefix("log-")?.parse().unwrap()).parse().unwrap();
@@ -25,7 +29,7 @@ impl Network {
         let replicas = Vec::from_iter(running);
         let node = Node::caller(&identity("endpoint-7400"), replicas[0].address).unwrap();
         let call = Submit { seats, ..Submit::default() };
-        Ok(Group::new(&node, &replicas).call(&call, Duration::from_secs(1)).await?.1.mark.seats)
+        Ok(Group::new(&node, &replicas).call(&call, patience).await?.1.mark.seats)
     }
 
     fn add_log_replica(&mut self, port: u16) {
@@ -106,11 +110,21 @@ fn a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark
 fn three_founders_of_six_are_stopped_by_the_bureaus_mark() {
     let (mut network, grown) = founders_on_old_disks(3);
     eventually("they lead alone", || network.submit_naming(Vec::new()));
-    eventually("most have stopped", || {
-        assert!(network.submit_naming(vec![grown.clone()]).is_err(), "they save for a bureau that knows of others");
-        let has_stopped = |port: &&u16| network.log_of(&format!("log-{port}")).contains(STOPPED);
-        (LOG_PORTS.iter().filter(has_stopped).count() >= 2).then_some(()).ok_or(())
-    });
+    let stopped = || LOG_PORTS.iter().filter(|port| network.log_of(&format!("log-{port}")).contains(STOPPED)).count();
+    let stop = |count| {
+        let mut tries = 1..;
+        eventually("a leader to stop", || {
+            // Short at first, so that one call reaches one leader.
+            let told = network.submit_within(vec![grown.clone()], Duration::from_millis(100) * tries.next().unwrap());
+            assert!(told.is_err(), "they save for a bureau that knows of others");
+            (stopped() >= count).then_some(()).ok_or(())
+        })
+    };
+    stop(1);
+    eventually("another leader", || if stopped() > 1 { Ok(()) } else { network.submit_naming(Vec::new()).map(drop) });
+    // Time for the first to rejoin, if it would.
+    std::thread::sleep(Duration::from_secs(1));
+    stop(2);
     eventually("the lead is given up", || network.submit_naming(Vec::new()).err().ok_or(()));
     assert!((0..3).all(|_| network.submit_naming(Vec::new()).is_err()), "they save for a bureau with no mark");
 
