@@ -31,6 +31,7 @@ mod status;
 mod store;
 mod transfer;
 mod upkeep;
+mod vouching;
 mod way;
 
 use alibi_base::Peer;

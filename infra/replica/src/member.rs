@@ -17,9 +17,8 @@ use crate::backing::Backing;
 use crate::fitness::Fitness;
 use crate::history::{History, Within};
 use crate::leadership::Leadership;
-use crate::outgrowing::outgrows;
 use crate::peers::{Network, ReadIndex};
-use crate::raft::{self, LogId, Raft};
+use crate::raft::{self, LogId, Members, Raft};
 use crate::recovery::{Report, Roll, Survey};
 use crate::state::{Opener, State};
 use crate::store::disk::Disk;
@@ -53,6 +52,8 @@ pub(crate) struct Member {
     pub recalled: watch::Sender<()>,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
+    /// The members when this process first recovered, since its disk was last emptied.
+    pub first_members: Mutex<Option<Members>>,
     /// Unset until the recovery rule has been followed.
     raft: RwLock<Option<Raft>>,
     /// No log behind this gets a vote. It is dropped once this replica's own log has reached it.
@@ -105,6 +106,7 @@ impl Member {
             heard: Instant::now().into(),
             recalled: watch::Sender::default(),
             changing: ().into(),
+            first_members: None.into(),
             raft: None.into(),
             floor: None.into(),
             caught_up: false.into(),
@@ -146,6 +148,7 @@ impl Member {
         let (state, wal, _receiving) = (self.state.clone(), self.wal.clone(), self.state.receiving().await);
         let set_aside = set_aside && state.saved().history().is_some();
         self.wal.write(Vec::new()).await?;
+        *self.first_members.lock() = None;
         self.roll.set_history(None);
         blocking(move || {
             if set_aside {
@@ -161,9 +164,10 @@ impl Member {
         .await
     }
 
-    /// Rejoins through the leader or asks all the others, whichever ends first. Only then may Raft start.
+    /// Rejoins through the leader, asks all the others or finds a witness, whichever ends first. Only then may Raft start.
     pub async fn recover(&self) -> io::Result<History> {
         self.caught_up.store(false, Relaxed);
+        let mut only_lags = false;
         let (history, mut term, floor) = if planted(Fault::EmptyVote) {
             // Even this replica must know whom to listen to.
             let _ = timeout(READ_TIMEOUT, self.roll.survey(&self.node)).await;
@@ -178,11 +182,18 @@ impl Member {
                     tracing::info!(%entry, "a majority has committed a new entry without this replica");
                     (history, raft::term_of(entry), Some(entry))
                 }
+                history = self.prove_lagging() => {
+                    tracing::info!("this replica was only behind a change of members");
+                    only_lags = true;
+                    (history, 0, *self.floor.lock())
+                }
             }
         };
         let present = self.roll.committed(history);
         match self.roll.history() {
-            Some(own) if own == history && !outgrows(&present, &self.report().newest) => {
+            Some(own)
+                if own == history && (only_lags || !self.is_disk_outgrown(own) || self.has_witness(own).await) =>
+            {
                 term = term.max(self.wal.suffix().term())
             }
             Some(_) => self.start_empty(true).await?,
@@ -192,6 +203,7 @@ impl Member {
         *self.floor.lock() = floor;
         self.roll.set_history(Some(history));
         self.roll.raise_base(&present);
+        self.first_members.lock().get_or_insert(present);
         self.settle(history).await;
         Ok(history)
     }

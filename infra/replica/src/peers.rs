@@ -30,6 +30,7 @@ use crate::skipping::LastSave;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
+use crate::vouching::Testify;
 use crate::{MAX_COMMAND, Unavailable, state};
 
 /// For heartbeats and pre-votes. When one of these meets silence, the connection is dialled afresh.
@@ -114,6 +115,7 @@ impl Member {
         self.serve_stamped(async |member, _, HandOver(request)| member.take_over(request).await);
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
+        self.serve_within(members, async |member, _, Testify| member.testify());
         self.serve_within(members, async |member, _, LastSave| member.state.saved());
         self.serve_within(
             |member, key| member.roll.member(key).is_some() || *key == member.operator,
@@ -215,6 +217,10 @@ impl Link {
         let stamp = self.network.roll.stamp().ok_or_else(|| Unreachable::new(&Unavailable::CatchingUp))?;
         let call = Within(self.network.history, Stamped(stamp, call));
         let reply = self.network.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
+        let reply = reply.unwrap_or_else(|present| {
+            self.network.roll.learn(self.network.history, &present, &present);
+            Err(Unavailable::CatchingUp)
+        });
         reply.map_err(|why| Unreachable::new(&why))
     }
 }

@@ -130,11 +130,13 @@ async fn a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_othe
         cluster.start(host);
     }
     cluster.start(0);
-    cluster.wait_for(0, "set aside", |status| status.phase == Phase::CatchingUp).await;
-    assert!(History::default().write(&cluster.group(), 1, Duration::from_secs(5)).await.is_err());
-    cluster.kill(1);
-    cluster.start(1);
+    // No ticket reaches the other founder. It learns of the group from being refused.
+    cluster.wait_for(1, "called back", |status| status.voters.len() == 5).await;
+    cluster.settle(0..5).await;
+    history.fill(&cluster.group(), 3, 1).await;
     history.check(&cluster, 0..5).await;
+    assert!((0..2).all(|host| examine(&cluster.data(host).join("aside-1")).unwrap().entries > 30));
+    assert!(!cluster.data(0).join("aside-2").exists());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

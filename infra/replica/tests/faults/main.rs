@@ -6,6 +6,7 @@ mod failing;
 mod histories;
 mod history;
 mod known_issues;
+mod lagging;
 mod late;
 mod measure;
 mod network;
