@@ -25,7 +25,7 @@ Such directory replicas knew of no others. They led for good, even beside the ru
 **Tests.** In `infra/replica/tests/faults/histories.rs`: `two_founders_that_lead_alone_stop_once_a_member_reaches_them`, `two_founders_that_have_led_alone_are_set_aside_once_they_hear_of_the_others`
 and `a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_others`.
 
-**Cost.** About 70 bytes for each member in each of Raft's messages. A replica that was away while half of the voters were added is refilled, although its disk was only behind.
+**Cost.** About 70 bytes for each member in each of Raft's messages. A replica that was away while half of the voters were added is refilled, unless [a witness](bug-lagging-replica-taken-for-outgrown.md) shows that it only lags.
 
 **Passed over.** Counting the ticket's holder as named, as a lone replica does: one name does not outnumber two voters, and three founders would rejoin through each other.
 
