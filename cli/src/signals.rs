@@ -8,6 +8,9 @@ use std::time::Duration;
 use signal_hook::iterator::Signals;
 use tokio::signal::unix::{SignalKind, signal};
 
+/// More than any command waits as it closes. One that is still there is stuck, as on a reader that has stalled.
+const TIME_TO_CLOSE: Duration = Duration::from_secs(30);
+
 /// A handler can never be removed, so this has it end the process as if there were none.
 static IS_FATAL: AtomicBool = AtomicBool::new(true);
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
@@ -22,7 +25,7 @@ static STOPS: LazyLock<Vec<SignalKind>> = LazyLock::new(|| {
     [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup).collect()
 });
 
-/// Ends at one of those signals, none of which ends the process from now on.
+/// Ends at one of those signals, which from now on leave the process [`TIME_TO_CLOSE`].
 pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
     let mut streams = STOPS.iter().map(|&kind| signal(kind)).collect::<Result<Vec<_>, _>>()?;
     IS_FATAL.store(false, Ordering::SeqCst);
@@ -44,13 +47,16 @@ pub fn end_after(time: Duration, last_words: impl FnOnce() + Send + 'static) -> 
         signal_hook::flag::register(kind.as_raw_value(), HAS_COME.clone())?;
     }
     std::thread::spawn(move || {
+        let Some(signal) = signals.forever().next() else { return };
         // It is noted first, so a command that starts to listen just then sends nothing.
-        let mut noted = signals.forever().inspect(|_| HAS_COME.store(true, Ordering::SeqCst));
-        if let Some(signal) = noted.find(|_| IS_FATAL.load(Ordering::SeqCst)) {
+        HAS_COME.store(true, Ordering::SeqCst);
+        if IS_FATAL.load(Ordering::SeqCst) {
             std::thread::spawn(last_words);
             std::thread::sleep(time);
-            signal_hook::low_level::emulate_default_handler(signal).ok();
+        } else {
+            std::thread::sleep(TIME_TO_CLOSE);
         }
+        signal_hook::low_level::emulate_default_handler(signal).ok();
     });
     Ok(())
 }

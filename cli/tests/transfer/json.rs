@@ -66,6 +66,15 @@ fn stopped(bureau: &Bureau, arguments: &[&str], output: Stdio) -> (Child, ChildS
     (child, input)
 }
 
+/// An output that takes no more, and the end that nobody reads.
+fn stalled_output() -> (Stdio, UnixStream) {
+    let (mut full, unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0; 4096]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    (OwnedFd::from(full).into(), unread)
+}
+
 /// Each is stopped while it reads a pipe, or waits for a circuit through relays that are paused.
 #[test]
 fn a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object_unless_its_reader_has_stalled() {
@@ -80,11 +89,20 @@ fn a_command_that_is_stopped_before_it_has_a_circuit_prints_its_object_unless_it
         assert_eq!((ran.status.code(), &told["error"]), (Some(1), &json!("nothing was sent: interrupted")));
     }
 
-    let (mut full, _unread) = UnixStream::pair().unwrap();
-    full.set_nonblocking(true).unwrap();
-    while full.write(&[0; 4096]).is_ok() {}
-    full.set_nonblocking(false).unwrap();
-    let (mut child, _input) = stopped(&bureau, &["send"], OwnedFd::from(full).into());
+    let (full, _unread) = stalled_output();
+    let (mut child, _input) = stopped(&bureau, &["send"], full);
+    let status = eventually("it to end", || child.try_wait().unwrap().ok_or(()));
+    assert_eq!(status.signal(), Some(Signal::TERM.as_raw()));
+}
+
+#[test]
+fn a_command_that_has_sent_ends_although_its_reader_has_stalled() {
+    let (bureau, (full, _unread)) = (Bureau::start(), stalled_output());
+    let mut command = bureau.network.command(&["send", "--home", REPORTER, "--service", "echo", "--json", "hello"]);
+    let mut child = command.stdout(full).stderr(Stdio::piped()).spawn().unwrap();
+    let remark = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(remark.starts_with("Proved and saved"), "{remark}");
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
     let status = eventually("it to end", || child.try_wait().unwrap().ok_or(()));
     assert_eq!(status.signal(), Some(Signal::TERM.as_raw()));
 }

@@ -38,6 +38,7 @@ impl Json {
             // The lock keeps the command from telling another outcome.
             let mut fields = json.fields.lock();
             if !fields.contains_key("ok") {
+                fields.entry("delivery").and_modify(|delivery| *delivery = "not_sent".into());
                 json.print(&mut fields, false, Some(INTERRUPTED.to_owned()));
                 eprintln!("alibi: {INTERRUPTED}");
                 std::process::exit(1);
