@@ -32,6 +32,8 @@ Later fixes outdated these. Someone who wrote none of those fixes replaced them,
 | `sender/date-ahead-hides-stop` | It moves only the cooperative's date | Moves its raw clocks too |
 | `sender/lost-uploads-exits-0` | With a lost record, the whole file counts as unknown | Asks for that, and for an exit that is not 0. It is looser in one way: 30,000 bytes were unknown, and 30,410 had gone Unproved, with their framing. |
 | `hung-read-freezes-replica` without `--log` | The directory no longer reads as it applies | Its `--log` form |
+| `client/router-never-noted` | With the relays on loopback, a late router is no move | Has them elsewhere |
+| `proof/earlier-delay-excuses-steady-move` | It moves a steady bureau with no reboot, which [is trusted not to happen](../docs/promises.md#what-is-trusted). So moved by 1,800 km, it was let in by 10 s of jitter, twice in two runs. | Gives it a new boot id |
 
 On that build `costly-policy-stalls-planners` showed once, by a message that was delivered too slowly on a busy machine, and three set-ups failed once each. `clocks/stall-gives-two-receipts`'s replacement does not show its bug on 0.5.0.
 

@@ -351,3 +351,11 @@ fn known_issue_a_spoiled_circuit_shows_her_address_to_no_other_entry() {
     };
     assert_eq!((0..4).map(spoil).collect::<BTreeSet<_>>().len(), 1, "a known issue");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_she_is_not_told_to_try_again_when_every_circuit_is_stopped_for_good() {
+    let (tries_s, causes) = Client::in_smallest_network().tries_s(5_000, DIVERTED);
+    assert_eq!(tries_s.len(), 1);
+    assert!(!matches!(causes.last().unwrap(), Cause::ProbesFail | Cause::Busy), "a known issue: {causes:?}");
+}

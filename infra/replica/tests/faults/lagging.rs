@@ -62,3 +62,15 @@ async fn a_replica_that_was_down_keeps_its_disk() {
     history.check(&cluster, [away, stays, 3, 4]).await;
     assert!(!cluster.data(away).join("aside-1").exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_replica_that_was_paused_makes_a_majority_although_all_that_it_knew_have_left() {
+    let (mut cluster, history, away, stays) = changed_without(false).await;
+    cluster.admin().remove(cluster.peers[stays].key).await.unwrap();
+    cluster.kill(stays);
+    history.fill(&cluster.group(), 3, 1).await;
+    cluster.kill(4);
+    cluster.signal(away, Signal::CONT);
+    assert!(history.write(&cluster.group(), 1, std::time::Duration::from_secs(5)).await.is_ok(), "a known issue");
+}
