@@ -9,7 +9,7 @@ use signal_hook::iterator::Signals;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// More than any command waits as it closes. One that is still there is stuck, as on a reader that has stalled.
-const TIME_TO_CLOSE: Duration = Duration::from_secs(30);
+const TIME_TO_CLOSE: Duration = Duration::from_secs(25);
 
 /// A handler can never be removed, so this has it end the process as if there were none.
 static IS_FATAL: AtomicBool = AtomicBool::new(true);
