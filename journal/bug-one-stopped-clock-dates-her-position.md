@@ -19,6 +19,6 @@ The seeded `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_r
 
 **Cost.** A position that is not fixed expires once most replicas' machines have restarted, at any endpoint but the process that she confirmed by. One `confirm` mends that. Two tests that had one replica's clock suffice now ask for two.
 
-**Left.** A welcome names at most four replicas, so of seven or more, three that stop are enough.
+**Left.** Welcomes [left some replicas out](bug-welcome-leaves-out-replicas.md).
 
 **Passed over.** Always adding her earlier words' floors. It does nothing for rebooted replicas, and makes a new position as old as a silent replica's last word.

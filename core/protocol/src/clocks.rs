@@ -42,29 +42,47 @@ pub struct Lead {
 
 /// The leads as a circuit opened. The endpoint's own clock comes first.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Leads(Vec<Lead>);
+pub struct Leads {
+    all: Vec<Lead>,
+    /// So many at the end are of replicas that have fallen silent.
+    silent: usize,
+}
 
 impl Leads {
-    /// More would not fit a welcome.
-    const MOST: usize = 5;
+    /// Each count has half a byte.
+    const MOST: usize = 15;
+
+    /// Adds replicas that have fallen silent. The most that their clocks read is still known, but the least is stale.
+    pub fn with_silent(mut self, leads: impl IntoIterator<Item = Lead>) -> Self {
+        let before = self.all.len();
+        self.all.extend(leads.into_iter().take(Self::MOST - before));
+        self.silent += self.all.len() - before;
+        self
+    }
 
     pub fn all(&self) -> &[Lead] {
-        &self.0
+        &self.all
+    }
+
+    /// All but the silent ones, which come last.
+    pub fn in_reach(&self) -> &[Lead] {
+        &self.all[..self.all.len() - self.silent]
     }
 
     pub fn own(&self) -> ClockId {
-        self.0.first().map(|lead| lead.clock).unwrap_or_default()
+        self.all.first().map(|lead| lead.clock).unwrap_or_default()
     }
 
     /// The length has a bound, whatever the readings.
     pub(crate) fn encode(&self) -> Vec<u8> {
         let one = |it: &Lead| [&it.clock.0[..], &it.least_ms.to_be_bytes(), &it.doubt_ms.to_be_bytes()].concat();
-        [self.0.len() as u8].into_iter().chain(self.0.iter().flat_map(one)).collect()
+        [(self.silent << 4 | self.all.len()) as u8].into_iter().chain(self.all.iter().flat_map(one)).collect()
     }
 
     /// With the bytes that follow them.
     pub(crate) fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (&count, mut rest) = bytes.split_first()?;
+        let (&counts, mut rest) = bytes.split_first()?;
+        let (silent, count) = (usize::from(counts >> 4), usize::from(counts & 0xf));
         let mut next = || {
             let (clock, tail) = rest.split_first_chunk()?;
             let (least, tail) = tail.split_first_chunk()?;
@@ -76,13 +94,14 @@ impl Leads {
                 doubt_ms: u32::from_be_bytes(*doubt),
             })
         };
-        Some(((0..count).map(|_| next()).collect::<Option<_>>()?, rest))
+        let all = (0..count).map(|_| next()).collect::<Option<_>>()?;
+        (silent <= count).then_some((Self { all, silent }, rest))
     }
 }
 
 impl FromIterator<Lead> for Leads {
     fn from_iter<I: IntoIterator<Item = Lead>>(leads: I) -> Self {
-        Self(leads.into_iter().take(Self::MOST).collect())
+        Self { all: leads.into_iter().take(Self::MOST).collect(), silent: 0 }
     }
 }
 
@@ -96,8 +115,15 @@ mod tests {
         let lead = |n| Lead { clock: ClockId([n; 8]), least_ms: i64::MIN + i64::from(n), doubt_ms: u32::MAX };
         let names = Vec::from_iter((0..100).map(|n| n.to_string()));
         let services = ServiceList::new(names.iter().map(|name| (name, true)));
-        let welcome = Welcome { record: u64::MAX, leads: (0..9).map(lead).collect(), services };
+        let mut welcome = Welcome { record: u64::MAX, leads: (0..5).map(lead).collect(), services };
         assert!((500..=512).contains(&welcome.encode().len()));
         assert_eq!(Welcome::decode(&welcome.encode()), welcome);
+
+        // The services give way to the clocks.
+        welcome.leads = Leads::from_iter((0..8).map(lead)).with_silent((8..30).map(lead));
+        assert_eq!((welcome.leads.in_reach().len(), welcome.leads.all().len()), (8, 15));
+        assert!(welcome.encode().len() <= 512);
+        assert_eq!(Welcome::decode(&welcome.encode()), Welcome { services: ServiceList::default(), ..welcome });
+        assert_eq!(Leads::decode(&[0x10]), None);
     }
 }

@@ -159,8 +159,16 @@ pub struct Welcome {
 }
 
 impl Welcome {
+    /// What a circuit's greeting holds.
+    const MOST_BYTES: usize = 512;
+
+    /// The services are left unsaid if they do not fit beside the clocks.
     pub fn encode(&self) -> Vec<u8> {
-        [&self.record.to_be_bytes()[..], &self.leads.encode(), &self.services.0].concat()
+        let mut bytes = [&self.record.to_be_bytes()[..], &self.leads.encode()].concat();
+        if bytes.len() + self.services.0.len() <= Self::MOST_BYTES {
+            bytes.extend(&self.services.0);
+        }
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Self {

@@ -78,6 +78,9 @@ struct Known {
     reached: BTreeMap<PublicKey, Stamp>,
     /// When the latest round of calls began, and the first since a stall.
     rounds: Option<[Stamp; 2]>,
+    /// Whether this process has heard a majority, and whether circuits are open whose welcomes it gave before that.
+    has_met_majority: bool,
+    has_welcomed_early: bool,
     /// When a stop was last found, and the moment before which a majority has shown no later one.
     stopped: Option<Stamp>,
     until: Option<Stamp>,
@@ -215,6 +218,14 @@ impl Clocks {
         if known.stopped.is_some_and(|found| answer.sent < found) {
             return;
         }
+        // The few that an early welcome named may have stopped with her, and this one may have run.
+        let is_new = !known.heard.contains_key(&replica) && !known.set_aside.contains_key(&replica);
+        if is_new && std::mem::take(&mut known.has_welcomed_early) {
+            tracing::warn!(%replica, "circuits opened before most of the directory had answered, so they are ended");
+            known.stopped = Some(answer.arrived);
+        }
+        known.has_met_majority |=
+            2 * (known.heard.len() + known.set_aside.len() + usize::from(is_new)) > known.replicas.len();
         // A clock that shows none across that stop can speak against the next gain at once. One that shows it starts anew,
         // unless circuits may have opened without it.
         let has_kept_time = |it: &Heard| it.ceiling.clock == answer.clock && !answer.has_gained_on(&it.ceiling);
@@ -271,27 +282,34 @@ impl Clocks {
 
     /// What a welcome says. `None` until a replica has answered, or a majority while one is in reach, since a minority may
     /// have stopped. So it is after a suspend, which the raw clock misses. After a stop it waits for all that it heard of late.
+    /// It names every replica that has been heard since, so one that ran ages her position though it is out of reach.
     pub fn leads(&self, now: Stamp) -> Option<Leads> {
         let lead = |clock, [least_us, most_us]: [i64; 2]| Lead {
             clock,
             least_ms: (least_us - (now.asleep_ns / 1_000) as i64).div_euclid(1_000),
             doubt_ms: u32::try_from((most_us - least_us) / 1_000 + 2).unwrap_or(u32::MAX),
         };
-        let known = self.0.lock();
-        let latest = || known.heard.values().filter(|it| !now.slept_since(it.latest.sent));
-        let newest = latest().map(|it| it.latest.sent).max()?;
-        // A clock may have stood still since it was read. One that alone is silent would only make her position older.
-        let named = || latest().filter(|it| newest < it.latest.sent + PATIENCE);
-        let lacks_majority = 2 * named().count() <= known.replicas.len() && known.awaits_majority(now);
+        let mut known = self.0.lock();
+        let is_awake = |it: &&Heard| !now.slept_since(it.latest.sent);
+        let newest = known.heard.values().filter(is_awake).map(|it| it.latest.sent).max()?;
+        // A clock may have stood still since it was read, so a floor from a silent one would only make her position older.
+        let is_in_reach = |it: &&Heard| newest < it.latest.sent + PATIENCE;
+        let in_reach = || known.heard.values().filter(is_awake).filter(is_in_reach);
+        let silent =
+            known.replicas.iter().filter_map(|it| known.heard.get(it)).filter(|it| is_awake(it) && !is_in_reach(it));
+        let lacks_majority = 2 * in_reach().count() <= known.replicas.len() && known.awaits_majority(now);
         if lacks_majority || known.set_aside.values().any(|it| it.is_awaited(now)) {
             return None;
         }
-        let replicas = named().map(|Heard { latest, limit, .. }| {
+        let of_replica = |Heard { latest, limit, .. }: &Heard| {
             let most_us = latest.bracket_us(now)[1];
             let most_us = if known.gives_leeway() { most_us.max(limit.lead_us(now)) } else { most_us };
             lead(latest.clock, [latest.reading.as_micros() as i64 - raw_us(now), most_us])
-        });
-        Some(Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(replicas)))
+        };
+        let leads = Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(in_reach().map(of_replica)));
+        let leads = leads.with_silent(silent.map(of_replica));
+        known.has_welcomed_early |= !known.has_met_majority;
+        Some(leads)
     }
 }
 
@@ -477,6 +495,36 @@ mod tests {
                 clocks.leads(at(ms + 40)).is_some()
             };
             assert_eq!((0..9_000).step_by(100).find(welcomes), Some(first_ms));
+        }
+    }
+
+    #[test]
+    fn a_welcome_in_a_cut_still_gives_the_most_that_the_silent_replicas_read() {
+        let clocks = following(false);
+        run(&clocks, 1_000..4_000, &[0, 1, 2], |it, _| 70_000 * u64::from(it != 0));
+        for ms in (4_000..9_000).step_by(100) {
+            clocks.begin_round(REPLICAS.into(), false, at(ms));
+            run(&clocks, ms..ms + 1, &[0], |_, _| 0);
+        }
+        let leads = clocks.leads(at(9_000)).unwrap();
+        assert_eq!((leads.in_reach().len(), leads.all().len()), (2, 4));
+        assert!(leads.all()[2..].iter().all(|it| it.least_ms + i64::from(it.doubt_ms) >= 77_010));
+        // Their return costs nothing.
+        let stopped = clocks.check(at(9_000)).stopped;
+        assert_eq!(run(&clocks, 9_000..12_000, &[0, 1, 2], |it, _| 70_000 * u64::from(it != 0)).stopped, stopped);
+    }
+
+    #[test]
+    fn a_circuit_that_opened_before_a_majority_was_ever_heard_ends_as_another_replica_answers() {
+        for (first, opens, ends) in [(&[0][..], true, true), (&[0], false, false), (&[0, 1], true, false)] {
+            let clocks = Clocks::new(ClockId::default());
+            (0..3_000).step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
+            run(&clocks, 0..3_000, first, |_, _| 0);
+            assert!(!opens || clocks.leads(at(3_000)).is_some());
+            let check = run(&clocks, 3_000..4_000, &[0, 1, 2], |_, _| 0);
+            assert_eq!(check.stopped, ends.then_some(at(3_040)));
+            let leads = clocks.leads(at(4_000)).unwrap();
+            assert_eq!((leads.own(), leads.in_reach().len()), (ClockId::default(), 4));
         }
     }
 

@@ -129,7 +129,8 @@ impl Floors {
     /// For the moment so long before this word.
     pub(crate) fn before(told: Told<'_>, time: Duration) -> Self {
         let back = |ms: i64| ms.saturating_sub(time.as_millis() as i64);
-        let clocks = told.readings_ms().map(|(clock, [least_ms, _])| (clock, back(least_ms))).collect();
+        let in_reach = told.readings_ms().take(told.leads.in_reach().len());
+        let clocks = in_reach.map(|(clock, [least_ms, _])| (clock, back(least_ms))).collect();
         let date_ms = back(told.date.as_millis() as i64);
         Self { clocks, spares: Vec::new(), any_date_ms: date_ms, dates: vec![(told.endpoint, date_ms)] }
     }
@@ -142,9 +143,14 @@ impl Floors {
     /// `None` if too few clocks are in both, or those have all gone back, as a machine's does when it is put back to an
     /// earlier state.
     pub(crate) fn age(&self, told: Told<'_>) -> Option<Duration> {
+        let in_reach = told.leads.in_reach();
         let gone_ms = |spares: &[(ClockId, i64)]| {
-            let floor = |clock: ClockId| self.clocks.iter().chain(spares).find(|(known, _)| known.is_same_clock(clock));
-            let (own, replicas) = told.leads.all().split_first()?;
+            // A silent replica only adds to the age, and only from her latest word.
+            let floor = |clock: ClockId| {
+                let spares = spares.iter().filter(|_| in_reach.iter().any(|lead| lead.clock == clock));
+                self.clocks.iter().chain(spares).find(|(known, _)| known.is_same_clock(clock))
+            };
+            let (own, replicas) = in_reach.split_first()?;
             // One of those has run: the endpoint's own if it has kept its name, or else one in any majority.
             let has_run = floor(own.clock).is_some_and(|(known, _)| *known == own.clock)
                 || 2 * replicas.iter().filter_map(|lead| floor(lead.clock)).count() > replicas.len();

@@ -13,6 +13,8 @@ const HOUR_MS: i64 = 3_600_000;
 const BUREAUS: usize = 3;
 /// The machines after the bureaus' are the directory's.
 const MACHINES: usize = BUREAUS + 3;
+/// Some worlds have a directory of five.
+const MOST_MACHINES: usize = BUREAUS + 5;
 /// Equal sizes let one fault cancel another.
 const SPANS_MS: [i64; 6] = [700, 45_000, HOUR_MS / 3, 2 * HOUR_MS, 2 * HOUR_MS, 9 * HOUR_MS];
 
@@ -30,14 +32,18 @@ struct World {
     /// How far her date is ahead of the true one, and each bureau's.
     error_ms: i64,
     errors_ms: [i64; BUREAUS],
-    machines: [Machine; MACHINES],
+    machines: [Machine; MOST_MACHINES],
+    /// How many of those there are.
+    size: usize,
     sighting: Option<Sighting>,
     /// The bureau that she heard last, and the machines as they were then.
-    heard: (usize, [Machine; MACHINES]),
+    heard: (usize, [Machine; MOST_MACHINES]),
     /// Whether her date and that bureau's were wrong alike then.
     erred_alike: bool,
     /// Whether the first bureau and the first replica are cut off from the rest.
     is_split: bool,
+    /// For each replica that no bureau reaches, the machines as they were when it fell silent.
+    silent: [Option<[Machine; MOST_MACHINES]>; MOST_MACHINES],
     /// How often the bureaus' processes have been restarted.
     starts: u64,
 }
@@ -53,8 +59,12 @@ fn time(ms: i64) -> Duration {
 
 impl World {
     fn new() -> Self {
+        Self::of(MACHINES)
+    }
+
+    fn of(size: usize) -> Self {
         let (true_ms, booted) = (400_000 * HOUR_MS, Machine { origin_ms: 399_000 * HOUR_MS, boot: 0 });
-        Self { true_ms, own: booted, machines: [booted; MACHINES], ..Self::default() }
+        Self { true_ms, own: booted, machines: [booted; MOST_MACHINES], size, ..Self::default() }
     }
 
     fn now(&self) -> Stamp {
@@ -86,20 +96,26 @@ impl World {
     }
 
     /// A bureau renames its clock after each stop.
-    fn name(&self, index: usize) -> ClockId {
-        let Machine { origin_ms, boot } = self.machines[index];
+    fn name(&self, index: usize, Machine { origin_ms, boot }: Machine) -> ClockId {
         let clock = ClockId::new(&PublicKey([index as u8; 32]), &boot.to_string());
         if index < BUREAUS { clock.renamed(origin_ms as u64 + self.starts) } else { clock }
     }
 
+    /// The machines as that replica fell silent, if the bureau has not stopped since.
+    fn remembered(&self, bureau: usize, replica: usize) -> Option<[Machine; MOST_MACHINES]> {
+        self.silent[replica].filter(|then| then[bureau] == self.machines[bureau])
+    }
+
     fn hear(&mut self, bureau: usize, take: impl FnOnce(Told<'_>)) {
-        let lead = |index: usize| Lead {
-            clock: self.name(index),
-            least_ms: self.machines[bureau].origin_ms - self.machines[index].origin_ms - 20,
+        let lead = |index: usize, machines: [Machine; MOST_MACHINES]| Lead {
+            clock: self.name(index, machines[index]),
+            least_ms: machines[bureau].origin_ms - machines[index].origin_ms - 20,
             doubt_ms: 50,
         };
-        let replicas = (BUREAUS..MACHINES).filter(|&index| !self.is_split || (index == BUREAUS) == (bureau == 0));
-        let leads = &[bureau].into_iter().chain(replicas).map(lead).collect();
+        let replicas = (BUREAUS..self.size).filter(|&index| !self.is_split || (index == BUREAUS) == (bureau == 0));
+        let in_reach = [bureau].into_iter().chain(replicas).filter(|&index| self.silent[index].is_none());
+        let silent = (BUREAUS..self.size).filter_map(|index| Some(lead(index, self.remembered(bureau, index)?)));
+        let leads = &Leads::from_iter(in_reach.map(|index| lead(index, self.machines))).with_silent(silent);
         let steady_ms = self.true_ms - self.machines[bureau].origin_ms;
         let date = time(self.true_ms + self.errors_ms[bureau]);
         let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms, date };
@@ -145,7 +161,7 @@ impl World {
 
     /// Anything but a restart of her machine, which ends a position.
     fn stir(&mut self, random: &mut StdRng) {
-        let (machine, span_ms) = (random.random_range(0..MACHINES), *SPANS_MS.choose(random).unwrap());
+        let (machine, span_ms) = (random.random_range(0..self.size), *SPANS_MS.choose(random).unwrap());
         match random.random_range(0..8) {
             0 => self.true_ms += span_ms,
             1 => self.pause(span_ms, &[]),
@@ -154,7 +170,7 @@ impl World {
             4 | 5 => self.reboot(machine),
             _ => self.hear(machine % BUREAUS, |_| {}),
         }
-        let (machine, span_ms) = (random.random_range(0..MACHINES), *SPANS_MS.choose(random).unwrap());
+        let (machine, span_ms) = (random.random_range(0..self.size), *SPANS_MS.choose(random).unwrap());
         match random.random_range(0..8) {
             0 => self.errors_ms[machine % BUREAUS] = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
             1 => {
@@ -210,6 +226,78 @@ fn her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_d
         }
     }
     assert!(judged > 100_000, "{judged}");
+}
+
+/// The bureau's date is paused with it, so only clocks can show the age.
+#[test]
+fn of_three_replicas_or_five_one_that_ran_and_was_heard_ages_her_position_and_no_minority_hides_a_pause() {
+    let (mut random, mut judged) = (StdRng::seed_from_u64(5), 0);
+    for case in 0..20_000 {
+        let mut world = World::of([MACHINES, MOST_MACHINES][case % 2]);
+        let replicas = BUREAUS..world.size;
+        let cut = |world: &mut World, random: &mut StdRng| {
+            let replica = random.random_range(replicas.clone());
+            let is_last = replicas.clone().all(|other| other == replica || world.silent[other].is_some());
+            world.silent[replica] = (world.silent[replica].is_none() && !is_last).then_some(world.machines);
+        };
+        for _ in 0..random.random_range(0..4) {
+            world.stir(&mut random);
+            cut(&mut world, &mut random);
+        }
+        world.hear(0, |_| {});
+        let confirmed = world.confirm(None);
+        let then = &confirmed.world;
+        for _ in 0..6 {
+            let (bureau, pause_ms) = (random.random_range(0..BUREAUS), *SPANS_MS.choose(&mut random).unwrap());
+            match random.random_range(0..4) {
+                0 => world.stir(&mut random),
+                1 => {
+                    let paused = Vec::from_iter(replicas.clone().filter(|_| random.random()).chain([bureau]));
+                    world.pause(pause_ms, &paused);
+                    world.errors_ms[bureau] -= pause_ms;
+                }
+                _ => cut(&mut world, &mut random),
+            }
+            let has_run = |replica: usize| then.machines[replica] == world.machines[replica];
+            let is_heard =
+                |replica: usize| world.silent[replica].is_none() || world.remembered(bureau, replica).is_some();
+            let is_faulty = |&replica: &usize| {
+                world.silent[replica].is_some()
+                    || then.machines[replica].boot == world.machines[replica].boot && !has_run(replica)
+            };
+            let is_covered = replicas.clone().any(|it| then.silent[it].is_none() && has_run(it) && is_heard(it))
+                || 2 * replicas.clone().filter(is_faulty).count() < replicas.len();
+            let age = world.send(&confirmed, bureau).filter(|_| is_covered);
+            judged += u32::from(age.is_some());
+            assert!(age.is_none_or(|age| age >= time(world.true_ms - then.true_ms)), "{case}");
+        }
+    }
+    assert!(judged > 30_000, "{judged}");
+}
+
+#[test]
+fn of_five_replicas_any_two_may_be_rebooted_though_her_bureau_restarts() {
+    for (rebooted, holds) in [(0..2, true), (3..5, true), (2..5, false)] {
+        let mut world = World::of(MOST_MACHINES);
+        let confirmed = world.confirm(Some(0));
+        rebooted.for_each(|replica| world.reboot(BUREAUS + replica));
+        world.starts = 1;
+        assert_eq!(world.send(&confirmed, 0).is_some(), holds);
+    }
+}
+
+#[test]
+fn a_replica_that_has_long_been_silent_makes_no_new_position_older() {
+    let mut world = World::new();
+    world.hear(0, |_| {});
+    (world.silent[BUREAUS], world.true_ms) = (Some(world.machines), world.true_ms + 9 * HOUR_MS);
+    // It is not among her floors, and its spare is passed over where the others' serve.
+    world.hear(0, |_| {});
+    (world.silent[BUREAUS + 1], world.true_ms) = (Some(world.machines), world.true_ms + 5_000);
+    let confirmed = world.confirm(Some(0));
+    assert!(confirmed.position.floors.as_ref().is_some_and(|floors| floors.clocks.len() == 2));
+    world.silent[BUREAUS + 1] = None;
+    assert!(world.send(&confirmed, 1).is_some_and(|age| age < time(6_000)));
 }
 
 #[test]

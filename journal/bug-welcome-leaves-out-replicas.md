@@ -1,0 +1,30 @@
+# A welcome left out replicas whose clocks had run
+
+**Found by** the independent test of the fixes to her position's age, on real processes. No release had it.
+
+**How it showed.**
+
+- She, her bureau and one of three replicas were paused. Later the bureau was cut off from the other two, and her proxy started. Its messages were Proved from a disc that lacked the pause, even after the cut had healed.
+- Of five replicas, two died and two were paused with her. The fifth ran and was in reach, but her disc did not grow.
+- Two of five replicas were rebooted and the bureau was restarted, and her position expired.
+
+**Cause.** She counts a majority among the replicas that a welcome names. It named at most four, and none that had been silent for 2 s.
+
+**Fix.** A welcome names every replica that the endpoint has heard since its own clock last stopped.
+The most that a silent one reads is still known, so it ages her position. Its least is stale, so it is marked, gives no floor, and is not counted toward the majority.
+A process that has never heard a majority has no such knowledge, so it ends its circuits as another replica answers. It keeps its clock's name.
+
+If `r` of `n` replicas are in reach, she has floors for more than `r/2`. If all those stopped, more than `r/2 + (n − r)` have stopped or are out of reach, which is most.
+
+**Tests.** `a_welcome_in_a_cut_still_gives_the_most_that_the_silent_replicas_read`, `a_circuit_that_opened_before_a_majority_was_ever_heard_ends_as_another_replica_answers`, `of_five_replicas_any_two_may_be_rebooted_though_her_bureau_restarts`,
+and the seeded `of_three_replicas_or_five_one_that_ran_and_was_heard_ages_her_position_and_no_minority_hides_a_pause`.
+
+**Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid.
+A replica that one instance hears and another has long lost makes her position older at the second, by the drift and by any stop of that replica meanwhile.
+
+**Left.** A welcome names at most 14 replicas. If every clock in her latest word has stopped or been rebooted, a circuit that opened while most replicas were out of reach keeps its short age after their return.
+
+**Passed over.**
+
+- Telling the directory's size, and asking for floors for most of it. With two of three replicas down, no confirmation would hold at a second instance.
+- Ending every circuit that a minority welcomed once a majority is back. That leaves the disc short during the cut, and costs honest users their circuits after each outage.
