@@ -11,6 +11,6 @@ After the shard's next power cut, that replica waited to be listed, and the othe
 
 **Test.** `a_replica_that_a_restored_directory_and_an_old_folder_have_forgotten_can_be_removed`, in `cli/tests/orders/restored.rs`.
 
-**Cost.** For such an address, one call to each log replica, which takes up to 6 s if some are silent.
+**Cost.** For such an address, one call to each log replica, which takes 3 s if some are silent.
 
 **Passed over.** Enrolling it again on the shard's word would let a replica that the operator removed, on a shard that has gone back, read receipts again.

@@ -10,7 +10,7 @@ use alibi_base::{BadInput, Peer, PublicKey, codec, files};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_replica::Admin;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::Session;
 use crate::orders::{seal, unseal};
 use crate::replicas::{FORMAT, Group, check_format};
+use crate::strays::advice;
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
@@ -68,9 +69,14 @@ impl Session {
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
-        let date = self.date_at_least().await;
+        let roster = self.view().await?.roster;
+        let (date, strays) = tokio::join!(self.date_at_least(), self.strays(&roster));
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;
+        let listed = groups.len() as u16;
+        if let Some((&shard, _)) = strays.range(listed..).next() {
+            bail!("cannot back up log-{shard}: {}", advice(&strays, shard, listed));
+        }
         groups.push(self.directory_group());
         for old in contents_of(out, &self.folder.network)?.into_iter().flat_map(|old| old.groups) {
             let why = format!("holds {old}, which the network does not: back up into a new folder");

@@ -181,7 +181,7 @@ impl Session {
         let (_, view) = self.present_keys().await?;
         let strays = if layout.log_shards.is_empty() { Started::new() } else { self.strays(&view.roster).await };
         let next = instead_of.unwrap_or(view.roster.log_shards());
-        if let Some(replicas) = taken_back(&strays, next, layout)? {
+        if let Some(replicas) = taken_back(&strays, next, view.roster.log_shards(), layout)? {
             let is_missing = |view: &View| view.roster.log_shards() == next;
             let change = |view: &View| Change::enrol(if is_missing(view) { replicas.clone() } else { Vec::new() });
             return self.order(|view| Ok((change(view), ()))).await.map(|()| tell(&[]));

@@ -25,6 +25,7 @@ const SEAT: &str = "shard.toml";
 pub(crate) const FORMAT: u32 = 1;
 /// How often a command that waits for a new replica looks whether another has removed it.
 const REMOVAL_POLL: Duration = Duration::from_secs(1);
+const ASK_TIME: Duration = Duration::from_secs(3);
 
 /// The directory or a log shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -95,14 +96,17 @@ impl Session {
         Ok(self.look_for_replica(address).await?.ok_or_else(|| no_replica(address))?)
     }
 
+    /// Whom the other members have at an address. That one is often dead, and is not waited for.
+    async fn ask_others_for(&self, members: &[Peer], address: SocketAddr) -> Option<Peer> {
+        let others = members.iter().filter(|peer| peer.address != address);
+        let answers = join_all(others.map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
+        let newest = answers.into_iter().flatten().max_by_key(|status| status.applied)?;
+        newest.voters.into_iter().chain(newest.joining).find(|peer| peer.address == address)
+    }
+
     /// A shard can have a replica that the roster lacks, once the directory and this folder have both gone back.
     async fn ask_shards_for_replica(&self, address: SocketAddr) -> anyhow::Result<Option<(Group, Peer)>> {
-        let ask = async |group: Group| {
-            let answers = Admin::new(&self.node, &group.members).status().await;
-            let newest = answers.into_iter().filter_map(|(_, status)| status.ok()).max_by_key(|it| it.applied)?;
-            let peer = newest.voters.into_iter().chain(newest.joining).find(|peer| peer.address == address)?;
-            Some((group, peer))
-        };
+        let ask = async |group: Group| self.ask_others_for(&group.members, address).await.map(|peer| (group, peer));
         Ok(join_all(self.log_groups().await?.into_iter().map(ask)).await.into_iter().flatten().next())
     }
 
@@ -124,14 +128,19 @@ impl Session {
     pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
         let (Group { shard, members }, old) = self.find_old_replica(address).await?;
         let admin = Admin::new(&self.node, &members);
+        // A roster that has gone back lists an earlier key for a replica that was rebuilt in place since.
+        let voter = if shard.is_some() { self.ask_others_for(&members, address).await } else { None };
+        let keys = Vec::from_iter(voter.filter(|peer| *peer != old).into_iter().chain([old]).map(|peer| peer.key));
         // This is right whatever the folder's age, and a directory that needs it answers only afterwards.
         if force {
-            admin.stop_waiting_for(&[old.key]).await?;
+            admin.stop_waiting_for(&keys).await?;
         }
         if shard.is_none() {
             self.check_keys().await?;
         }
-        admin.remove(old.key).await?;
+        for key in keys {
+            admin.remove(key).await?;
+        }
         self.unlist_replica(shard, old).await?;
         // An `add-replica` that waited for it may have put it back before it was unlisted.
         admin.remove(old.key).await?;

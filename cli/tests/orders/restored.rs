@@ -8,7 +8,7 @@ use alibi_log::calls::{FindPrunable, Retain};
 use alibi_records::receipts::Day;
 
 use crate::FOLDER;
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, VOLUNTEERS, eventually};
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, VOLUNTEERS, eventually};
 
 impl Network {
     /// Does something, and then puts the directory's replicas on their disks from before. Returns their names.
@@ -28,6 +28,11 @@ impl Network {
             self.start_node(name);
         }
         replicas
+    }
+
+    fn add_shard_of_one(&self, port: u16) -> Ran {
+        fs::write(self.path("more.toml"), format!("log_shards = [[\"{}\"]]", self.address(port))).unwrap();
+        self.say("admin add more.toml")
     }
 
     fn restore(&mut self, replicas: &[String], source: &str) {
@@ -162,4 +167,82 @@ fn a_replica_that_a_restored_directory_and_an_old_folder_have_forgotten_can_be_r
     network.say(&format!("admin remove-replica {forgotten} --force")).ok();
     network.say(&format!("admin remove-replica {dead}")).ok();
     assert!(!network.await_status("log-0").contains(&forgotten));
+}
+
+#[test]
+fn removing_a_replica_that_was_rebuilt_in_place_since_the_backups_removes_both_its_keys() {
+    let mut network = Network::start();
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    let rebuilt = network.address(7102);
+    network.kill("log-7102");
+    let replace = format!("admin replace-replica {rebuilt} --new {rebuilt} --wait-s");
+    network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+    network.start_node("log-7102");
+    network.say(&format!("{replace} 60")).ok();
+
+    ["log-7100", "log-7101", "log-7102"].iter().for_each(|name| network.kill(name));
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    ["log-7100", "log-7101"].iter().for_each(|name| network.start_node(name));
+    let both_serve = || ["log-7100", "log-7101"].map(|name| network.log_of(name).matches("serving").count()) == [2, 2];
+    eventually("the others wait for it", || both_serve().then_some(()).ok_or(()));
+    network.say(&format!("admin remove-replica {rebuilt} --force")).ok();
+    assert!(!network.await_status("log-0").contains(&rebuilt));
+}
+
+#[test]
+fn a_forgotten_shard_keeps_its_addresses_though_the_one_before_it_never_started() {
+    let mut network = Network::start();
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    network.add_shard_of_one(7120).ok();
+    let told = network.add_shard_of_one(7130).ok();
+    network.start_listed(&told);
+    let await_saving = |network: &Network| {
+        eventually("the bureau saves to it", || network.say("status").out.find("saves to 2 of 3 shards").ok_or(()))
+    };
+    await_saving(&network);
+    // A replica that starts now is sure to read that the shard has started.
+    network.kill("log-7102");
+    network.start_node("log-7102");
+    eventually("it is back", || (network.log_of("log-7102").matches("serving").count() == 2).then_some(()).ok_or(()));
+
+    let directory = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&directory, "backup --group directory");
+    let first = "add a new log-1 at other addresses";
+    eventually("status names the shard", || network.say("status").out.find(first).ok_or(()));
+    network.say("admin backup later").fails(1, "cannot back up log-2");
+    network.add_shard_of_one(7130).fails(2, first);
+    network.add_shard_of_one(7140).ok();
+    assert!(!network.add_shard_of_one(7130).ok().contains("Copy each"));
+    await_saving(&network);
+}
+
+#[test]
+#[should_panic(expected = "is of no group of this network")]
+fn known_issue_a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk() {
+    let mut network = Network::start();
+    let told = network.add_shard_of_one(7120).ok();
+    network.start_listed(&told);
+    network.await_status("saves to 2 of 2 shards");
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    let [old, new] = [7120, 7121].map(|port| network.address(port));
+    let add = format!("admin add-replica {old} --new {new} --wait-s");
+    network.say(&format!("{add} 0")).fails(1, "has not caught up");
+    network.start_node("log-7121");
+    network.say(&format!("{add} 60")).ok();
+    network.say(&format!("admin remove-replica {old}")).ok();
+
+    ["log-7120", "log-7121"].iter().for_each(|name| network.kill(name));
+    fs::rename(network.home_of("log-7121").join("data"), network.path("survivor")).unwrap();
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
+    network.say(&format!("admin restore survivor --group log-1 --replace {old}={new}")).ok();
 }

@@ -81,9 +81,9 @@ impl Session {
         };
         let ((bureaus, groups), listing, strays) =
             tokio::join!(saving, self.listing(&view, &standings), self.strays(&view.roster));
-        let forgotten =
-            |(shard, replicas): (u16, Vec<_>)| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&replicas));
-        let problems = strays.into_iter().map(forgotten).collect();
+        let listed = view.roster.log_shards();
+        let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
+        let problems = strays.keys().map(forgotten).collect();
         Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }
