@@ -6,17 +6,14 @@ Case: `t3/restored-directory-forgets-shard`. The independent test of the operato
 
 **Cause.** The other shards followed the restored roster, and so agreed with it. An endpoint showed its marks only to shards that were listed.
 
-**Fix.** No order takes out a shard that has started, so one that is missing was forgotten. A log replica remembers those that it has seen started. Endpoints tell it of those whose marks they hold, each time they attest, and replicas pass that on with the roll.
-So a replica that has restarted knows by the time that an audit may go on. While it knows of one that the roster lacks, it refuses audits (`nodes/log/src/strays.rs`).
+**Fix.** No order takes out a shard that has started, so one that is missing was forgotten. A log replica [notes on disk](bug-forgotten-shard-earlier-days-pass.md) those that it has seen started. Endpoints tell it of those whose marks they hold, each time they attest, and replicas pass that on with the roll.
+While a replica knows of one that the roster lacks, it refuses audits (`nodes/log/src/strays.rs`).
 `status` names the shard, as `shard_forgotten`. `admin add` with its addresses enrols its replicas again under their own keys, with all their receipts, and gives its number to no other.
 
-**Tests.** Both in `cli/tests/restore/strays.rs`.
+**Tests.** In `cli/tests/restore/strays.rs`.
 
 **Cost.** One shard's addresses in each attestation, and two more calls to each log replica for `status`, and for an `add` of shards.
 
 **Passed over.**
 - Having `restore` ask: after a power cut, nobody may be running yet.
 - Having the directory enrol the shard on an endpoint's word: one stolen endpoint could then have all receipts sent to hosts of its choice.
-
-**Left.** The replicas keep this in memory. If they have all restarted, and every endpoint that saved to the shard was revoked or has lost its disk, nothing knows of it, as with any other loss.
-`known_issue_a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_marks` is expected to fail.

@@ -13,6 +13,7 @@ mod intake;
 mod keeping;
 mod machine;
 mod node;
+mod notes;
 mod orders;
 mod reading;
 mod restoring;

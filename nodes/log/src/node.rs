@@ -144,7 +144,7 @@ impl Server {
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(log.clone().keep_witness());
         tasks.spawn(log.clone().keep_roll());
-        tasks.spawn(log.clone().keep_started());
+        tasks.spawn(log.clone().recall_started(home.data()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, home, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));

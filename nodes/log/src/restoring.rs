@@ -8,7 +8,7 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Command;
-use crate::{Filter, FirstOrders, Orders, Pruning};
+use crate::{Filter, FirstOrders, Orders, Pruning, strays};
 
 /// A shard was restored, or went back to old disks, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +67,8 @@ pub async fn restore(
     start: u64,
 ) -> io::Result<()> {
     let then = Vec::from_iter(absent_on.map(Command::Date).into_iter().chain(carrying_out(orders, shard)));
-    alibi_replica::restore(source, data, replicas, start, &then).await
+    alibi_replica::restore(source, data, replicas, start, &then).await?;
+    strays::copy_note(source, data)
 }
 
 /// The commands by which a copy goes on.

@@ -211,15 +211,18 @@ impl Reading {
                 }
             }));
         let (mut awaited, mut counts, mut cleared) = (self.endpoints(), BTreeMap::new(), Vec::new());
+        let (half, mut answers) = (seats.voters.len().div_ceil(2), 0);
         while let Some(answer) = calls.join_next().await {
             let (of, roll, started) = answer.ok().and_then(Result::ok).unwrap_or_default();
             self.hear_of_started(started);
+            answers += usize::from(of == seats);
             for key in roll.into_iter().filter(|_| of == seats) {
                 let count = counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
-                cleared.extend((*count == seats.voters.len().div_ceil(2)).then_some(key));
+                cleared.extend((*count == half).then_some(key));
             }
             awaited.retain(|key| !cleared.contains(key));
-            if awaited.is_empty() {
+            // Even with no endpoint to wait for, another replica may know of a shard.
+            if awaited.is_empty() && answers >= half {
                 break;
             }
         }

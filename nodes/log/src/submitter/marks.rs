@@ -5,24 +5,22 @@
 //! The files are read once, at the start, so a disk that hangs later stops neither receipts nor testimony.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{Hash, codec, files};
 use alibi_directory::Follower;
 use alibi_replica::Seats;
 use alibi_rpc::Node;
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::Started;
+use crate::notes::{checked, keep_synced, make_folder, read};
 use crate::witness::{Attest, Reached};
 
 /// Saving receipts goes on if the endpoint's disk is slower than this, or fails.
@@ -183,36 +181,10 @@ impl Kept {
     }
 }
 
-async fn keep_synced(path: PathBuf, mut wanted: watch::Receiver<Vec<u8>>) {
-    while wanted.changed().await.is_ok() {
-        let (file, bytes) = (path.clone(), wanted.borrow_and_update().clone());
-        let write = move || make_folder(&file).and_then(|()| files::write_durably(&file, &bytes));
-        if let Ok(Err(why)) = spawn_blocking(write).await {
-            tracing::warn!(%why, ?path, "cannot keep a log shard's mark on disk");
-        }
-    }
-}
-
-fn make_folder(file: &Path) -> io::Result<()> {
-    file.parent().map_or(Ok(()), fs::create_dir_all)
-}
-
-/// A damaged mark counts as none, since it would make a sound shard record a loss.
-fn read<T: Serialize + DeserializeOwned>(path: &Path) -> Option<T> {
-    let ((value, sum), _) = codec::decode_prefix(&fs::read(path).ok()?).ok()?;
-    (checksum(&value) == sum).then_some(value)
-}
-
-fn checked(value: &impl Serialize) -> Vec<u8> {
-    codec::encode(&(value, checksum(value)))
-}
-
-fn checksum(value: &impl Serialize) -> Hash {
-    Hash::of("alibi tidemark", value)
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use alibi_records::receipts::Day;
     use tokio::runtime::Builder;
 
