@@ -7,7 +7,7 @@
 //! That majority may have stopped too, and a circuit ages her position by the leads in its welcome. So those allow each
 //! clock some *leeway*, and one that gains more ends the circuits, whatever the others show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,9 +78,8 @@ struct Known {
     reached: BTreeMap<PublicKey, Stamp>,
     /// When the latest round of calls began, and the first since a stall.
     rounds: Option<[Stamp; 2]>,
-    /// Whether this process has heard a majority, and whether circuits are open whose welcomes it gave before that.
-    has_met_majority: bool,
-    has_welcomed_early: bool,
+    /// The replicas that the welcome of some open circuit did not name.
+    left_out: BTreeSet<PublicKey>,
     /// When a stop was last found, and the moment before which a majority has shown no later one.
     stopped: Option<Stamp>,
     until: Option<Stamp>,
@@ -161,6 +160,7 @@ impl Known {
 
     fn stop(&mut self, now: Stamp) {
         (self.own, self.stopped, self.until) = (self.own.renamed(0), Some(now), Some(now));
+        self.left_out.clear();
         self.set_aside.extend(self.heard.extract_if(.., |_, it| it.gained.take().is_none()));
         self.heard.values_mut().for_each(|it| it.limit.lowest = it.latest);
     }
@@ -218,14 +218,12 @@ impl Clocks {
         if known.stopped.is_some_and(|found| answer.sent < found) {
             return;
         }
-        // The few that an early welcome named may have stopped with her, and this one may have run.
-        let is_new = !known.heard.contains_key(&replica) && !known.set_aside.contains_key(&replica);
-        if is_new && std::mem::take(&mut known.has_welcomed_early) {
-            tracing::warn!(%replica, "circuits opened before most of the directory had answered, so they are ended");
+        // Those that the welcome named may have stopped with her, and this one may have run.
+        if known.left_out.contains(&replica) {
+            tracing::warn!(%replica, "circuits opened before that replica had answered, so they are ended");
             known.stopped = Some(answer.arrived);
+            known.left_out.clear();
         }
-        known.has_met_majority |=
-            2 * (known.heard.len() + known.set_aside.len() + usize::from(is_new)) > known.replicas.len();
         // A clock that shows none across that stop can speak against the next gain at once. One that shows it starts anew,
         // unless circuits may have opened without it.
         let has_kept_time = |it: &Heard| it.ceiling.clock == answer.clock && !answer.has_gained_on(&it.ceiling);
@@ -308,7 +306,8 @@ impl Clocks {
         };
         let leads = Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(in_reach().map(of_replica)));
         let leads = leads.with_silent(silent.map(of_replica));
-        known.has_welcomed_early |= !known.has_met_majority;
+        let Known { replicas, heard, left_out, .. } = &mut *known;
+        left_out.extend(replicas.iter().filter(|it| !heard.contains_key(it)));
         Some(leads)
     }
 }
@@ -515,8 +514,10 @@ mod tests {
     }
 
     #[test]
-    fn a_circuit_that_opened_before_a_majority_was_ever_heard_ends_as_another_replica_answers() {
-        for (first, opens, ends) in [(&[0][..], true, true), (&[0], false, false), (&[0, 1], true, false)] {
+    fn a_circuit_ends_as_a_replica_answers_that_its_welcome_left_out() {
+        for (first, opens, ends) in
+            [(&[0][..], true, true), (&[0], false, false), (&[0, 1], true, true), (&[0, 1, 2], true, false)]
+        {
             let clocks = Clocks::new(ClockId::default());
             (0..3_000).step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
             run(&clocks, 0..3_000, first, |_, _| 0);
@@ -526,6 +527,16 @@ mod tests {
             let leads = clocks.leads(at(4_000)).unwrap();
             assert_eq!((leads.own(), leads.in_reach().len()), (ClockId::default(), 4));
         }
+    }
+
+    #[test]
+    fn so_it_does_if_that_replica_was_set_aside_for_a_gain_that_it_does_not_show() {
+        let clocks = following(false);
+        (1_000..6_000).step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
+        let gain = |replica, _| 500 * u64::from(replica == 0);
+        assert!(run(&clocks, 1_000..6_000, &[0], gain).stopped.is_some());
+        assert_eq!(clocks.leads(at(6_000)).unwrap().all().len(), 2);
+        assert_eq!(run(&clocks, 6_000..7_000, &[0, 1, 2], gain).stopped, Some(at(6_040)));
     }
 
     #[test]
