@@ -21,7 +21,7 @@ If `r` of `n` replicas are in reach, she has floors for more than `r/2`. If all 
 **Tests.** `a_welcome_in_a_cut_still_gives_the_most_that_the_silent_replicas_read`, `a_circuit_ends_as_a_replica_answers_that_its_welcome_left_out`, `so_it_does_if_that_replica_was_set_aside_for_a_gain_that_it_does_not_show`, `of_five_replicas_any_two_may_be_rebooted_though_her_bureau_restarts`,
 and the seeded `of_three_replicas_or_five_one_that_ran_and_was_heard_ages_her_position_and_no_minority_hides_a_pause`.
 
-**Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid. `--bureau any` may then pick a bureau that lacks the service (`many-services-any-picks-wrong-bureau`).
+**Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid. `--bureau any` may then pick a bureau that lacks the service (`many-services-any-picks-wrong-bureau`), as `known_issue_a_welcome_lists_a_hundred_services_beside_five_replicas` shows.
 A bureau that started or was stopped while a replica was down ends its circuits once, when that replica returns.
 A replica that one instance hears and another has long lost makes her position older at the second, by the drift and by any stop of that replica meanwhile.
 

@@ -34,6 +34,7 @@ Later fixes outdated these. Someone who wrote none of those fixes replaced them,
 | `hung-read-freezes-replica` without `--log` | The directory no longer reads as it applies | Its `--log` form |
 | `client/router-never-noted` | With the relays on loopback, a late router is no move | Has them elsewhere |
 | `proof/earlier-delay-excuses-steady-move` | It moves a steady bureau with no reboot, which [is trusted not to happen](../docs/promises.md#what-is-trusted). So moved by 1,800 km, it was let in by 10 s of jitter, twice in two runs. | Gives it a new boot id |
+| `forgotten-shard-after-gap`, of the later tests | `add` refuses a forgotten shard's addresses under another number | First adds the missing shard, as `status` says |
 
 On that build `costly-policy-stalls-planners` showed once, by a message that was delivered too slowly on a busy machine, and three set-ups failed once each. `clocks/stall-gives-two-receipts`'s replacement does not show its bug on 0.5.0.
 

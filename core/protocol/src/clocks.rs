@@ -126,4 +126,14 @@ mod tests {
         assert_eq!(Welcome::decode(&welcome.encode()), Welcome { services: ServiceList::default(), ..welcome });
         assert_eq!(Leads::decode(&[0x10]), None);
     }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_welcome_lists_a_hundred_services_beside_five_replicas() {
+        let lead = |n| Lead { clock: ClockId([n; 8]), least_ms: 0, doubt_ms: 0 };
+        let names = Vec::from_iter((0..100).map(|n| n.to_string()));
+        let services = ServiceList::new(names.iter().map(|name| (name, true)));
+        let welcome = Welcome { record: 0, leads: (0..6).map(lead).collect(), services };
+        assert_eq!(Welcome::decode(&welcome.encode()), welcome, "a known issue");
+    }
 }
