@@ -1,6 +1,6 @@
 # `add` made a new shard at the addresses of a forgotten one
 
-Case: `r4/forgotten-shard-after-gap`. The independent test of the fix for [a forgotten shard](bug-restored-directory-forgets-shard.md) found it.
+Case: `forgotten-shard-after-gap`. The independent test of the fix for [a forgotten shard](bug-restored-directory-forgets-shard.md) found it.
 
 **How it showed.** After the backups, log-1 was added but never started, and log-2 saved receipts. A restored directory forgot both. The `add` that `status` asked for made a new log-1 at log-2's addresses, and said to copy its homes over the live ones.
 In the same state, `admin backup` exited 0 without log-2.

@@ -1,6 +1,6 @@
 # After a power cut, an audit of earlier days passed without a forgotten shard
 
-Case: `r4/forgotten-shard-earlier-days-pass`. The independent test of the fix for [forgotten shards](bug-restored-directory-forgets-shard.md) found it.
+Case: `forgotten-shard-earlier-days-pass`. The independent test of the fix for [forgotten shards](bug-restored-directory-forgets-shard.md) found it.
 
 **How it showed.** After a power cut, the directory and the operator's folder came back from backups that were older than a shard. The bureau was still down. An audit of a day four days back passed without 3 of 7 saved receipts.
 

@@ -1,6 +1,6 @@
 # A replica that was rebuilt in place since the backups could not be removed
 
-Case: `r4/ghost-at-same-address`. The independent test of the fix for [a forgotten voter](bug-forgotten-voter-cannot-be-removed.md) found it.
+Case: `ghost-at-same-address`. The independent test of the fix for [a forgotten voter](bug-forgotten-voter-cannot-be-removed.md) found it.
 
 **How it showed.** After `replace-replica X --new X`, the directory and the operator's folder came back from older backups. Replacing X again failed. After a power cut the shard waited for X, and `remove-replica X --force` failed every time.
 

@@ -1,6 +1,6 @@
 # A replica that only lagged was taken for an old founder
 
-Cases: `r1/outgrown-leader-never-returns` (also `--shard`) and `r1/outgrown-follower-gives-no-quorum`. The independent test of [the rule for outgrown disks](bug-two-founders-lead-alone.md) found both. That rule caused them.
+Cases: `outgrown-leader-never-returns` (also `--shard`) and `outgrown-follower-gives-no-quorum`. The independent test of [the rule for outgrown disks](bug-two-founders-lead-alone.md) found both. That rule caused them.
 
 **How it showed.** One of three replicas was paused while two were added and one was removed.
 

@@ -24,7 +24,7 @@ Its test is `known_issue_a_shards_founder_beside_an_old_directory_saves_nothing_
 
 ## Several founders
 
-Case: `r1/two-log-founders-save-and-lose`, also with `--seven` and `--quiet`. The independent test of the fix for [two founders](bug-two-founders-lead-alone.md) found it.
+Case: `two-log-founders-save-and-lose`, also with `--seven` and `--quiet`. The independent test of the fix for [two founders](bug-two-founders-lead-alone.md) found it.
 
 **How it showed.** Two founders of five led on their first disks, and called receipts saved that were then set aside, although the bureau's mark named all five.
 

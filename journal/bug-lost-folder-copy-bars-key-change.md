@@ -1,6 +1,6 @@
 # Keys could never be changed again once the newest copy of the folder was lost
 
-Case: `t3/lost-folder-copy-bars-key-change`. The independent test of the operator's tools found it.
+Case: `lost-folder-copy-bars-key-change`. The independent test of the operator's tools found it.
 
 **How it showed.** Her only copy of the folder was from before a change of keys. With a node's `network.toml` it worked again, but every `change-keys` failed on a missing file.
 

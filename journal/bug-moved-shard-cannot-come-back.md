@@ -1,6 +1,6 @@
 # A shard that moved whole since the backups cannot come back (open)
 
-Case: `r4/moved-shard-cannot-come-back`. The independent test of the fix for [a forgotten voter](bug-forgotten-voter-cannot-be-removed.md) found it.
+Case: `moved-shard-cannot-come-back`. The independent test of the fix for [a forgotten voter](bug-forgotten-voter-cannot-be-removed.md) found it.
 
 **How it shows.** Every replica of a shard is replaced after the backups, from which the directory and the operator's folder then come back. The shard's disks are whole, but `status` names only the old hosts, and `restore` of a survivor's disk says that it "is of no group of this network". The older backup can be restored, which gives up what was saved since.
 

@@ -1,6 +1,6 @@
 # Restoring a shard that the backup lacks failed the audits of every earlier day
 
-Case: `t3/new-shard-restore-fails-all-past`. The independent test of the operator's tools found it.
+Case: `new-shard-restore-fails-all-past`. The independent test of the operator's tools found it.
 
 **How it showed.** A shard was added after the last backup, lost, and restored empty. The audit of a story from a month before then failed, for good.
 

@@ -1,6 +1,6 @@
 # An audit took its list of shards from a directory that had been replaced
 
-Case: `t3/replaced-directory-returns`. The independent test of the operator's tools found it.
+Case: `replaced-directory-returns`. The independent test of the operator's tools found it.
 
 **How it showed.** The directory was restored onto new hosts, a shard was added, and the old hosts got their power back. An editor with her first `network.toml` was given the old list, and her audit passed without the new shard's receipts.
 

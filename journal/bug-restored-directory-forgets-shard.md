@@ -1,6 +1,6 @@
 # An audit passed without a shard that a restored directory had forgotten
 
-Case: `t3/restored-directory-forgets-shard`. The independent test of the operator's tools found it.
+Case: `restored-directory-forgets-shard`. The independent test of the operator's tools found it.
 
 **How it showed.** A shard was added after the nightly backups, and saved receipts. The directory and the operator's folder were then lost, and came back from those backups. `status` found all well, and an audit passed without 4 of 9 saved receipts.
 

@@ -1,6 +1,6 @@
 # The old release could not restore the backup from before an upgrade
 
-Case: `t3/way-back-refused`. The independent test of the operator's tools found it.
+Case: `way-back-refused`. The independent test of the operator's tools found it.
 
 **How it showed.** After the new program's first `status`, 0.5.0's `restore` failed with "orders: is not in format 1".
 
