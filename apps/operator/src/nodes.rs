@@ -179,7 +179,7 @@ impl Session {
         ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));
         let folder = self.folder.lock()?;
         let (_, view) = self.present_keys().await?;
-        let strays = if layout.log_shards.is_empty() { Started::new() } else { self.strays(&view.roster).await };
+        let strays = if layout.log_shards.is_empty() { Started::new() } else { self.strays_for_sure(&view).await? };
         let next = instead_of.unwrap_or(view.roster.log_shards());
         if let Some(replicas) = taken_back(&strays, next, view.roster.log_shards(), layout)? {
             let is_missing = |view: &View| view.roster.log_shards() == next;

@@ -105,6 +105,13 @@ fn after_a_power_cut_no_earlier_day_passes_without_a_forgotten_shard_though_the_
 }
 
 #[test]
+fn no_new_shard_takes_a_forgotten_ones_number_while_the_log_is_down() {
+    let mut network = Network::start();
+    network.forget_a_shard_in_the_dark();
+    network.add_shard(7130).fails(1, "may have forgotten a shard");
+}
+
+#[test]
 fn a_shard_that_is_restored_from_a_survivor_still_knows_of_a_forgotten_one() {
     let mut network = Network::start();
     network.forget_a_shard_in_the_dark();
