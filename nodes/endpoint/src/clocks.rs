@@ -78,7 +78,7 @@ struct Known {
     reached: BTreeMap<PublicKey, Stamp>,
     /// When the latest round of calls began, and the first since a stall.
     rounds: Option<[Stamp; 2]>,
-    /// The replicas that the welcome of some open circuit did not name.
+    /// The replicas that the welcome of some open circuit did not name, if it named no majority.
     left_out: BTreeSet<PublicKey>,
     /// When a stop was last found, and the moment before which a majority has shown no later one.
     stopped: Option<Stamp>,
@@ -307,7 +307,10 @@ impl Clocks {
         let leads = Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(in_reach().map(of_replica)));
         let leads = leads.with_silent(silent.map(of_replica));
         let Known { replicas, heard, left_out, .. } = &mut *known;
-        left_out.extend(replicas.iter().filter(|it| !heard.contains_key(it)));
+        let unnamed = Vec::from_iter(replicas.iter().filter(|it| !heard.contains_key(it)));
+        if 2 * unnamed.len() >= replicas.len() {
+            left_out.extend(unnamed);
+        }
         Some(leads)
     }
 }
@@ -514,9 +517,9 @@ mod tests {
     }
 
     #[test]
-    fn a_circuit_ends_as_a_replica_answers_that_its_welcome_left_out() {
+    fn a_circuit_whose_welcome_named_no_majority_ends_as_another_replica_answers() {
         for (first, opens, ends) in
-            [(&[0][..], true, true), (&[0], false, false), (&[0, 1], true, true), (&[0, 1, 2], true, false)]
+            [(&[0][..], true, true), (&[0], false, false), (&[0, 1], true, false), (&[0, 1, 2], true, false)]
         {
             let clocks = Clocks::new(ClockId::default());
             (0..3_000).step_by(100).for_each(|ms| clocks.begin_round(REPLICAS.into(), false, at(ms)));
