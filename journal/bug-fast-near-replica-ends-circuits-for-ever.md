@@ -11,3 +11,4 @@
 **Test.** `a_fast_clock_that_answers_first_ends_circuits_once_after_a_start_and_once_as_it_passes_its_leeway`.
 
 **Left.** Such a clock still ends the bureau's circuits once, 2 s after a start or a true stop.
+With another replica dead no majority can speak against it, so it still ends them every 2 s. The independent test of a later fix saw that. No fix was tried, and it has no test.

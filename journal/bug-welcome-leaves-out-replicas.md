@@ -24,6 +24,7 @@ and the seeded `of_three_replicas_or_five_one_that_ran_and_was_heard_ages_her_po
 
 **Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid. `--bureau any` may then pick a bureau that lacks the service (`many-services-any-picks-wrong-bureau`), as `known_issue_a_welcome_lists_a_hundred_services_beside_five_replicas` shows.
 A replica that one instance hears and another has long lost makes her position older at the second, by the drift and by any stop of that replica meanwhile.
+On `fenwater` at scale 0.02, three runs each on a quiet machine, the clocks' and the client's fixes before this one left the share Proved at 99.6% and the median from reply to saved at 1,327 ms. This one was not measured.
 
 **Left.** A welcome names at most 14 replicas. If every clock in her latest word has stopped or been rebooted, a circuit that opened while most replicas were out of reach keeps its short age after their return.
 
