@@ -4,7 +4,7 @@ pub mod queue;
 mod refusal;
 
 use alibi_base::{Peer, Private, PublicKey};
-use alibi_proof::{Disc, Policy};
+use alibi_proof::{Point, Policy};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +14,15 @@ pub use self::refusal::{Cause, Refusal};
 pub const GOOD_US: i32 = 2_000;
 /// With less slack than this, most round trips fail, and a refusal serves the reporter better.
 pub const LEAST_US: i32 = 0;
-/// One leg has a quarter of a round trip's links, hence half its jitter, so its slack counts double.
-pub const LEG_WORTH: i32 = 2;
+
+pub const FEWEST_HOPS: usize = 3;
+pub const MOST_HOPS: usize = 6;
+
+/// One item for each relay of a circuit, from the entry on. It derefs to a slice, and is made by `collect`.
+pub type Hops<T> = tinyvec::ArrayVec<[T; MOST_HOPS]>;
 
 /// The start of a relay's key: enough to tell relays apart in advice, at a quarter of the size.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RelayId([u8; 8]);
 
 impl From<&PublicKey> for RelayId {
@@ -28,16 +32,17 @@ impl From<&PublicKey> for RelayId {
 }
 
 impl RelayId {
-    /// One id for three relays together, in any order.
-    pub fn of_circuit(relays: [Self; 3]) -> Self {
+    /// One id for a circuit's relays together, in any order.
+    pub fn of_circuit(relays: &[Self]) -> Self {
         Self(relays.iter().fold(0, |sum, relay| u64::from_le_bytes(relay.0).wrapping_add(sum)).to_le_bytes())
     }
 }
 
-/// What a plan is for. Clients in one coarse disc share it. Its disc and countries decide which planner answers.
+/// What a plan is for. Its town and countries decide which planner answers.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Goal {
-    pub client: Private<Disc>,
+    /// Where she says that she is, if she does. It only spares her some pings: a planner believes those over this.
+    pub town: Private<Option<Point>>,
     /// The key of one of the endpoint's instances.
     pub endpoint: PublicKey,
     pub policy: Policy,
@@ -51,7 +56,7 @@ pub struct Request {
     pub guards: Vec<RelayId>,
     /// Relays that it has just found dead or full, and circuits that it has stopped and would otherwise be offered again.
     pub shunned: Vec<RelayId>,
-    /// Its own times to possible entry relays, which nobody else can measure.
+    /// Its own times to possible entry relays, all from where it is now. Nobody else can measure them.
     pub pings: Vec<Ping>,
     /// Whether [`Answer::Scout`] is still acceptable.
     pub may_scout: bool,
@@ -61,6 +66,8 @@ pub struct Request {
     pub any_bureau: bool,
     /// It has no IPv4, so its entry and its scouts need an IPv6 address.
     pub ipv6_only: bool,
+    /// The first anchor times its first stage, which then takes in its turnaround and is timed twice a round trip.
+    pub echo: bool,
 }
 
 impl Request {
@@ -79,6 +86,7 @@ impl Request {
             jitter_us: 0,
             any_bureau: false,
             ipv6_only: false,
+            echo: false,
         }
     }
 
@@ -99,7 +107,7 @@ pub struct Ping {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Plan(Plan),
-    /// The bound is tight, and an unusually fast first link would decide it: ping these, and ask again.
+    /// Her place is in doubt, or an unusually fast first link would decide a tight bound: ping these, and ask again.
     Scout(Vec<Peer>),
     Refused(Refusal),
 }
@@ -113,11 +121,11 @@ pub struct Plan {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
-    /// Entry, middle and exit, as places in [`Plan::relays`].
-    pub hops: [u8; 3],
+    /// As places in [`Plan::relays`].
+    pub hops: Hops<u8>,
     /// The predicted mean RTT.
     pub rtt_us: u32,
-    /// How far its tightest stage or leg should be under its limit. Each has a jitter of its own, so this is scaled to
+    /// How far its tightest stage should be under its limit. Each has a jitter of its own, so this is scaled to
     /// that of one stage over four links and the client's own.
     pub slack_us: u32,
     /// One of its relays is busy, so pings would only add to the queue that they measured.
@@ -125,31 +133,31 @@ pub struct Route {
 }
 
 impl Plan {
-    /// A route's relays, unless it names one that the plan lacks, they may not share a circuit, or the entry is the
+    /// A route's relays, unless they are too few, the plan lacks one, they may not share a circuit, or the entry is the
     /// cooperative's, which must never see a client's address.
-    pub fn hops(&self, route: &Route) -> Option<[&Entry; 3]> {
-        let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
-        Some([entry?, middle?, exit?]).filter(|hops| !hops[0].is_anchor() && may_share_circuit(hops))
+    pub fn hops(&self, route: &Route) -> Option<Vec<&Entry>> {
+        let hops: Vec<_> =
+            route.hops.iter().map(|&index| self.relays.get(usize::from(index))).collect::<Option<_>>()?;
+        (hops.len() >= FEWEST_HOPS && !hops[0].is_anchor() && may_share_circuit(&hops)).then_some(hops)
     }
 }
 
 /// No volunteer may run two relays of a circuit. The cooperative may, since it runs the endpoint and learns nothing more
-/// from a second landmark; but never all three.
+/// from further landmarks.
 pub fn may_share_circuit(relays: &[&Entry]) -> bool {
     let apart = |one: &Entry, other: &Entry| {
         one.key != other.key && (one.operator != other.operator || one.is_anchor() && other.is_anchor())
     };
-    let all_apart = relays.iter().enumerate().all(|(index, one)| relays[..index].iter().all(|other| apart(one, other)));
-    all_apart && relays.iter().filter(|relay| relay.is_anchor()).count() < 3
+    relays.iter().enumerate().all(|(index, one)| relays[..index].iter().all(|other| apart(one, other)))
 }
 
 /// What a client learned of one circuit. It says nothing of the client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feedback {
-    pub relays: [RelayId; 3],
+    pub relays: Hops<RelayId>,
     pub outcome: Outcome,
-    /// The least times from the client to each relay and back, along the circuit.
-    pub pings_us: Option<[u32; 3]>,
+    /// The least times from the client to each relay and back, along the circuit. Empty unless it pinged them all.
+    pub pings_us: Hops<u32>,
     /// The stage that was late, counting from the client, if the circuit has several.
     pub late_stage: Option<u8>,
 }

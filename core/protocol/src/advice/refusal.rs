@@ -18,7 +18,11 @@ pub enum Cause {
     BadPolicy(Reason),
     /// The directory does not list the endpoint just now.
     UnknownEndpoint,
-    /// The client is in or beside a forbidden region: these countries, or else one of its own areas.
+    /// The operator has not stated that the endpoint is steady, so it carries no payload.
+    UnsteadyEndpoint,
+    /// She named no town, and no relay answered her pings.
+    Unplaced,
+    /// By her pings, the client is in or beside a forbidden region: these countries, or else one of its own areas.
     ClientInside(Vec<Country>),
     EndpointInside(Vec<Country>),
     /// Never-twice, with both ends in or beside one country or alliance.
@@ -33,8 +37,10 @@ pub enum Cause {
     SlowLastMile {
         adds_us: u32,
     },
-    /// Never-twice, with no relay near enough to one of the ends.
-    NoNearRelay,
+    /// Never-twice, with no landmark that the client reaches soon enough.
+    NoLandmarkNearClient,
+    /// Never-twice, with no landmark that reaches the endpoint soon enough.
+    NoLandmarkNearEndpoint,
     /// There are not three usable relays of different operators.
     TooFewRelays,
     /// The relays that could prove are full.
@@ -46,12 +52,10 @@ pub enum Cause {
     NoIpv6Entry,
     /// Her requests have had their share of the planners' time.
     OverShare,
-    /// Never-twice, with relays near enough, but no steady anchor that a quick enough way leads to, to bear out a leg's time.
-    NoSteadyAnchor,
 }
 
 impl Cause {
-    /// Whether it follows from the map alone, so that asking again soon is pointless.
+    /// Whether it follows from the map alone, so that asking again soon from the same place is pointless.
     pub fn is_lasting(&self) -> bool {
         matches!(self, Self::BadPolicy(_) | Self::ClientInside(_) | Self::EndpointInside(_) | Self::SameCountry)
     }
@@ -63,10 +67,10 @@ impl Cause {
             Self::NoWayAround | Self::TooSlow { .. } => {
                 "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
             }
-            Self::NoNearRelay | Self::TooFewRelays => "tell the operator where more relays are needed",
-            Self::NoSteadyAnchor => {
-                "ask the operator for a steady bureau, and if it is one, for a steady landmark near you"
-            }
+            Self::TooFewRelays => "tell the operator where more relays are needed",
+            Self::NoLandmarkNearClient | Self::NoLandmarkNearEndpoint => "tell the operator where one is needed",
+            Self::UnsteadyEndpoint => "tell the operator",
+            Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
             Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
             Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
@@ -124,13 +128,14 @@ impl fmt::Display for Cause {
             Self::SlowLastMile { adds_us } => {
                 write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
             }
-            Self::NoNearRelay => {
-                write!(out, "never-twice needs a nearer relay, at your end or the bureau's, than there is")
+            Self::NoLandmarkNearClient => write!(out, "never-twice needs a landmark nearer to you than there is"),
+            Self::NoLandmarkNearEndpoint => {
+                write!(out, "never-twice needs a landmark nearer to the bureau than there is")
             }
-            Self::NoSteadyAnchor => write!(
-                out,
-                "never-twice lacks a steady anchor: the relays are near enough, but the way is too slow to rule out a stopped clock"
-            ),
+            Self::UnsteadyEndpoint => {
+                write!(out, "that bureau's host is not stated to be steady, so no proof may rest on its clock")
+            }
+            Self::Unplaced => write!(out, "no relay answered your pings, so the planner cannot tell where you are"),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
