@@ -1,4 +1,4 @@
-// Sends a message from a home in which `alibi join` has saved a position and a policy.
+// Sends a message from a home in which `alibi join` has saved a policy.
 //
 //     cargo run -p alibi-client --example send -- ~/.alibi inbox "The minister resigned at noon."
 

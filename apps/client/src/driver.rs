@@ -1,7 +1,5 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
-mod family;
-
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -12,24 +10,22 @@ use alibi_base::{Private, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
 use alibi_onion::LinkId;
-use alibi_proof::Policy;
+use alibi_proof::{Point, Policy};
 use alibi_records::Network;
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use self::family::Stranded;
-use crate::confirmation::Follower;
 use crate::core::{Action, Core, DriverState};
 use crate::keeping::{Keeping, KeptClaim};
+use crate::platform::address;
+use crate::platform::family::Stranded;
 use crate::store::{Kept, Slot, Store};
 use crate::timers::Timers;
-use crate::{Event, Expiry, Link, Offer, Position, Profile, Reporter, machine};
+use crate::{Event, Offer, Profile};
 
-/// No machine moves to another network faster than this, so one look serves every reply within it.
-const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
-/// As often as the kernel itself asks for a neighbour.
-const ROUTER_ASK_EVERY: Duration = Duration::from_secs(1);
+/// How often a busy client looks whether the machine has another address.
+const ADDRESS_LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Replies wait while timers run, so the socket is read again after this much of them.
 const LONGEST_STINT_NS: u64 = 200_000;
 /// A program that was kept from running for this long has work piled up.
@@ -61,7 +57,7 @@ pub struct Driver {
     looked: Option<bool>,
     /// Snapshot numbers whose writes a client waits for, by ticket.
     storing: VecDeque<(u64, ClientId, u64)>,
-    /// Of the clients that follow a home.
+    /// Of the clients that tell of them.
     keeping: Keeping,
 }
 
@@ -69,24 +65,39 @@ struct Seat {
     core: Core,
     source: Source,
     stirred: bool,
-    home: Option<Box<Follower>>,
+    tells_of_kept: bool,
 }
 
 enum Source {
     /// One of the many addresses that the socket serves.
     Given(IpAddr),
-    /// Whichever address the machine uses toward a relay. The family is chosen as a position is given, or once she is
-    /// stranded in hers.
-    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp, asked: Stamp, stranded: Stranded },
+    /// Whichever address the machine uses toward a relay. The family is chosen at the start, when she confirms, and
+    /// once she is stranded in hers.
+    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp, stranded: Stranded },
 }
 
 impl Source {
-    /// She may have confirmed her position on a network that the client has not looked at yet.
-    fn look_anew(&mut self, core: &mut Core, now: Stamp, shared: &mut DriverState) {
-        if let Self::Machine { relay, toward, .. } = self {
-            *toward = relay.map(machine::toward);
-            core.see_link(toward.and_then(|toward| machine::link(toward).ok()).unwrap_or_default(), now, shared);
+    fn machine(relay: Option<SocketAddr>) -> Self {
+        Self::Machine { relay, toward: relay.map(address::toward), looked: Stamp::default(), stranded: Stranded::default() }
+    }
+
+    fn given(&self) -> Option<IpAddr> {
+        if let Self::Given(address) = self { Some(*address) } else { None }
+    }
+
+    /// The machine's address, if it is time to look and it has one.
+    fn look(&mut self, now: Stamp) -> Option<IpAddr> {
+        let Self::Machine { relay, toward: Some(toward), looked, stranded } = self else { return None };
+        if now.at_most_since(*looked) < ADDRESS_LOOK_EVERY {
+            return None;
         }
+        let source = address::source(*toward);
+        let other = relay.filter(|_| source.is_none()).map(address::toward).filter(|&it| address::source(it).is_some());
+        if stranded.has_lasted(other.is_some(), now) {
+            *toward = other.unwrap_or(*toward);
+        }
+        *looked = now;
+        source
     }
 }
 
@@ -102,7 +113,6 @@ impl Driver {
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
         shared.store_failing = true;
-        shared.boot = machine::Uptime::now()?.boot;
         Ok(Self {
             socket,
             inbox: Inbox::default(),
@@ -131,36 +141,21 @@ impl Driver {
     /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
     pub fn add(&mut self, profile: Profile) -> ClientId {
         let (id, now) = (ClientId(self.seats.len() as u32), clock::now());
-        let relay = profile.contacts.an_address();
-        let (source, link) = match profile.local_ip {
-            Some(Private(address)) => (Source::Given(address), address.into()),
-            None => {
-                let toward = relay.map(machine::toward);
-                (
-                    Source::Machine {
-                        relay,
-                        toward,
-                        looked: Stamp::default(),
-                        asked: Stamp::default(),
-                        stranded: Stranded::default(),
-                    },
-                    toward
-                        .and_then(|toward| machine::link_against(toward, &profile.position.link).ok())
-                        .unwrap_or_default(),
-                )
-            }
+        let mut source = match profile.local_ip {
+            Some(Private(address)) => Source::Given(address),
+            None => Source::machine(profile.contacts.an_address()),
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
-        let core = Core::new(profile, &kept, link, now, &mut self.shared);
-        self.seats.push(Seat { core, source, stirred: false, home: None });
+        let core = Core::new(profile, &kept, source.given().or_else(|| source.look(now)), now, &mut self.shared);
+        self.seats.push(Seat { core, source, stirred: false, tells_of_kept: false });
         self.carry_out(id);
         self.timers.set(id, now.raw_ns, now.raw_ns);
         id
     }
 
-    /// Keeps a client to the position in this home, and records there any expiry that it sees.
-    pub(crate) fn follow(&mut self, client: ClientId, reporter: Reporter) {
-        self.seats[client.0 as usize].home = Some(Follower::new(reporter).into());
+    /// Has [`Self::kept_claims`] name this client's.
+    pub(crate) fn tell_of_kept_claims(&mut self, client: ClientId) {
+        self.seats[client.0 as usize].tells_of_kept = true;
     }
 
     /// Call it before the first [`Self::poll`]. See [`Core::try_log`].
@@ -173,29 +168,7 @@ impl Driver {
         self.keeping.take(self.store.durable())
     }
 
-    /// Gives a client a turn if her home's position has changed. Every turn that matters looks anyway.
-    pub(crate) fn look_at_position(&mut self, client: ClientId) {
-        if self.take_position(client) {
-            self.turn(client);
-        }
-    }
 
-    /// Returns whether there was news.
-    fn take_position(&mut self, client: ClientId) -> bool {
-        let Seat { core, source, home, .. } = &mut self.seats[client.0 as usize];
-        // The reading is earlier than the position's age, so no time between the two is lost.
-        let Some((now, news)) = home.as_mut().and_then(|home| Some((clock::now(), home.news()?))) else { return false };
-        match news {
-            Ok(position) => {
-                if position.serial != core.position_serial() {
-                    source.look_anew(core, now, &mut self.shared);
-                }
-                core.see_position(position, now, &mut self.shared);
-            }
-            Err(_) => core.expire(Expiry::Unreadable, now, &mut self.shared),
-        }
-        true
-    }
 
     /// Takes what other programs have written, and whether the store can be relied on.
     fn look_at_store(&mut self) {
@@ -203,7 +176,7 @@ impl Driver {
         let mut news = Vec::new();
         let is_readable = *self.looked.get_or_insert_with(|| {
             let tell = |key, slot, value: &[u8]| {
-                news.extend(matches!(slot, Slot::Snapshot | Slot::Expiry(_)).then(|| (key, (slot, value.to_vec()))));
+                news.extend((slot == Slot::Snapshot).then(|| codec::decode::<u64>(value).ok()).flatten().map(|it| (key, it)));
             };
             self.store.look(tell).is_ok()
         });
@@ -215,20 +188,15 @@ impl Driver {
             return;
         }
         news.sort_by_key(|(key, _)| *key);
-        for client in 0..self.seats.len() {
-            let core = &mut self.seats[client].core;
+        for Seat { core, .. } in &mut self.seats {
             let (key, first) = (core.key(), news.partition_point(|(key, _)| *key < core.key()));
-            for (_, (slot, value)) in news[first..].iter().take_while(|(it, _)| *it == key) {
-                core.hear_of(*slot, value, clock::now(), &mut self.shared);
-            }
-            self.carry_out(ClientId(client as u32));
+            news[first..].iter().take_while(|(it, _)| *it == key).for_each(|&(_, number)| core.snapshot_used(number));
         }
     }
 
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
         self.looked = None;
-        self.look_at_position(client);
         let core = &mut self.seats[client.0 as usize].core;
         core.prefetch();
         if core.offer(offer, clock::now(), &mut self.shared) {
@@ -255,14 +223,16 @@ impl Driver {
     /// Gives a client another address to send from.
     pub fn network_changed(&mut self, client: ClientId, address: IpAddr) {
         self.seats[client.0 as usize].source = Source::Given(address);
-        self.order(client, |core, now, shared| core.see_link(Link::from(address), now, shared));
+        self.order(client, |core, _, _| core.see_address(Some(address)));
     }
 
-    pub fn confirm_position(&mut self, client: ClientId, position: Position) {
-        let Seat { core, source, .. } = &mut self.seats[client.0 as usize];
-        source.look_anew(core, clock::now(), &mut self.shared);
-        self.turn(client);
-        self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
+    /// Takes her town, and has a client measure afresh from where it is. See [`Core::confirm`].
+    pub fn confirm(&mut self, client: ClientId, hint: Option<Point>) {
+        let source = &mut self.seats[client.0 as usize].source;
+        if let Source::Machine { relay, .. } = source {
+            *source = Source::machine(*relay);
+        }
+        self.order(client, |core, now, shared| core.confirm(hint, now, shared));
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].
@@ -378,35 +348,12 @@ impl Driver {
     fn turn(&mut self, client: ClientId) {
         if self.seats[client.0 as usize].core.rests_on_home() {
             self.look_at_store();
-            self.take_position(client);
         }
         let now = self.note_stall();
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let local = match source {
-            Source::Given(address) => Some(*address),
-            Source::Machine { relay, toward, looked, asked, stranded } => {
-                if let Some(toward) = toward.as_mut().filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
-                    let link = machine::link(*toward).unwrap_or_default();
-                    let other = relay.filter(|_| link.source.is_none()).map(machine::toward);
-                    let other = other.filter(|&it| machine::link(it).is_ok_and(|link| link.source.is_some()));
-                    if stranded.has_lasted(other.is_some(), now) {
-                        *toward = other.unwrap_or(*toward);
-                    }
-                    // A new network's router shows only once a packet has passed it, so look again after each.
-                    if !core.misses_router(&link) {
-                        *looked = now;
-                    } else if now.at_most_since(*asked) >= ROUTER_ASK_EVERY {
-                        // No packet of hers may ever pass a side link's router.
-                        *asked = now;
-                        machine::ask_for_routers().ok();
-                    }
-                    core.see_link(link, now, &mut self.shared);
-                }
-                core.see_date(clock::wall(), now);
-                None
-            }
-        };
+        let local = source.given();
+        core.see_address(source.look(now));
         core.advance(now, &mut self.shared);
         let due = core.transmit(clock::now(), &mut self.shared, &mut |packet| {
             self.outbox.push(packet.to, local, packet.tag, packet.bytes);
@@ -420,18 +367,15 @@ impl Driver {
     }
 
     fn carry_out(&mut self, client: ClientId) {
-        let Seat { core, home, .. } = &self.seats[client.0 as usize];
+        let Seat { core, tells_of_kept, .. } = &self.seats[client.0 as usize];
         let key = core.key();
         for action in self.shared.actions.drain(..) {
-            if let (Action::Write(Slot::Expiry(serial), Some(cause)), Some(home)) = (&action, home) {
-                codec::decode(cause).into_iter().for_each(|cause| home.record_expiry(*serial, cause));
-            }
             match action {
                 Action::Tell(at, event) => self.events.push((client, at, event)),
-                Action::Write(slot @ Slot::Run(_), Some(run)) if home.is_some() => {
+                Action::Write(slot @ Slot::Run(_), Some(run)) if *tells_of_kept => {
                     self.keeping.add(self.store.write(key, slot, Some(run.clone()), false), &run);
                 }
-                Action::Write(slot, value) => drop(self.store.write(key, slot, value, matches!(slot, Slot::Expiry(_)))),
+                Action::Write(slot, value) => drop(self.store.write(key, slot, value, false)),
                 Action::StoreSnapshot { number, urgent } => {
                     let ticket = self.store.write(key, Slot::Snapshot, Some(codec::encode(&number)), urgent);
                     self.storing.push_back((ticket, client, number));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_proof::{Timings, Verdict};
+use alibi_proof::{Timing, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::ClaimId;
 
@@ -33,7 +33,7 @@ pub enum Event {
     /// No payload left, and none will.
     Refused { tag: u64, cause: Refusal },
     /// The first payload cell is leaving.
-    Sent { tag: u64, id: ClaimId, relays: [PublicKey; 3], instance: PublicKey, snapshot: u64, shard: u16 },
+    Sent { tag: u64, id: ClaimId, relays: Vec<PublicKey>, instance: PublicKey, snapshot: u64, shard: u16 },
     /// A reply never waits for its verdict.
     Replied { tag: u64, reply: Reply },
     /// It is Unproved, and has been counted against its circuit. This comes at most once.
@@ -62,7 +62,7 @@ pub enum Event {
 }
 
 /// What the probes showed of the circuit that carries payload.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outlook {
     pub bureau: String,
     pub relays: Vec<PublicKey>,
@@ -70,6 +70,7 @@ pub struct Outlook {
     /// That RTT and what its tightest stage has to spare under never-once, if the policy asks for it.
     pub max_rtt: Option<Duration>,
     pub landmarks: usize,
+    pub timing: Timing,
     /// The most that its relays say they could carry, if they carried nothing else.
     pub cells_per_s: u32,
 }

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use alibi_base::Stamp;
+use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
@@ -14,10 +16,11 @@ use anyhow::Context;
 use foldhash::HashMap;
 use tokio::sync::{broadcast, oneshot, watch};
 
+use crate::town::Follower;
 use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter};
 
-/// How soon a client that is sending nothing notices that her position has changed.
-const POSITION_POLL: Duration = Duration::from_millis(500);
+/// How soon a client notices that another command has set or confirmed her town.
+const TOWN_POLL: Duration = Duration::from_millis(500);
 const BELLS_QUEUED: usize = 256;
 
 /// A running client. Its clones share one session, which [`Self::close`] ends.
@@ -136,30 +139,29 @@ impl Client {
         Self::start_with(reporter, profile, Driver::try_log)
     }
 
+
     fn start_with(
         reporter: &Reporter,
-        mut profile: Profile,
-        set_up: fn(&mut Driver, ClientId),
+        profile: Profile,
+        set_up: impl FnOnce(&mut Driver, ClientId),
     ) -> anyhow::Result<Self> {
-        // She may have typed, hashed a file or slept for long since the profile was made.
-        profile.position = reporter.position()?.0;
+        let town = Follower::new(reporter.clone())?;
         profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
         anyhow::ensure!(
             !profile.contacts.volunteers.is_empty() || reporter.has_connected()?,
             Refusal::NoVolunteerKnown
         );
-        // An expiry that it saw could not be recorded.
         let (home, write) = (reporter.home.path(), rustix::fs::Access::WRITE_OK);
         rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
         let (waker, id) = (driver.waker()?, driver.add(profile));
-        driver.follow(id, reporter.clone());
+        driver.tell_of_kept_claims(id);
         set_up(&mut driver, id);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
         let (sent_to, last_bureau) = watch::channel(None);
-        let worker = Worker { sent_to, driver, id, waiters: HashMap::default(), bells: bells.clone() };
+        let worker = Worker { town, town_due: Stamp::default(), sent_to, driver, id, waiters: HashMap::default(), bells: bells.clone() };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -273,6 +275,8 @@ impl Client {
 struct Worker {
     driver: Driver,
     id: ClientId,
+    town: Follower,
+    town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
     sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
@@ -312,8 +316,8 @@ impl Worker {
                     Err(mpsc::TryRecvError::Empty) => break,
                 }
             }
-            self.driver.look_at_position(self.id);
-            let wait = if abandoned { Duration::ZERO } else { POSITION_POLL };
+            self.look_at_town();
+            let wait = if abandoned { Duration::ZERO } else { TOWN_POLL };
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
                     self.sent_to.send_replace(Some(outlook.bureau.clone()));
@@ -326,6 +330,15 @@ impl Worker {
         self.driver.close_store()?;
         self.tell_kept();
         Ok(if closed { Ok(()) } else { Err(Unfinished::Unsaved) })
+    }
+
+    fn look_at_town(&mut self) {
+        if self.town_due <= clock::now() {
+            self.town_due = clock::now() + TOWN_POLL;
+            if self.town.has_news() {
+                self.driver.confirm(self.id, self.town.hint());
+            }
+        }
     }
 
     fn tell_kept(&mut self) {

@@ -9,18 +9,16 @@ use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::LinkId;
-use alibi_proof::Point;
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::confirmation::dating;
-use crate::confirmation::sightings::Sighting;
 use crate::core::{DriverState, Knock};
 use crate::reporter::{make_folder, read, write};
-use crate::{Refusal, Reporter, Settings, machine};
+use crate::platform::address;
+use crate::{Refusal, Reporter, Settings};
 
 const PATIENCE: Duration = Duration::from_secs(12);
 
@@ -35,8 +33,8 @@ pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     join_with(home, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
 }
 
-/// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set the
-/// position, and the home is complete only after it has.
+/// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set her
+/// town, and the home is complete only after it has.
 pub fn join_with(
     home: Home,
     invitation: &Invitation,
@@ -50,8 +48,6 @@ pub fn join_with(
     let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
     let mut reporter =
         if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
-    // Setting a position may call a bureau, which must keep to her policy.
-    reporter.settings = change(&reporter.saved_settings()?)?;
     set_up(&reporter)?;
     // The settings come last, since they are what marks the home as complete.
     reporter.change_settings(change)?;
@@ -69,7 +65,7 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
-    redeem(&home, &identity, invitation, &invitation.contacts)?;
+    redeem(&identity, invitation, &invitation.contacts)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -97,11 +93,11 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
             .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
         contacts = Contacts { volunteers: contacts.volunteers, ..known };
     }
-    match knock(&contacts, reporter.identity.clone(), None)?.0 {
+    match knock(&contacts, reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&home, &reporter.identity, invitation, &contacts)?
+            redeem(&reporter.identity, invitation, &contacts)?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(cause) => return Err(cause.into()),
@@ -109,15 +105,14 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     Ok(reporter)
 }
 
-fn redeem(home: &Home, identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let (outcome, call) = match knock(contacts, guest, Some(redemption))? {
+    let outcome = match knock(contacts, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
-        (Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => knock(contacts, identity.clone(), None)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?,
         called => called,
     };
-    sighting(&call)?.map(|it| dating::keep(home, &it)).transpose()?;
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
         anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
     }
@@ -128,44 +123,11 @@ fn joined_path(home: &Home) -> PathBuf {
     home.path().join("joined.toml")
 }
 
-/// What an endpoint says of the clocks, if one answers in time.
-pub(crate) fn ask_clocks(
-    reporter: &Reporter,
-    from: Point,
-    first: Option<PublicKey>,
-    patience: Duration,
-) -> anyhow::Result<Option<Sighting>> {
-    let mut knock = prepare(&reporter.all_contacts()?, reporter.identity.clone(), None, patience)?;
-    (knock.from, knock.policy, knock.first) = (Some(from), reporter.settings.policy.clone().unwrap_or_default(), first);
-    sighting(&run(knock)?.1)
-}
-
-fn sighting(knock: &Knock) -> anyhow::Result<Option<Sighting>> {
-    let (now, _) = dating::reading()?;
-    Ok(knock.told().map(|told| Sighting::new(told, now)))
-}
-
-/// Returns whether the key was let in, and what else was learned.
-fn knock(
-    contacts: &Contacts,
-    identity: Identity,
-    redemption: Option<Redemption>,
-) -> anyhow::Result<(Result<(), Refusal>, Knock)> {
-    run(prepare(contacts, identity, redemption, PATIENCE)?)
-}
-
-fn prepare(
-    contacts: &Contacts,
-    identity: Identity,
-    redemption: Option<Redemption>,
-    patience: Duration,
-) -> anyhow::Result<Knock> {
+/// Returns whether the key was let in.
+fn knock(contacts: &Contacts, identity: Identity, redemption: Option<Redemption>) -> anyhow::Result<Result<(), Refusal>> {
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
-    let ipv6_only = machine::link(machine::toward(relay))?.is_ipv6();
-    Ok(Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + patience))
-}
-
-fn run(mut knock: Knock) -> anyhow::Result<(Result<(), Refusal>, Knock)> {
+    let ipv6_only = address::source(address::toward(relay)).is_some_and(|source| source.is_ipv6());
+    let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);
     let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
     let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
     loop {
@@ -173,7 +135,7 @@ fn run(mut knock: Knock) -> anyhow::Result<(Result<(), Refusal>, Knock)> {
         let due = knock.advance(now, &mut shared, &mut |packet| outbox.push(packet.to, None, 0, packet.bytes));
         socket.send(&mut outbox);
         if let Some(outcome) = knock.outcome.take() {
-            return Ok((outcome, knock));
+            return Ok(outcome);
         }
         socket.receive(&mut inbox, Some(due.at_least_since(now)))?;
         let now = clock::now();

@@ -11,22 +11,20 @@
 //! ```
 
 pub mod chooser;
-mod confirmation;
 pub mod core;
 mod driver;
 mod event;
 mod handle;
 mod join;
 mod keeping;
-mod link;
-mod machine;
-mod position;
+mod platform;
 mod profile;
 mod refusal;
 mod reporter;
-mod routes;
+mod released;
 mod store;
 mod timers;
+mod town;
 pub mod transfer;
 mod way_back;
 
@@ -34,10 +32,10 @@ pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
 pub use join::{join, join_with};
-pub use link::{Link, Way};
-pub use position::{Expiry, Position};
+pub use platform::steadiness::timing;
 pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use reporter::{Reporter, Settings};
 pub use store::{Kept, Slot};
+pub use town::Town;
 pub use way_back::find_hosts;

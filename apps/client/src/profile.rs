@@ -5,10 +5,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use alibi_base::{BadInput, Identity, Private};
-use alibi_proof::Policy;
+use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::{Bureau, Contacts};
-
-use crate::Position;
 
 /// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
 pub const DEFAULT_MAX_UNPROVED: u32 = 3;
@@ -16,7 +14,11 @@ pub const DEFAULT_MAX_UNPROVED: u32 = 3;
 #[derive(Debug, Clone)]
 pub struct Profile {
     pub identity: Identity,
-    pub position: Position,
+    /// Her town, for the planner. A wrong one costs only refusals.
+    pub hint: Option<Private<Point>>,
+    /// [`Timing::Own`] states that this machine's clock is steady, and a wrong statement can make a proof false. See
+    /// [`timing`](crate::timing).
+    pub timing: Timing,
     pub bureaus: Bureaus,
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,

@@ -5,20 +5,9 @@ use alibi_proof::Reason;
 use alibi_protocol::Dismissal;
 use alibi_records::receipts::NotSaved;
 
-use crate::Expiry;
-
 /// `Display` gives the cause and the remedy, for the reporter.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error(
-        "your position has expired because {0}; run `alibi position PLACE`, or `alibi confirm` if you have not moved"
-    )]
-    Position(Expiry),
-    #[error(
-        "you may have travelled since you gave your position, and no circuit proves from everywhere within {within_km} km \
-         of it; run `alibi confirm` if you have not moved (with --fixed if this machine never does), or `alibi position PLACE`"
-    )]
-    Unconfirmed { within_km: u32 },
     #[error("{0}")]
     Plan(alibi_protocol::advice::Refusal),
     #[error("there is no bureau of that name; there are: {}", known.join(", "))]

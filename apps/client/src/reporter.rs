@@ -1,4 +1,4 @@
-//! A reporter's home folder: her key, her network, her settings and her position.
+//! A reporter's home folder: her key, her network, her settings and her town.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -15,6 +15,7 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::core::Memories;
 use crate::store::{self, Slot, Store};
 use crate::{Bureaus, Profile, Refusal, bureau_names};
 
@@ -37,6 +38,8 @@ pub struct Settings {
     pub bureau: Option<String>,
     pub max_unproved: Option<u32>,
     pub stop_after: Option<u32>,
+    /// Her statement that nothing pauses, snapshots or migrates this machine while it runs.
+    pub steady: Option<bool>,
     pub policy: Option<Policy>,
 }
 
@@ -47,6 +50,7 @@ impl Settings {
             bureau: self.bureau.or_else(|| saved.bureau.clone()),
             max_unproved: self.max_unproved.or(saved.max_unproved),
             stop_after: self.stop_after.or(saved.stop_after),
+            steady: self.steady.or(saved.steady),
             policy: self.policy.or_else(|| saved.policy.clone()),
         }
     }
@@ -76,7 +80,10 @@ impl Reporter {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
         }
         let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), read(&home.config_path())?);
-        Ok(Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home })
+        let reporter = Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home };
+        // A home that cannot be written just now is read as it is.
+        reporter.drop_released_position().ok();
+        Ok(reporter)
     }
 
     /// Whether this is a reporter's folder, whole or not.
@@ -112,7 +119,11 @@ impl Reporter {
 
     /// Keeps other commands from changing what she has said. None that sends ever waits for it.
     pub(crate) fn lock(&self) -> anyhow::Result<File> {
-        Ok(files::take_turn(&self.home.path().join("lock"))?)
+        Ok(files::take_turn(&self.lock_path())?)
+    }
+
+    pub(crate) fn lock_path(&self) -> PathBuf {
+        self.home.path().join("lock")
     }
 
     pub fn save_settings(&self) -> anyhow::Result<()> {
@@ -145,6 +156,14 @@ impl Reporter {
         store.close().context(Refusal::Storage)
     }
 
+    /// Has her next command ask for plans anew, whatever its policy. Her guards stay.
+    pub fn forget_plans(&self) -> anyhow::Result<()> {
+        let (mut store, mut kept) = Store::open(&self.home.data(), || {})?;
+        let memories = Memories::recall(&kept.remove(&self.identity.public()).unwrap_or_default()).without_plans();
+        store.write(self.identity.public(), Slot::Choices, Some(memories.encode(None)), true);
+        store.close().context(Refusal::Storage)
+    }
+
     /// Whether some command has learned of volunteers from the network.
     pub(crate) fn has_connected(&self) -> std::io::Result<bool> {
         Ok(store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?.is_some())
@@ -157,7 +176,7 @@ impl Reporter {
 
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.
     pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
-        let Settings { bureau, max_unproved, stop_after, policy } = chosen.over(&self.settings);
+        let Settings { bureau, max_unproved, stop_after, steady, policy } = chosen.over(&self.settings);
         let policy = policy.ok_or_else(|| {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
@@ -170,7 +189,8 @@ impl Reporter {
         story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
         Ok(Profile {
             identity: self.identity.clone(),
-            position: self.position()?.0,
+            hint: self.town()?.map(|town| town.place),
+            timing: crate::timing(steady == Some(true)),
             bureaus,
             contacts: self.contacts.clone(),
             policy,

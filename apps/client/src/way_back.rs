@@ -9,7 +9,8 @@ use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
-use crate::{Refusal, Reporter, machine};
+use crate::platform::address;
+use crate::{Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
 const ROUND: Duration = Duration::from_millis(400);
@@ -19,7 +20,7 @@ const ROUNDS: usize = 30;
 pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::Result<Contacts> {
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
     let landmarks = Vec::from_iter(contacts.landmarks.iter().map(|(landmark, _)| landmark.address));
-    let is_reachable = landmarks.iter().any(|&landmark| machine::toward(landmark) == landmark);
+    let is_reachable = landmarks.iter().any(|&landmark| address::toward(landmark) == landmark);
     ensure!(is_reachable, "this network has only IPv6, and landmarks are reached over IPv4; try another");
 
     let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());

@@ -41,7 +41,7 @@ const ELSEWHERE_EVERY: usize = 4;
 
 /// Where a bootstrap circuit should lead.
 pub struct Call<'a> {
-    /// With no position yet, relays near the bureau are taken.
+    /// With no town given, relays near the bureau are taken.
     pub from: Option<Point>,
     pub policy: &'a Policy,
     /// The instances that she may send to, the most promising first.

@@ -20,7 +20,6 @@ use serde_bytes::{ByteBuf, Bytes};
 use super::others::Others;
 use super::{Changes, Slot};
 use crate::Refusal;
-use crate::confirmation::dating;
 
 const HEADER: &[u8] = b"alibi client ledger 1\n";
 const EXTENSION: &str = "ledger";
@@ -166,7 +165,6 @@ fn combined(slot: Slot, earlier: Option<Vec<u8>>, later: Vec<u8>) -> Vec<u8> {
     let number = |value: &[u8]| codec::decode::<u64>(value).ok();
     match (slot, earlier) {
         (Slot::Snapshot, Some(earlier)) if number(&earlier) >= number(&later) => earlier,
-        (Slot::Sightings, Some(earlier)) => dating::united(&earlier, &later).unwrap_or(later),
         _ => later,
     }
 }

@@ -30,20 +30,28 @@ pub enum Slot {
     Snapshot,
     /// What releases up to 0.3.0 kept in place of [`Slot::Contacts`].
     MixedContacts,
-    /// Guards and plans.
-    Choices,
-    /// Why the position with this serial has expired.
+    /// What releases up to 0.6.0 kept in place of [`Slot::Choices`].
+    ReleasedChoices,
+    /// Why a position had expired, in those releases.
     Expiry(u64),
     /// A signed run that is not yet saved, with its context.
     Run(RunId),
     Contacts,
-    /// This and the next are what earlier programs kept in place of [`Slot::Sightings`].
+    /// This, the next and [`Slot::Sightings`] are what those releases kept of the network's clocks.
     DateLeads,
     LastDate,
     /// The bureaus that earlier contacts named, which may only be down.
     BureauNames,
-    /// The latest word of the network's clocks, and the machine's own then.
     Sightings,
+    /// Guards and plans.
+    Choices,
+}
+
+impl Slot {
+    /// Whether only earlier releases wrote it, and a client removes it.
+    pub fn is_retired(self) -> bool {
+        matches!(self, Self::Expiry(_) | Self::DateLeads | Self::LastDate | Self::Sightings)
+    }
 }
 
 /// All that one client had kept.
@@ -247,30 +255,6 @@ mod tests {
         });
     }
 
-    #[test]
-    fn the_program_that_writes_last_hides_no_date_that_another_heard() {
-        use crate::confirmation::sightings::{Reading, Sighting, Told};
-        let heard = |endpoint: u8, second| {
-            let told = Told {
-                endpoint: PublicKey([endpoint; 32]),
-                leads: &Default::default(),
-                given_ms: 0,
-                steady_ms: 0,
-                date: Duration::ZERO,
-            };
-            let at = Reading::new("boot".into(), Default::default(), Duration::from_secs(second));
-            Some(alibi_base::codec::encode(&Sighting::new(told, at)))
-        };
-        let folder = tempfile::tempdir().unwrap();
-        let [(proxy, _), (send, _)] = [(); 2].map(|()| open(folder.path()));
-        put(&proxy, Slot::Sightings, heard(1, 100));
-        put(&send, Slot::Sightings, heard(2, 200));
-        std::thread::sleep(Duration::from_millis(20));
-        put(&proxy, RUN, Some(vec![9]));
-        let looked = peek(folder.path(), CLIENT, Slot::Sightings).unwrap().unwrap();
-        assert_eq!(alibi_base::codec::decode::<Sighting>(&looked).unwrap().endpoint, PublicKey([2; 32]));
-        assert_eq!(open(folder.path()).1[&Slot::Sightings], looked);
-    }
 
     #[test]
     fn a_program_that_is_stopped_with_any_lock_holds_up_no_other() {

@@ -11,7 +11,7 @@ use crate::transfer::Line;
 use crate::transfer::line::Turn;
 use crate::{NoReply, Status};
 
-/// How long an open stream waits for a circuit, or for the reporter to confirm her position.
+/// How long an open stream waits for a circuit.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_WAIT: Duration = Duration::from_millis(500);
 

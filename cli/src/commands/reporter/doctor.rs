@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use alibi_base::BadInput;
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_places::{describe, describe_area};
+use alibi_proof::Timing;
 use serde_json::{Value, json};
 
 use super::json::Json;
@@ -27,7 +28,9 @@ pub struct Doctor {
 pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = session.profile()?;
     line(json, "Network", &reporter.network.name)?;
-    line(json, "Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
+    line(json, "Position", &setup::town_in_words(&reporter)?)?;
+    line(json, "Timing", timing_in_words(profile.timing))?;
+    json.note(json!({ "timing": profile.timing }));
     line(json, "Policy", &describe(&profile.policy))?;
     describe_area(&profile.policy).map(|area| line(json, "Area", &area)).transpose()?;
     line(json, "Bureau", &profile.bureaus.to_string())?;
@@ -83,6 +86,13 @@ async fn saved_by_others(reporter: &Reporter) -> anyhow::Result<()> {
         tokio::time::sleep(SAVE_POLL).await;
     }
     Ok(())
+}
+
+pub fn timing_in_words(timing: Timing) -> &'static str {
+    match timing {
+        Timing::Own => "own (by this machine's clock)",
+        Timing::Echo => "echo (by the network's clocks, since this machine may be virtual)",
+    }
 }
 
 pub fn in_json(outlook: &Outlook) -> Value {

@@ -22,9 +22,9 @@ use super::explain::PolicyArgs;
 pub enum Command {
     /// Join a network with an invitation
     Join(setup::Join),
-    /// Say where you are, or show what you last said
+    /// Give your town, as a hint for choosing relays, or show it
     Position(setup::Position),
-    /// Confirm that you are still where you last said
+    /// Measure afresh from where you are; never required
     Confirm(setup::Confirm),
     /// Save or show your usual bureau and policy
     Settings(setup::Defaults),
@@ -100,6 +100,7 @@ impl SettingsArgs {
             bureau: self.bureau.clone(),
             max_unproved: self.max_unproved,
             stop_after: self.stop_after,
+            steady: None,
             policy,
         })
     }
@@ -118,7 +119,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Join(asked) => setup::join(asked),
         Command::Position(asked) => setup::position(asked),
-        Command::Confirm(asked) => setup::confirm(&asked),
+        Command::Confirm(asked) => block_on(setup::confirm(&asked)),
         Command::Settings(asked) => setup::settings(asked),
         Command::Send(asked) => send::run(&asked),
         Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),

@@ -32,6 +32,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     let (line, outlook) = asked.session.way_in.enter(reporter, profile, running::connect).await?;
     let stop = crate::signals::stop_signal()?;
     eprintln!("Circuit: {}", doctor::in_words(&outlook));
+    eprintln!("Timing:  {}", doctor::timing_in_words(outlook.timing));
     eprintln!("Listening at socks5h://{}; Ctrl-C closes the session", listener.local_addr()?);
     let warning = tokio::spawn(warn_of_unproved(line.clone()));
     let until = async {

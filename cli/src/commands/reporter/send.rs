@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alibi_base::{BadInput, codec};
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
-use alibi_proof::{Reason, Verdict};
+use alibi_proof::Verdict;
 use alibi_protocol::service::{Failure, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
@@ -43,9 +43,7 @@ pub fn run(asked: &Send) -> anyhow::Result<ExitCode> {
 async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
     // Every option is checked before standard input is read, since that can be read only once.
     let (reporter, profile) = asked.session.profile()?;
-    if let Some(cause) = profile.position.expired {
-        return Err(Refusal::Position(cause).into());
-    }
+    asked.json.note(json!({ "timing": profile.timing }));
     let request = Request::Message {
         service: asked.service.clone(),
         body: message::read(asked.message.as_deref(), &asked.session.settings.policy)?,
@@ -64,7 +62,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     let trip = client.round_trip(request);
     client.finish();
     json.note(json!({ "delivery": "unknown" }));
-    let mut following = std::pin::pin!(follow(reporter, &client, trip, has_choice, json));
+    let mut following = std::pin::pin!(follow(&client, trip, has_choice, json));
     tokio::select! {
         outcome = &mut following => outcome?,
         () = stop => {
@@ -77,7 +75,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     Ok(ExitCode::SUCCESS)
 }
 
-async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bool, json: &Json) -> anyhow::Result<()> {
+async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> anyhow::Result<()> {
     let reply = trip.reply.await;
     let delivery = match &reply {
         Ok(Ok(Reply::Body(_))) => "delivered",
@@ -130,20 +128,12 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
     delivered?;
     match saved.map(|(_, verdict)| verdict).ok_or(verdict.and_then(Verdict::reason)) {
         Ok(Verdict::Proved { .. }) => Ok(()),
-        Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => {
-            bail!("delivered, but Unproved: {reason}{}", advice(reporter, reason).unwrap_or_default())
-        }
+        Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => bail!("delivered, but Unproved: {reason}"),
         Err(None) if is_lost => bail!("delivered, but its receipt is not saved, and could not be kept in your home"),
         Err(None) => bail!("delivered, but its receipt is not saved yet"),
     }
 }
 
-/// What would give her next message more time, if her disc has grown.
-fn advice(reporter: &Reporter, reason: Reason) -> Option<String> {
-    let km =
-        reporter.position().ok()?.0.grown_km().filter(|_| matches!(reason, Reason::TooSlow | Reason::LegTooSlow))?;
-    Some(format!("; your disc has grown to {km} km, so `alibi confirm` would help if you have not moved"))
-}
 
 /// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
 fn fate(failure: &Failure) -> (&'static str, &'static str) {

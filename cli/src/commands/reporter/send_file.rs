@@ -40,7 +40,7 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile()?;
     let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
-    json.note(json!({ "size": manifest.size, "sha256": manifest.sha256.to_string() }));
+    json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
     let (line, outlook) =
         asked.session.way_in.enter(reporter, profile, running::connect).await.map_err(nothing_sent)?;
     forecast(&upload, &outlook);

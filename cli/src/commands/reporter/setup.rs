@@ -2,27 +2,26 @@
 
 use std::io::{Read, Write, stdout};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_client::{Bureaus, DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
+use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, Outlook, Refusal, Reporter, Settings, Town};
 use alibi_places::{Location, describe, describe_area, locate, nearest_town};
 use alibi_protocol::Invitation;
 
 use super::way_in::WayIn;
-use super::{HomeArgs, SettingsArgs};
+use super::{HomeArgs, SettingsArgs, doctor};
 
 const LONGEST_INVITATION: u64 = 1 << 20;
+const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Join {
     /// The string that the operator gave you, or - to read it from standard input
     invitation: String,
-    /// Where you are: a city, or LAT,LON
+    /// Your town, as a hint for choosing relays: a city, or LAT,LON
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     at: Option<String>,
-    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
-    #[arg(long, requires = "at")]
-    fixed: bool,
     #[command(flatten)]
     defaults: Defaults,
     #[command(flatten)]
@@ -34,18 +33,15 @@ pub struct Position {
     /// A city such as "Paris, FR", or LAT,LON
     #[arg(allow_hyphen_values = true)]
     place: Option<String>,
-    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
-    #[arg(long, requires = "place")]
-    fixed: bool,
+    /// Forget it, so that relays are chosen by their pings alone
+    #[arg(long, conflicts_with = "place")]
+    forget: bool,
     #[command(flatten)]
     home: HomeArgs,
 }
 
 #[derive(clap::Args)]
 pub struct Confirm {
-    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
-    #[arg(long)]
-    fixed: bool,
     #[command(flatten)]
     home: HomeArgs,
 }
@@ -56,12 +52,25 @@ pub struct Defaults {
     home: HomeArgs,
     #[command(flatten)]
     settings: SettingsArgs,
+    /// State that nothing ever pauses, snapshots or migrates this virtual machine while it runs. If that is untrue, a
+    /// proof may be false
+    #[arg(long)]
+    steady: bool,
+    /// Take that statement back
+    #[arg(long, conflicts_with = "steady")]
+    no_steady: bool,
+}
+
+impl Defaults {
+    fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
+        Ok(Settings { steady: (self.steady || self.no_steady).then_some(self.steady), ..self.settings.given(saved)? })
+    }
 }
 
 pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     // An invitation works once, so everything else is checked before it is spent.
     let (settings, place) =
-        (asked.defaults.settings.given(&Settings::default())?, asked.at.as_deref().map(locate).transpose()?);
+        (asked.defaults.given(&Settings::default())?, asked.at.as_deref().map(locate).transpose()?);
     let mut text = asked.invitation;
     if text == "-" {
         text.clear();
@@ -75,10 +84,10 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let home = asked.defaults.home.home()?;
     let was_in_use = home.config_path().exists();
     let change = |saved: &Settings| match saved.policy {
-        Some(_) => Ok(asked.defaults.settings.given(saved)?.over(saved)),
+        Some(_) => Ok(asked.defaults.given(saved)?.over(saved)),
         None => Ok(settings.clone().over(saved)),
     };
-    let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed));
+    let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
     let mut joined = alibi_client::join_with(home.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined) {
         invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
@@ -90,10 +99,6 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     if was_in_use {
         writeln!(stdout(), "This home keeps its key, and any receipts that wait in it go with the next command.")?;
     }
-    if place.is_none() && reporter.position().is_err() {
-        writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
-        return Ok(ExitCode::SUCCESS);
-    }
     show_position(&reporter)
 }
 
@@ -104,38 +109,54 @@ fn are_known(settings: &Settings, known: &[String]) -> Result<bool, BadInput> {
 pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
     if let Some(place) = asked.place {
-        set_position(&reporter, locate(&place)?, asked.fixed)?;
+        set_position(&reporter, locate(&place)?)?;
+    } else if asked.forget {
+        reporter.set_town(None)?;
     }
     show_position(&reporter)
 }
 
-fn set_position(reporter: &Reporter, Location { point, disc, name }: Location, fixed: bool) -> anyhow::Result<()> {
+fn set_position(reporter: &Reporter, Location { point, disc, name }: Location) -> anyhow::Result<()> {
     let name = if name == point.to_string() { format!("{name}, {}", nearest_town(point)) } else { name };
-    reporter.set_position(disc, name, fixed)
+    // The planner is told the coarse centre, and never the coordinates.
+    reporter.set_town(Some(Town { name: name.into(), place: disc.centre.into() }))
 }
 
-pub fn confirm(asked: &Confirm) -> anyhow::Result<ExitCode> {
+/// Exits 0 whatever it finds, since her next command may have another policy or bureau.
+pub async fn confirm(asked: &Confirm) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
-    reporter.confirm(asked.fixed)?;
-    show_position(&reporter)
+    reporter.confirm()?;
+    show_position(&reporter)?;
+    match measure(&reporter).await {
+        Ok(outlook) => writeln!(stdout(), "Circuit:  {}", doctor::in_words(&outlook))?,
+        Err(why) => writeln!(stdout(), "Problem:  {why:#}")?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn measure(reporter: &Reporter) -> anyhow::Result<Outlook> {
+    reporter.forget_plans()?;
+    let client = Client::start(reporter, reporter.profile(Settings::default(), None)?)?;
+    let outlook = client.ready().await;
+    client.close(CLOSE_PATIENCE).await.ok();
+    Ok(outlook?)
 }
 
 fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
-    let (position, name) = reporter.position()?;
-    writeln!(stdout(), "Position: {}", in_words(&position, &name))?;
-    position.expired.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
+    writeln!(stdout(), "Position: {}", town_in_words(reporter)?)?;
+    Ok(ExitCode::SUCCESS)
 }
 
-pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
-    let disc = position.disc_now();
-    let (fixed, growth) =
-        if position.fixed { (", fixed", "") } else { ("", ", and more as time passes until you confirm") };
-    format!("{name}{fixed} (receipts say within {} km of {}{growth})", disc.radius_m.div_ceil(1000), disc.centre)
+pub fn town_in_words(reporter: &Reporter) -> Result<String, BadInput> {
+    Ok(match reporter.town()? {
+        Some(town) => format!("{} (a hint for choosing relays; no receipt holds it)", *town.name),
+        None => "not given, so relays are chosen by their pings alone".to_owned(),
+    })
 }
 
 pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     let mut reporter = asked.home.reporter()?;
-    let given = asked.settings.given(&reporter.settings)?;
+    let given = asked.given(&reporter.settings)?;
     if given != Settings::default() {
         if !are_known(&given, &reporter.bureaus())? {
             let known = reporter.bureaus().join(", ");
@@ -143,9 +164,9 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
                 "alibi: your invitation lists only {known}; `alibi doctor` says whether this one has opened since"
             );
         }
-        reporter.change_settings(|saved| Ok(asked.settings.given(saved)?.over(saved)))?;
+        reporter.change_settings(|saved| Ok(asked.given(saved)?.over(saved)))?;
     }
-    let Settings { bureau, max_unproved, stop_after, policy } = &reporter.settings;
+    let Settings { bureau, max_unproved, stop_after, steady, policy } = &reporter.settings;
     let bureau = match (bureau, &reporter.bureaus()[..]) {
         (Some(bureau), _) | (None, [bureau]) => bureau.clone(),
         (None, several) => format!("none chosen of {}", several.join(", ")),
@@ -157,6 +178,9 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;
     if let Some(count) = stop_after {
         writeln!(stdout(), "Unproved round trips that stop a session: {count}")?;
+    }
+    if *steady == Some(true) {
+        writeln!(stdout(), "Steady: you have stated that nothing pauses, snapshots or migrates this machine")?;
     }
     Ok(ExitCode::SUCCESS)
 }

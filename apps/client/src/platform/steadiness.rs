@@ -1,0 +1,104 @@
+//! Whether a proof may rest on this machine's clock.
+//!
+//! A hypervisor can stop its guest's clocks and then run them fast, which nothing inside the guest can see. So her
+//! own clock counts only where the system shows that there is no hypervisor. Whatever cannot be read is a doubt, and a
+//! doubt costs only what [`Timing::Echo`] costs.
+
+use std::path::Path;
+
+use alibi_proof::Timing;
+
+/// The clock sources that are counters of an x86 machine's own hardware.
+const HARDWARE_COUNTERS: [&str; 4] = ["tsc", "tsc-early", "hpet", "acpi_pm"];
+/// A hypervisor can be told to hide from the processor's flags, and then still supplies the firmware.
+const VIRTUAL_FIRMWARE: [&str; 14] = [
+    "virtual", "qemu", "kvm", "bochs", "seabios", "ovmf", "edk ii", "vmware", "innotek", "xen", "parallels", "bhyve",
+    "amazon ec2", "google compute",
+];
+
+/// How to time her first stage on this machine. `is_stated` if she has said that it is steady.
+pub fn timing(is_stated: bool) -> Timing {
+    if is_stated || processor_shows_no_hypervisor() && is_physical(Path::new("/")) { Timing::Own } else { Timing::Echo }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn processor_shows_no_hypervisor() -> bool {
+    const HYPERVISOR_PRESENT: u32 = 1 << 31;
+    std::arch::x86_64::__cpuid(1).ecx & HYPERVISOR_PRESENT == 0
+}
+
+/// No other processor tells a program that there is none.
+#[cfg(not(target_arch = "x86_64"))]
+fn processor_shows_no_hypervisor() -> bool {
+    false
+}
+
+/// Whether all that the kernel mounted under `root` says is what a physical machine's would.
+fn is_physical(root: &Path) -> bool {
+    let shows = |path: &str, is_so: &dyn Fn(&str) -> bool| {
+        std::fs::read_to_string(root.join(path)).is_ok_and(|text| is_so(text.to_lowercase().trim()))
+    };
+    let has_no_flag = |text: &str| {
+        let mut flags = text.lines().filter(|line| line.starts_with("flags")).peekable();
+        flags.peek().is_some() && flags.flat_map(str::split_whitespace).all(|flag| flag != "hypervisor")
+    };
+    let are_hardware = |text: &str| !text.is_empty() && text.split_whitespace().all(|it| HARDWARE_COUNTERS.contains(&it));
+    let is_real = |text: &str| !text.is_empty() && VIRTUAL_FIRMWARE.iter().all(|name| !text.contains(name));
+    shows("proc/cpuinfo", &has_no_flag)
+        // Xen's oldest kind of guest has neither the flag nor firmware.
+        && root.join("sys/hypervisor/type").try_exists().is_ok_and(|is_there| !is_there)
+        && ["current", "available"]
+            .iter()
+            .all(|which| shows(&format!("sys/devices/system/clocksource/clocksource0/{which}_clocksource"), &are_hardware))
+        && ["sys_vendor", "product_name", "bios_vendor"].iter().all(|it| shows(&format!("sys/class/dmi/id/{it}"), &is_real))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CURRENT: &str = "sys/devices/system/clocksource/clocksource0/current_clocksource";
+    const AVAILABLE: &str = "sys/devices/system/clocksource/clocksource0/available_clocksource";
+    const LAPTOP: [(&str, &str); 6] = [
+        ("proc/cpuinfo", "processor\t: 0\nflags\t\t: fpu tsc vmx\n"),
+        (CURRENT, "tsc\n"),
+        (AVAILABLE, "tsc hpet acpi_pm \n"),
+        ("sys/class/dmi/id/sys_vendor", "LENOVO\n"),
+        ("sys/class/dmi/id/product_name", "21CB\n"),
+        ("sys/class/dmi/id/bios_vendor", "LENOVO\n"),
+    ];
+
+    fn is_taken_for_physical<'a>(files: impl IntoIterator<Item = (&'a str, &'a str)>) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        for (path, text) in files {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        }
+        is_physical(root.path())
+    }
+
+    #[test]
+    fn any_one_sign_of_a_hypervisor_or_of_a_clock_in_software_is_enough() {
+        assert!(is_taken_for_physical(LAPTOP));
+        for sign in [
+            ("proc/cpuinfo", "flags\t\t: fpu tsc hypervisor\n"),
+            ("sys/hypervisor/type", "xen\n"),
+            (CURRENT, "jiffies\n"),
+            (AVAILABLE, "tsc kvm-clock\n"),
+            ("sys/class/dmi/id/product_name", "VirtualBox\n"),
+            ("sys/class/dmi/id/sys_vendor", "QEMU\n"),
+            ("sys/class/dmi/id/bios_vendor", "SeaBIOS\n"),
+        ] {
+            assert!(!is_taken_for_physical(LAPTOP.into_iter().chain([sign])), "{sign:?}");
+        }
+    }
+
+    #[test]
+    fn whatever_is_missing_or_empty_is_a_doubt() {
+        for (path, _) in LAPTOP {
+            assert!(!is_taken_for_physical(LAPTOP.into_iter().filter(|(it, _)| *it != path)), "{path}");
+            assert!(!is_taken_for_physical(LAPTOP.into_iter().chain([(path, "")])), "{path}");
+        }
+    }
+}
