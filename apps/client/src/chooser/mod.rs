@@ -14,14 +14,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Outcome, Refusal, RelayId, Request, Route};
+use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Hops, Outcome, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
 pub use self::memory::Memory;
-use self::pings::Pings;
+use self::pings::{MOVED_US, Pings};
 pub use self::step::{Choice, Ending, Standpoint, Step};
 pub use self::suspects::Suspects;
 
@@ -49,7 +49,8 @@ const DOUBTED_REFUSALS: u8 = 20;
 const LONGEST_DOUBTED_REFUSAL: Duration = Duration::from_secs(15);
 /// No change of load makes up this much.
 const FAR_TOO_SLOW_US: u32 = 5_000;
-const SCOUTING_ROUNDS: u32 = 3;
+/// A planner may need three to find her, and stops asking once she has pinged enough.
+const SCOUTING_ROUNDS: u32 = 6;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
 const REFUSALS_PER_SCOUTING: u32 = 6;
@@ -60,7 +61,7 @@ const ORDINARY_US_PER_KM: f64 = 20.0;
 const NOTABLE_LAST_MILE_US: u32 = 10_000;
 const MOST_FEEDBACK: usize = 8;
 
-type Triple = [RelayId; 3];
+type Relays = Hops<RelayId>;
 
 /// Why a relay is avoided.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -80,7 +81,7 @@ pub struct Chooser {
     /// A step that has been decided but not yet taken, or a wait that has not yet run out.
     pending: Option<Step>,
     /// Circuits drawn from the present plan.
-    tried: Vec<Triple>,
+    tried: Vec<Relays>,
     tries_left: u32,
     /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
     stopped: BTreeSet<RelayId>,
@@ -129,9 +130,10 @@ impl Chooser {
         &self.goal
     }
 
-    /// Takes the client's disc after it has grown. The next circuit comes from a plan for that.
-    pub fn widen(&mut self, client: alibi_proof::Disc) {
-        (self.goal.client, self.tries_left) = (client.into(), 0);
+    /// Takes word that she may be somewhere else. Her pings are checked before the next try, which is not put off.
+    pub fn moved(&mut self) {
+        self.pings.are_doubted = true;
+        self.pending.take_if(|step| matches!(step, Step::Refuse { refusal, .. } if refusal.cause != Cause::Busy));
     }
 
     /// Plans for another endpoint from now on. Her guards, her pings and any wait stay as they are.
@@ -172,6 +174,13 @@ impl Chooser {
             }
             Some(step @ Step::Scout(_)) => return step,
             _ => {}
+        }
+        if self.pings.end_recheck(self.jitter_us(standpoint)) {
+            // The plan, and every failure since, were for another place.
+            (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default();
+        } else if let Some(nearest) = self.pings.begin_recheck(now) {
+            self.scouts = nearest.clone();
+            return Step::Scout(nearest);
         }
         let drawn = if self.tries_left > 0 || standpoint.cut_off { self.draw(standpoint) } else { None };
         // Scouting shows her address to more relays, which a standby is not worth.
@@ -217,7 +226,7 @@ impl Chooser {
 
     pub fn scouted(&mut self, address: SocketAddr, rtt_us: u32) {
         if let Some(scout) = self.scouts.iter().find(|scout| scout.address == address) {
-            self.pings.note_scout(RelayId::from(&scout.key), rtt_us);
+            self.pings.note_scout(*scout, rtt_us);
         }
     }
 
@@ -226,7 +235,7 @@ impl Chooser {
         let Some(least_us) = choice.pings_us.get_mut(hop) else { return };
         *least_us = Some(least_us.map_or(rtt_us, |least_us| least_us.min(rtt_us)));
         if hop == 0 {
-            self.pings.note(choice.relays[0], rtt_us);
+            self.pings.note(choice.entry, rtt_us);
         }
     }
 
@@ -290,11 +299,12 @@ impl Chooser {
                 (if far && ample { 2.5 } else { 1.0 }, blame(ample && far), self.why_late(by_us))
             }
             Ending::Stopped { explained } => {
-                self.stopped.insert(RelayId::of_circuit(relays));
+                self.stopped.insert(RelayId::of_circuit(&relays));
                 (1.0 + f32::from(!explained), blame(ample && !explained), Cause::ProbesFail)
             }
             Ending::Closed => return self.tried.retain(|tried| *tried != relays),
         };
+        self.pings.are_doubted |= matches!(ending, Ending::Late { far: true, .. }) && entry_excess_us > MOVED_US;
         // Even a full next hop may be the entry's lie, to be tried again with another.
         self.memory.guards.strike(relays[0]);
         outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
@@ -335,22 +345,15 @@ impl Chooser {
     }
 
     /// It is her own connection if every relay that she has pinged is later than its distance explains, by more than
-    /// the circuit missed.
+    /// the circuit missed. With no town she knows no distances, and leaves that to the planner.
     fn why_late(&self, by_us: u32) -> Cause {
         let excess_us = |relay: &Entry| {
             let ping_us = self.pings.least_us_to(RelayId::from(&relay.key))?;
-            let way_us = self.goal.client.centre.approx_distance_m(relay.place()) / 1000.0 * ORDINARY_US_PER_KM;
+            let way_us = self.goal.town.0?.approx_distance_m(relay.place()) / 1000.0 * ORDINARY_US_PER_KM;
             Some(ping_us.saturating_sub(way_us as u32))
         };
-        match self
-            .memory
-            .plan
-            .iter()
-            .flat_map(|plan| &plan.relays)
-            .filter_map(excess_us)
-            .min()
-            .min(self.pings.least_us())
-        {
+        let relays = self.memory.plan.iter().flat_map(|plan| &plan.relays);
+        match relays.filter_map(excess_us).min().min(self.pings.least_us()) {
             Some(adds_us) if adds_us >= by_us.max(NOTABLE_LAST_MILE_US) => Cause::SlowLastMile { adds_us },
             _ => Cause::TooSlow { by_us },
         }
@@ -367,6 +370,7 @@ impl Chooser {
             any_bureau: standpoint.any_bureau,
             jitter_us: self.jitter_us(standpoint),
             ipv6_only: standpoint.ipv6_only,
+            echo: standpoint.echo,
         }
     }
 
@@ -377,23 +381,26 @@ impl Chooser {
         by_circuit.or(self.pings.jitter_us()).unwrap_or(0)
     }
 
-    fn planned(&self) -> Vec<(Triple, Route)> {
+    fn planned(&self) -> Vec<(Relays, Route)> {
         let Some(plan) = &self.memory.plan else { return Vec::new() };
-        let named = |route: &Route| Some((plan.hops(route)?.map(|hop| RelayId::from(&hop.key)), *route));
+        let named =
+            |route: &Route| Some((plan.hops(route)?.iter().map(|hop| RelayId::from(&hop.key)).collect(), *route));
         plan.routes.iter().filter_map(named).collect()
     }
 
     /// The plan's routes that may be drawn now.
-    fn usable(&self, standpoint: Standpoint) -> Vec<(Triple, Route)> {
-        let allowed = |&(relays, _): &(Triple, Route)| {
+    fn usable(&self, standpoint: Standpoint) -> Vec<(Relays, Route)> {
+        let allowed = |&(relays, _): &(Relays, Route)| {
             let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, ..)| !relays.contains(id));
-            let circuit = RelayId::of_circuit(relays);
-            fresh && !self.stopped.contains(&circuit) && standpoint.holds.map(RelayId::of_circuit) != Some(circuit)
+            let circuit = RelayId::of_circuit(&relays);
+            fresh
+                && !self.stopped.contains(&circuit)
+                && standpoint.holds.is_none_or(|held| RelayId::of_circuit(&held) != circuit)
         };
         // The plan may have been made on another network.
-        let in_reach = |(_, route): &(Triple, Route)| {
+        let in_reach = |(_, route): &(Relays, Route)| {
             let hops = self.memory.plan.as_ref().and_then(|plan| plan.hops(route));
-            hops.is_some_and(|[entry, ..]| entry.as_entry(standpoint.ipv6_only).is_some())
+            hops.is_some_and(|hops| hops[0].as_entry(standpoint.ipv6_only).is_some())
         };
         self.planned().into_iter().filter(allowed).filter(in_reach).collect()
     }
@@ -402,7 +409,7 @@ impl Chooser {
     fn note_reoffered(&mut self) -> bool {
         let known = self.reoffered.len();
         for (relays, _) in self.planned() {
-            let circuit = RelayId::of_circuit(relays);
+            let circuit = RelayId::of_circuit(&relays);
             if self.stopped.contains(&circuit) && !self.reoffered.contains(&circuit) {
                 self.reoffered.insert(0, circuit);
             }
@@ -415,16 +422,16 @@ impl Chooser {
         let (mut usable, enough_us) =
             (self.usable(standpoint), self.jitter_us(standpoint).saturating_mul(ENOUGH_JITTERS).max(GOOD_US as u32));
         // Whichever relay spoiled the last circuit or will spoil the one in use, a route that shares none avoids it.
-        let held = standpoint.holds.as_ref().map_or(&[][..], |relays| relays);
+        let held = standpoint.holds.as_ref().map_or(&[][..], |relays| &relays[..]);
         let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
         let plan = self.memory.plan.as_ref()?;
         let held_relays = plan.relays.iter().filter(|relay| held.contains(&RelayId::from(&relay.key)));
         let held_places = Vec::from_iter(held_relays.map(Entry::place));
-        let rank = |(relays, route): &(Triple, Route)| {
+        let rank = |(relays, route): &(Relays, Route)| {
             let tightness = enough_us.saturating_sub(route.slack_us).div_ceil(enough_us / SLACK_RANKS);
             let shared = |others: &[RelayId]| relays.iter().filter(|id| others.contains(id)).count();
             let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
-            let doubt = plan.hops(route).map(|hops| self.suspects.doubt(hops, &held_places)).unwrap_or_default();
+            let doubt = plan.hops(route).map(|hops| self.suspects.doubt(&hops, &held_places)).unwrap_or_default();
             let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
             (doubt.is_likely_dead, tightness, doubt.entry, reluctance, relatedness)
         };
@@ -437,7 +444,8 @@ impl Chooser {
         // The planner drew its first route by capacity alone, and each later one around those before it.
         let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();
         let (relays, route) = usable[passed];
-        let hops = Box::new(self.memory.plan.as_ref()?.hops(&route)?.map(Entry::clone));
+        let hops = Vec::from_iter(plan.hops(&route)?.into_iter().cloned());
+        let (entry, pings_us) = (hops[0].as_entry(standpoint.ipv6_only)?, hops.iter().map(|_| None).collect());
         self.tried.push(relays);
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
@@ -447,15 +455,12 @@ impl Chooser {
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, pings_us: [None; 3], ample },
+            choice: Choice { relays, route, pinged_hops, late_stage: None, entry, pings_us, ample },
         })
     }
 
     fn report(&mut self, choice: &Choice, outcome: Outcome) {
-        let pings_us = match choice.pings_us {
-            [Some(entry), Some(middle), Some(exit)] => Some([entry, middle, exit]),
-            _ => None,
-        };
+        let pings_us = choice.pings_us.into_iter().collect::<Option<_>>().unwrap_or_default();
         if self.feedback.len() < MOST_FEEDBACK {
             let late_stage = choice.late_stage.filter(|_| outcome != Outcome::Good);
             self.feedback.push(Feedback { relays: choice.relays, outcome, pings_us, late_stage });
@@ -485,7 +490,9 @@ impl Chooser {
             Cause::NoPlanner => doubled(self.refusals.min(4)),
             // Only a new landmark or relay could help.
             Cause::NoWayAround => doubled(self.refusals + 4),
-            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay | Cause::NoSteadyAnchor => leaping(2),
+            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. }
+            | Cause::NoLandmarkNearClient
+            | Cause::NoLandmarkNearEndpoint => leaping(2),
             Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => leaping(1),
             _ => doubled(self.refusals.min(6)),
         };
@@ -506,6 +513,8 @@ impl Chooser {
         if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();
         }
+        // She may travel while the refusal stands.
+        self.pings.are_doubted = wait > LONGEST_DOUBTED_REFUSAL;
         self.tries_left = 0;
     }
 

@@ -1,5 +1,8 @@
 //! A client's own times to possible entry relays, which nobody else can measure.
 
+use std::time::Duration;
+
+use alibi_base::{Peer, Stamp};
 use alibi_protocol::advice::{Ping, RelayId, Request};
 
 /// A planner takes each time for the least of this many.
@@ -10,6 +13,12 @@ const FLOOR_DEVIATIONS: f32 = 1.3;
 const MOST_OWN_JITTER_US: u32 = 8_000;
 /// From this many pairs on, the scouts' times tell her jitter fairly well.
 const TELLING_PAIRS: u32 = 3;
+/// To see whether she has moved, she pings her nearest relays again: so many, at most so often.
+const RECHECKED: usize = 3;
+const BETWEEN_RECHECKS: Duration = Duration::from_secs(5);
+/// She has, if each one's time has changed by more than this and by this many times her jitter.
+pub(super) const MOVED_US: u32 = 2_000;
+const MOVED_JITTERS: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Pings {
@@ -20,30 +29,60 @@ pub(super) struct Pings {
     pairs: u32,
     /// Whether a relay has been pinged that the plan in hand knew no time to.
     pub has_news: bool,
+    /// Whether something suggests that they were taken elsewhere.
+    pub are_doubted: bool,
+    /// The relays that are being pinged again, each with its earlier time.
+    rechecked: Vec<(Peer, u32)>,
+    next_recheck: Stamp,
 }
 
 #[derive(Debug)]
 struct Pinged {
     relay: RelayId,
+    peer: Peer,
     least_us: u32,
     count: u16,
 }
 
 impl Pings {
-    pub fn note(&mut self, relay: RelayId, rtt_us: u32) {
+    pub fn note(&mut self, peer: Peer, rtt_us: u32) {
+        let relay = RelayId::from(&peer.key);
         if let Some(known) = self.relays.iter_mut().find(|known| known.relay == relay) {
             return (known.least_us, known.count) = (known.least_us.min(rtt_us), known.count.saturating_add(1));
         }
-        self.relays.insert(0, Pinged { relay, least_us: rtt_us, count: 1 });
+        self.relays.insert(0, Pinged { relay, peer, least_us: rtt_us, count: 1 });
         self.relays.truncate(Request::MOST_PINGS);
-        self.has_news = true;
+        self.has_news |= self.rechecked.is_empty();
     }
 
-    pub fn note_scout(&mut self, relay: RelayId, rtt_us: u32) {
-        if let Some(earlier_us) = self.least_us_to(relay) {
+    pub fn note_scout(&mut self, peer: Peer, rtt_us: u32) {
+        if let Some(earlier_us) = self.least_us_to(RelayId::from(&peer.key)) {
             (self.apart_us, self.pairs) = (self.apart_us.saturating_add(earlier_us.abs_diff(rtt_us)), self.pairs + 1);
         }
-        self.note(relay, rtt_us);
+        self.note(peer, rtt_us);
+    }
+
+    /// The relays to ping again, if the times are doubted. They have all seen her address before.
+    pub fn begin_recheck(&mut self, now: Stamp) -> Option<Vec<Peer>> {
+        (std::mem::take(&mut self.are_doubted) && self.next_recheck <= now && !self.relays.is_empty()).then_some(())?;
+        self.next_recheck = now + BETWEEN_RECHECKS;
+        let mut times_us = Vec::from_iter(self.relays.iter().map(|known| known.least_us));
+        times_us.sort_unstable();
+        let most_us = times_us[RECHECKED.min(times_us.len()) - 1];
+        let nearest = self.relays.extract_if(.., |known| known.least_us <= most_us).take(RECHECKED);
+        self.rechecked = nearest.map(|known| (known.peer, known.least_us)).collect();
+        Some(self.rechecked.iter().map(|&(peer, _)| peer).collect())
+    }
+
+    /// Returns whether a recheck has just shown that she has moved. Only its own times are then kept.
+    pub fn end_recheck(&mut self, jitter_us: u32) -> bool {
+        let (rechecked, noise_us) = (std::mem::take(&mut self.rechecked), jitter_us.saturating_mul(MOVED_JITTERS));
+        let change_us = |(peer, then_us): &(Peer, u32)| Some(self.least_us_to((&peer.key).into())?.abs_diff(*then_us));
+        let has_moved = rechecked.iter().filter_map(change_us).min() > Some(MOVED_US.max(noise_us));
+        if has_moved {
+            self.relays.retain(|known| rechecked.iter().any(|(peer, _)| *peer == known.peer));
+        }
+        has_moved
     }
 
     pub fn least_us_to(&self, relay: RelayId) -> Option<u32> {

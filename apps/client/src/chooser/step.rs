@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_protocol::advice::{Refusal, RelayId, Request, Route};
+use alibi_protocol::advice::{Hops, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 
 #[cfg(doc)]
@@ -20,9 +20,9 @@ pub enum Step {
     /// Send each relay two survey challenges, give the times to [`Chooser::scouted`], and when all have answered
     /// or 500 ms have passed call [`Chooser::next`].
     Scout(Vec<Peer>),
-    /// Build through entry, middle and exit, and probe. Call [`Chooser::accepted`] if it passes, and
-    /// [`Chooser::ended`] when it ends.
-    Build { hops: Box<[Entry; 3]>, choice: Choice },
+    /// Build through these relays, and probe. Call [`Chooser::accepted`] if it passes, and [`Chooser::ended`] when it
+    /// ends.
+    Build { hops: Vec<Entry>, choice: Choice },
     /// Hold payload, and call [`Chooser::next`] then.
     Wait(Stamp),
     /// Refuse payload, and call [`Chooser::next`] at `until`.
@@ -32,13 +32,15 @@ pub enum Step {
 /// One circuit that was drawn.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Choice {
-    pub relays: [RelayId; 3],
+    pub relays: Hops<RelayId>,
     pub route: Route,
     /// How many hops, from the entry on, to ping beside the probes. Give the times to [`Chooser::pinged`].
     pub pinged_hops: usize,
     /// The stage that was late last, if it has several.
     pub late_stage: Option<u8>,
-    pub(super) pings_us: [Option<u32>; 3],
+    /// Where she reaches its entry.
+    pub(super) entry: Peer,
+    pub(super) pings_us: Hops<Option<u32>>,
     /// Whether it should have had so much slack that lateness is its relays' fault.
     pub(super) ample: bool,
 }
@@ -63,7 +65,7 @@ impl Choice {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Standpoint {
     /// The circuit that it has, if this one is to be a standby.
-    pub holds: Option<[RelayId; 3]>,
+    pub holds: Option<Hops<RelayId>>,
     /// It has no circuit to ask by, so the plan in hand must do.
     pub cut_off: bool,
     /// The standard deviation of its slack, once a circuit has shown that.
@@ -71,6 +73,8 @@ pub struct Standpoint {
     pub ipv6_only: bool,
     /// It may send to more than one bureau.
     pub any_bureau: bool,
+    /// The first anchor times its first stage.
+    pub echo: bool,
 }
 
 /// Why a circuit ended. Hops count from 0 at the entry.
@@ -88,7 +92,7 @@ pub enum Ending {
     Queued,
     /// It proves, but far more slowly than it did, while another circuit is as quick as ever.
     Slow,
-    /// It passed its count of Unproved round trips. These three relays are never drawn together again. `explained` if
+    /// It passed its count of Unproved round trips. These relays are never drawn together again. `explained` if
     /// the loss and jitter that the client has measured account for that.
     Stopped { explained: bool },
     /// The client closed it for reasons of its own.

@@ -40,7 +40,7 @@ fn share_a_site(one: Point, other: Point) -> bool {
 
 impl Suspects {
     /// Takes word that this hop is the first of a circuit that does not answer.
-    pub fn note(&mut self, hops: &[Entry; 3], hop: usize, now: Stamp) {
+    pub fn note(&mut self, hops: &[Entry], hop: usize, now: Stamp) {
         let Some(relay) = hops.get(hop) else { return };
         self.0.retain(|suspect| suspect.key != relay.key);
         self.0.push(Suspect { key: relay.key, place: relay.place(), was_entry: hop == 0, until: now + REMEMBERED });
@@ -64,17 +64,17 @@ impl Suspects {
     }
 
     /// What speaks against a route, for a client whose circuit in use passes through these places.
-    pub(super) fn doubt(&self, hops: [&Entry; 3], in_use: &[Point]) -> Doubt {
+    pub(super) fn doubt(&self, hops: &[&Entry], in_use: &[Point]) -> Doubt {
         // One for each suspect at a relay's site, and another if it is one itself.
         let count = |relay: &Entry, entries_only: bool| -> usize {
             let suspects = self.0.iter().filter(|suspect| suspect.was_entry || !entries_only);
             let near = suspects.filter(|suspect| share_a_site(suspect.place, relay.place()));
             near.map(|suspect| 1 + usize::from(suspect.key == relay.key)).sum()
         };
-        let (entry, by_hop) = (count(hops[0], true), hops.map(|hop| count(hop, false)));
+        let (entry, by_hop) = (count(hops[0], true), Vec::from_iter(hops.iter().map(|hop| count(hop, false))));
         let is_in_use = |hop: &&&Entry| in_use.iter().any(|&place| share_a_site(place, hop.place()));
         Doubt {
-            is_likely_dead: entry.max(by_hop[1]).max(by_hop[2]) > 1,
+            is_likely_dead: by_hop[1..].iter().copied().fold(entry, usize::max) > 1,
             entry,
             any_hop: by_hop.iter().sum(),
             shared_sites: hops.iter().filter(is_in_use).count(),

@@ -1,7 +1,7 @@
 //! The chooser against a planner that draws at random from a hundred volunteers, and offers each guard.
 
 use alibi_base::{Hash, PublicKey};
-use alibi_proof::{Disc, Policy};
+use alibi_proof::Policy;
 use alibi_protocol::advice::Plan;
 use alibi_records::snapshot::{CircuitKey, Kind};
 use rand::seq::SliceRandom;
@@ -31,11 +31,10 @@ struct Client {
 
 impl Client {
     fn new(memory: Memory, seed: u64) -> Self {
-        let (client, policy) =
-            (Disc::coarse("38.72,-9.14".parse().unwrap()), Policy::new(["CN".parse().unwrap()], false));
+        let (town, policy) = (Some("38.72,-9.14".parse().unwrap()), Policy::new(["CN".parse().unwrap()], false));
         let mut random = StdRng::seed_from_u64(seed);
         let chooser =
-            Chooser::new(Goal { client: client.into(), endpoint: volunteer(200).key, policy }, memory, &mut random);
+            Chooser::new(Goal { town: town.into(), endpoint: volunteer(200).key, policy }, memory, &mut random);
         let (volunteers, standpoint) = ((0..100).map(volunteer).collect(), Standpoint::default());
         Self { chooser, random, volunteers, planner_answers: true, standpoint, now: Stamp::default() }
     }
@@ -47,7 +46,7 @@ impl Client {
 
     fn plan(&mut self, request: &Request) -> Answer {
         if self.volunteers.len() == 3 {
-            let routes = vec![Route { hops: [0, 1, 2], rtt_us: 30_000, slack_us: 20_000, crowded: false }];
+            let routes = vec![Route { hops: (0..3).collect(), rtt_us: 30_000, slack_us: 20_000, crowded: false }];
             return match request.shunned[..] {
                 [] => Answer::Plan(Plan { relays: self.volunteers.clone(), routes }),
                 _ => Answer::Refused(Cause::Busy.into()),
@@ -55,8 +54,12 @@ impl Client {
         }
         self.volunteers.shuffle(&mut self.random);
         self.volunteers.sort_by_key(|relay| !request.guards.contains(&id(relay)));
-        let route =
-            |n: u8| Route { hops: [n % 5, 5 + n % 6, 11 + n % 7], rtt_us: 30_000, slack_us: 20_000, crowded: false };
+        let route = |n: u8| Route {
+            hops: Hops::from_iter([n % 5, 5 + n % 6, 11 + n % 7]),
+            rtt_us: 30_000,
+            slack_us: 20_000,
+            crowded: false,
+        };
         Answer::Plan(Plan { relays: self.volunteers[..18].to_vec(), routes: (0..32).map(route).collect() })
     }
 
@@ -108,7 +111,7 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
     // So many failures earn waits, after each of which it tries again.
     let not_a_wait = |built: &Result<_, Cause>| *built != Err(Cause::ProbesFail);
     while let Some(Ok(choice)) = std::iter::repeat_with(|| client.build()).take(1_000).find(not_a_wait) {
-        assert!(used.insert(RelayId::of_circuit(choice.relays)));
+        assert!(used.insert(RelayId::of_circuit(&choice.relays)));
         client.chooser.ended(client.now, &choice, DIVERTED);
     }
     assert_eq!((used.len(), client.build()), (32, Err(Cause::NoPlanner)));
@@ -206,7 +209,7 @@ fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
         let mut client = Client::new(Memory::default(), seed);
         loop {
             let Ok(choice) = client.build() else { continue };
-            let [entry, middle, exit] = choice.relays.map(|relay| hostile.contains(&relay));
+            let [entry, middle, exit] = [0, 1, 2].map(|hop| hostile.contains(&choice.relays[hop]));
             client.chooser.accepted(&choice);
             if entry && exit || !(entry || middle || exit) {
                 return entry;
@@ -250,7 +253,7 @@ fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
 
 #[test]
 fn refusals_in_a_slow_spell_end_soon_after_it() {
-    for cause in [Cause::NoNearRelay, Cause::TooSlow { by_us: 1_000 }] {
+    for cause in [Cause::NoLandmarkNearClient, Cause::TooSlow { by_us: 1_000 }] {
         let back_s = |seed| {
             let mut client = Client::new(Memory::default(), seed);
             while client.now < Stamp::default() + Duration::from_secs(45) {
@@ -276,8 +279,29 @@ fn a_plan_that_guessed_her_first_link_wrongly_gets_one_try() {
 }
 
 #[test]
+fn old_pings_are_dropped_once_her_nearest_relays_all_answer_at_other_times() {
+    let pings_after = |now_us: [u32; 3]| {
+        let mut client = Client::new(Memory::default(), 1);
+        let scouts = Vec::from_iter((100..108).map(|number| volunteer(number).peer()));
+        client.chooser.answered(client.now, Some(Answer::Scout(scouts.clone())), client.standpoint);
+        assert_eq!(client.chooser.next(client.now, client.standpoint), Step::Scout(scouts.clone()));
+        scouts.iter().zip(3..).for_each(|(scout, ms)| client.chooser.scouted(scout.address, ms * 1_000));
+        let mut choice = client.build().unwrap();
+        client.chooser.pinged(&mut choice, 0, 60_000);
+        client.chooser.ended(client.now, &choice, Ending::Late { by_us: 50_000, far: true });
+        let Step::Scout(mut again) = client.chooser.next(client.now, client.standpoint) else { panic!("no recheck") };
+        again.sort_by_key(|scout| scout.address);
+        assert_eq!(again, scouts[..3]);
+        again.iter().zip(now_us).for_each(|(scout, rtt_us)| client.chooser.scouted(scout.address, rtt_us));
+        let Step::Ask(request) = client.chooser.next(client.now, client.standpoint) else { panic!("it kept the plan") };
+        request.pings.len()
+    };
+    assert_eq!((pings_after([55_000, 60_000, 58_000]), pings_after([55_000, 4_200, 58_000])), (3, 9));
+}
+
+#[test]
 fn an_entry_looks_no_better_for_being_pinged_often() {
-    let (mut random, relay) = (StdRng::seed_from_u64(1), id(&volunteer(0)));
+    let (mut random, relay) = (StdRng::seed_from_u64(1), volunteer(0).peer());
     let mut mean_us = |count| {
         let reported_us = |_| {
             let mut pings = Pings::default();
@@ -308,7 +332,11 @@ fn one_who_has_proved_asks_again_within_half_a_minute_after_each_of_twenty_refus
     let choice = client.build().unwrap();
     client.chooser.proved(&choice, 1, 2);
     let refuse = |_| {
-        client.chooser.answered(client.now, Some(Answer::Refused(Cause::NoNearRelay.into())), client.standpoint);
+        client.chooser.answered(
+            client.now,
+            Some(Answer::Refused(Cause::NoLandmarkNearClient.into())),
+            client.standpoint,
+        );
         let Step::Refuse { until, .. } = client.chooser.next(client.now, client.standpoint) else { panic!() };
         until.at_least_since(std::mem::replace(&mut client.now, until)).as_secs()
     };
