@@ -16,6 +16,7 @@ mod planted;
 mod record;
 mod run;
 mod signatures;
+mod stored;
 mod story;
 pub mod tree;
 mod verify;

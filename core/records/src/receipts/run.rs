@@ -50,7 +50,7 @@ pub struct Claim {
     /// The age of the lease on that snapshot when the round trip ended.
     pub lease_age_ms: u32,
     /// The times, or why the client has none that it can vouch for.
-    #[serde(with = "crate::stored::Measured")]
+    #[serde(with = "super::stored::Measured")]
     pub measured: Result<Timings, Reason>,
 }
 
