@@ -43,6 +43,7 @@ pub struct Borders {
     first_quarter: Vec<u32>,
     gaps: Memo<Point, AtLeast>,
     watchers: Memo<(Point, Point), (AtLeast, AtLeast)>,
+    stage_watchers: Memo<[Point; 3], (AtLeast, AtLeast)>,
 }
 
 impl Borders {
@@ -82,6 +83,7 @@ impl Borders {
             first_quarter,
             gaps: Memo::new(MOST_GAP_TABLES),
             watchers: Memo::new(MOST_PAIRS_OF_ENDS),
+            stage_watchers: Memo::new(MOST_PAIRS_OF_ENDS),
         }
     }
 
@@ -116,19 +118,31 @@ impl Borders {
         self.gaps.get(point, || self.each_region().map(|region| region.gap(point)).collect())
     }
 
-    /// The gaps from a client and from an endpoint to each country that matters for never-twice: one that no other
-    /// country beats from both ends. Endpoints are few and clients many, so only the endpoint's gaps are all found.
+    /// For each country that matters for never-twice, its gap from the first anchor and the last stage's detour through it.
+    pub(crate) fn stage_watchers(&self, first: Point, [from, to]: [Point; 2]) -> Arc<[(AtLeast, AtLeast)]> {
+        let detour = |region: &Regions, most_m| region.detour_within(from, to, most_m, usize::MAX);
+        self.stage_watchers.get([first, from, to], || self.unbeaten(first, detour).into())
+    }
+
+    /// For each that mattered under the released rule, its gaps from the client and from the endpoint.
     pub(crate) fn watchers(&self, client: Point, endpoint: Point) -> Arc<[(AtLeast, AtLeast)]> {
         self.watchers.get((client, endpoint), || {
-            let mut regions: Vec<_> = self.gaps(endpoint).iter().copied().zip(self.each_region()).collect();
-            regions.sort_by_key(|&(from_endpoint, _)| from_endpoint);
-            let mut nearest = AtLeast::ENDLESS;
-            let nearer = regions.iter().filter_map(|(from_endpoint, region)| {
-                nearest = region.gap_within(client, nearest.metres().checked_sub(1)?)?;
-                Some((nearest, *from_endpoint))
-            });
-            nearer.collect()
+            let unbeaten = self.unbeaten(endpoint, |region, most_m| region.gap_within(client, most_m));
+            unbeaten.into_iter().map(|(from_endpoint, from_client)| (from_client, from_endpoint)).collect()
         })
+    }
+
+    /// The gap from an anchor and a second length, for each country that no other beats in both. Anchors are few, so all
+    /// their gaps are kept. The search for a second length gives up once that cannot be the least so far.
+    fn unbeaten(&self, anchor: Point, within: impl Fn(&Regions, u64) -> Option<AtLeast>) -> Vec<(AtLeast, AtLeast)> {
+        let mut regions: Vec<_> = self.gaps(anchor).iter().copied().zip(self.each_region()).collect();
+        regions.sort_by_key(|&(gap, _)| gap);
+        let mut least = AtLeast::ENDLESS;
+        let nearer = regions.iter().filter_map(|(gap, region)| {
+            least = within(region, least.metres().checked_sub(1)?)?;
+            Some((*gap, least))
+        });
+        nearer.collect()
     }
 
     /// What a policy forbids outright: its countries and its own areas.

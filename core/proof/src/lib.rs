@@ -12,9 +12,11 @@ mod memo;
 mod place;
 mod policy;
 mod regions;
+pub mod released;
 mod sphere;
 mod stage;
 mod terms;
+mod timings;
 mod twice;
 mod verdict;
 
@@ -25,9 +27,10 @@ pub use place::{Disc, Point};
 pub use policy::{Alliance, Policy};
 pub use regions::Regions;
 pub use stage::Stage;
-pub use terms::{Landmark, Terms};
+pub use terms::Terms;
+pub use timings::{StageTimes, Timing, Timings};
 pub use twice::LegLimits;
-pub use verdict::{Reason, StageTimes, Timings, Verdict};
+pub use verdict::{Reason, Verdict};
 
 /// 0.69 c, rounded up. The fastest solid-core fibre runs at 0.685 c.
 pub const SPEED_M_PER_S: u32 = 206_856_797;
@@ -37,3 +40,9 @@ pub const LEAST_MARGIN_PPM: u32 = 20_000;
 pub const MOST_MARGIN_PPM: u32 = 1_000_000;
 /// The greatest age of a directory read on which a round trip may still be Proved.
 pub const LEASE_MS: u32 = 30_000;
+/// The longest that a timed pair of cells may span. The first stage's bound allows for a client's travel in that time.
+pub const LONGEST_PAIR_US: u32 = 30_000_000;
+/// The fewest relays in a circuit.
+pub const LEAST_RELAYS: usize = 3;
+/// The most. Its entry is a volunteer, so with the endpoint it has this many anchors, and stages, at most.
+pub const MOST_RELAYS: usize = 6;

@@ -59,10 +59,15 @@ impl<'a> Regions<'a> {
 
     /// The detour, or a lower bound on it if the search takes more than so many steps. For predictions only.
     pub fn rough_detour(&self, from: Point, to: Point, steps: usize) -> AtLeast {
+        self.detour_within(from, to, u64::MAX, steps).unwrap_or(AtLeast::ENDLESS)
+    }
+
+    /// The detour, unless it is over `most_m`.
+    pub(crate) fn detour_within(&self, from: Point, to: Point, most_m: u64, steps: usize) -> Option<AtLeast> {
         let globe = self.borders.grid.globe;
         let (from, to) = (globe.direction(from), globe.direction(to));
         let floor = globe.length(from.angle(to));
-        self.least(floor, u64::MAX, steps, |cap| cap.least_way_through(from, to)).unwrap_or(AtLeast::ENDLESS)
+        self.least(floor, most_m, steps, |cap| cap.least_way_through(from, to))
     }
 
     /// The way from a point to the nearest of the regions: zero inside one.

@@ -1,113 +1,64 @@
-//! The inequalities. Nothing else makes a [`Verdict::Proved`].
+//! The inequalities. Nothing but these and the [released ones](crate::released) makes a [`Verdict::Proved`].
 
-use crate::stage::Leg;
-use crate::{Borders, Disc, LEASE_MS, LegLimits, Policy, Reason, Stage, Timings, Verdict, twice};
+use crate::{Borders, Disc, LEASE_MS, LegLimits, MOST_RELAYS, Margin, Policy, Reason, Stage, Timings, Verdict, twice};
 
-/// A waypoint between a circuit's ends. A volunteer is never one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Landmark {
-    pub disc: Disc,
-    /// Whether it stamps cells, and so ends a stage.
-    pub steady: bool,
-}
-
-/// The times that one circuit's round trips must meet under one policy.
+/// The times that one circuit's round trips must meet under one policy. The client's place is no part of them.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Terms {
-    /// The circuit as one stage, for a round trip without stage times.
-    whole: Stage,
     stages: Vec<Stage>,
     /// Present if the policy asks for never-twice.
     legs: Option<Vec<LegLimits>>,
 }
 
 impl Terms {
-    pub const MOST_LANDMARKS: usize = 3;
-
-    /// The terms of a circuit in which no landmark ends a stage.
-    pub fn new(
-        borders: &Borders,
-        policy: &Policy,
-        client: Disc,
-        landmarks: &[Disc],
-        endpoint: Disc,
-    ) -> Result<Self, Reason> {
-        let landmarks: Vec<Landmark> = landmarks.iter().map(|&disc| Landmark { disc, steady: false }).collect();
-        Self::staged(borders, policy, client, &landmarks, endpoint)
-    }
-
-    /// Does all of a circuit's geometry. `landmarks` are in the circuit's order.
+    /// Does all of a circuit's geometry. `anchors` are its landmarks from the client on, and then its endpoint.
     ///
     /// An error is the reason why every round trip on such a circuit is Unproved. Terms that are merely impossible
     /// to meet are no error: see [`Self::attainable`].
-    pub fn staged(
-        borders: &Borders,
-        policy: &Policy,
-        client: Disc,
-        landmarks: &[Landmark],
-        endpoint: Disc,
-    ) -> Result<Self, Reason> {
+    pub fn new(borders: &Borders, policy: &Policy, anchors: &[Disc]) -> Result<Self, Reason> {
         let margin = policy.check()?;
-        if landmarks.len() > Self::MOST_LANDMARKS {
-            return Err(Reason::PastLimits);
-        }
+        let &first = anchors.first().filter(|_| anchors.len() <= MOST_RELAYS).ok_or(Reason::PastLimits)?;
         let regions = policy.never_once().then(|| borders.regions(policy)).transpose()?;
-        let (mut legs, mut stages, mut from, mut first_leg) = (Vec::new(), Vec::new(), client, 0);
-        for &Landmark { disc: to, steady } in landmarks.iter().chain([&Landmark { disc: endpoint, steady: true }]) {
+        let later = anchors.array_windows().map(|&[from, to]| {
             let detour = regions.as_ref().map(|regions| regions.detour(from.centre, to.centre));
-            legs.push(Leg { ends: [from, to], direct: borders.distance(from.centre, to.centre), detour });
-            from = to;
-            if steady {
-                stages.push(Stage::new(&legs[first_leg..], margin));
-                first_leg = legs.len();
-            }
-        }
-        let frontier = || twice::frontier(borders, &policy.alliances, margin, [client, endpoint]);
-        Ok(Self { whole: Stage::new(&legs, margin), stages, legs: policy.never_twice.then(frontier).transpose()? })
+            Stage::between([from, to], borders.distance(from.centre, to.centre), detour, margin)
+        });
+        let gap = regions.as_ref().map(|regions| regions.gap(first.centre));
+        let stages = [Stage::first(first, gap, margin)].into_iter().chain(later).collect();
+        let legs = policy.never_twice.then(|| leg_limits(borders, policy, margin, anchors)).transpose()?;
+        Ok(Self { stages, legs })
     }
 
-    /// The shortest whole RTT that the declared positions allow.
-    pub fn least_rtt_us(&self) -> u32 {
-        self.whole.least_rtt_us()
-    }
-
-    /// The longest RTT that proves never-once without stage times (0 if none does), or `None` if the policy forbids
-    /// no region.
-    pub fn max_rtt_us(&self) -> Option<u32> {
-        self.whole.max_rtt_us()
-    }
-
-    /// One more than there are steady landmarks, from the client on.
+    /// One for each anchor, from the client on.
     pub fn stages(&self) -> &[Stage] {
         &self.stages
     }
 
-    /// Each time that never-once judges, with its limits: the stages' if there are any, and otherwise the RTT.
+    /// Each stage with its time.
     pub fn timed<'a>(&'a self, timings: &'a Timings) -> impl Iterator<Item = (&'a Stage, u32)> {
-        let whole = timings.stages.is_empty().then_some((&self.whole, timings.rtt_us));
-        self.stages.iter().zip(timings.stages.iter().copied()).chain(whole)
+        self.stages.iter().zip(timings.stages.iter().copied())
     }
 
     /// The stage that was nearest to its never-once limit or furthest past it, and the microseconds that it had to spare.
     pub fn tightest(&self, timings: &Timings) -> Option<(usize, i64)> {
-        let spare_us = |(stage, rtt_us): (&Stage, u32)| Some(i64::from(stage.max_rtt_us()?) - i64::from(rtt_us));
-        self.timed(timings).filter_map(spare_us).enumerate().min_by_key(|&(_, spare_us)| spare_us)
+        Stage::tightest(self.timed(timings))
     }
 
-    /// The ways to meet never-twice, by rising entry limit and falling exit limit; any one suffices. Empty if both
-    /// ends are in one country, and `None` if the policy does not ask for it.
+    /// The ways to meet never-twice, by rising limit for the first stage and falling limit for the last; any one
+    /// suffices. Empty if one country is within reach of both at any speed, and `None` if the policy does not ask for it.
     pub fn leg_limits(&self) -> Option<&[LegLimits]> {
         self.legs.as_deref()
     }
 
-    /// Whether these leg times meet never-twice, or it was not asked for.
-    pub fn legs_allow(&self, entry_rtt_us: u32, exit_rtt_us: u32) -> bool {
-        self.leg_limits().is_none_or(|ways| ways.iter().any(|way| way.allow(entry_rtt_us, exit_rtt_us)))
+    /// Whether these times of the first and last stages meet never-twice, or it was not asked for.
+    pub fn legs_allow(&self, first_us: u32, last_us: u32) -> bool {
+        self.leg_limits().is_none_or(|ways| ways.iter().any(|way| way.allow(first_us, last_us)))
     }
 
     /// Whether any times at all would be Proved.
     pub fn attainable(&self) -> bool {
-        self.stages.iter().all(|stage| !stage.is_too_slow(stage.least_rtt_us())) && self.legs_allow(0, 0)
+        let quickest = Vec::from_iter(self.stages.iter().map(Stage::least_rtt_us));
+        self.flaw(&Timings::summed(&quickest), 0).is_none()
     }
 
     /// Judges a round trip that ended when its directory lease was `lease_age_ms` old.
@@ -116,12 +67,11 @@ impl Terms {
     }
 
     fn flaw(&self, timings: &Timings, lease_age_ms: u32) -> Option<Reason> {
-        if !timings.stages.is_empty() && timings.stages.len() != self.stages.len() {
+        if timings.stages.len() != self.stages.len() {
             return Some(Reason::WrongStages);
         }
         // This comes before the rest, so that nothing hides the alarm.
-        let too_fast = |(stage, rtt_us): (&Stage, u32)| rtt_us < stage.least_rtt_us();
-        if too_fast((&self.whole, timings.rtt_us)) || self.timed(timings).any(too_fast) {
+        if self.timed(timings).any(|(stage, rtt_us)| rtt_us < stage.least_rtt_us()) {
             return Some(Reason::TooFast);
         }
         if lease_age_ms > LEASE_MS {
@@ -130,11 +80,28 @@ impl Terms {
         if self.timed(timings).any(|(stage, rtt_us)| stage.is_too_slow(rtt_us)) {
             return Some(Reason::TooSlow);
         }
-        match timings.entry_rtt_us.zip(timings.exit_rtt_us) {
-            Some((entry_rtt_us, exit_rtt_us)) => {
-                (!self.legs_allow(entry_rtt_us, exit_rtt_us)).then_some(Reason::LegTooSlow)
-            }
-            None => self.legs.is_some().then_some(Reason::MissingLegTime),
-        }
+        let [first_us, last_us] = timings.outer();
+        (!self.legs_allow(first_us, last_us)).then_some(Reason::LegTooSlow)
     }
+}
+
+/// The entry leg lies inside the first stage and the exit leg inside the last, so a country that either excludes did not
+/// carry both legs. Each excludes it by the same bound as under never-once.
+fn leg_limits(borders: &Borders, policy: &Policy, margin: Margin, anchors: &[Disc]) -> Result<Vec<LegLimits>, Reason> {
+    let first = anchors[0];
+    let first_limit = |gap| Stage::first(first, Some(gap), margin).attainable_us();
+    let alliances = policy.alliances.iter().map(|alliance| borders.union(&alliance.members, &[]));
+    let alliances = alliances.collect::<Result<Vec<_>, _>>()?;
+
+    let Some(&ends) = anchors.last_chunk::<2>() else {
+        // One stage holds both legs, so it must exclude every country, and with them every alliance.
+        let nearest = borders.gaps(first.centre).iter().copied().min().and_then(first_limit);
+        return Ok(Vec::from_iter(nearest.map(|rtt_us| LegLimits { entry_rtt_us: rtt_us, exit_rtt_us: rtt_us })));
+    };
+    let [from, to] = ends.map(|end| end.centre);
+    let mut watchers = borders.stage_watchers(first.centre, [from, to]).to_vec();
+    watchers.extend(alliances.iter().map(|region| (region.gap(first.centre), region.detour(from, to))));
+    let direct = borders.distance(from, to);
+    let last_limit = |detour| Stage::between(ends, direct, Some(detour), margin).attainable_us();
+    Ok(twice::frontier(watchers, first_limit, last_limit))
 }

@@ -1,10 +1,11 @@
-//! Never-twice: the pairs of leg times at which no one country can have carried both legs.
+//! Never-twice: the pairs of times at which no one country can have carried both the entry leg and the exit leg.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alliance, AtLeast, Borders, Disc, Margin, Reason};
+use crate::AtLeast;
 
-/// One way to meet never-twice: both legs at or under these round-trip times.
+/// One way to meet never-twice: the first stage, which holds the entry leg, and the last, which holds the exit leg, at or
+/// under these times.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LegLimits {
     pub entry_rtt_us: u32,
@@ -18,33 +19,27 @@ impl LegLimits {
 }
 
 /// Every best way to meet never-twice, by rising entry limit and falling exit limit.
+///
+/// A *watcher* is a country or an alliance, given as two lengths: how far it is from the entry side, and from the exit
+/// side. Each side's function turns such a length into the longest time that stays short of it, if any does.
 pub(crate) fn frontier(
-    borders: &Borders,
-    alliances: &[Alliance],
-    margin: Margin,
-    ends: [Disc; 2],
-) -> Result<Vec<LegLimits>, Reason> {
-    let [client, endpoint] = ends.map(|end| end.centre);
-    let mut watchers = borders.watchers(client, endpoint).to_vec();
-    for alliance in alliances {
-        let region = borders.union(&alliance.members, &[])?;
-        watchers.push((region.gap(client), region.gap(endpoint)));
-    }
-    // A last watcher, beside the endpoint and out of the client's reach, stands for an entry leg of any length.
+    mut watchers: Vec<(AtLeast, AtLeast)>,
+    entry_limit: impl Fn(AtLeast) -> Option<u32>,
+    exit_limit: impl Fn(AtLeast) -> Option<u32>,
+) -> Vec<LegLimits> {
+    // A last watcher, on the exit side and out of the other's reach, stands for an entry side of any length.
     watchers.push((AtLeast::ENDLESS, AtLeast::ZERO));
     watchers.sort_unstable();
 
-    // To touch a watcher, a timed exchange must go there and come back.
-    let limit = |gap: AtLeast, end: Disc| margin.longest_short_of((gap - end.radius()) + (gap - end.radius()));
-    // An entry leg that stays short of one watcher can touch only those before it, so the exit leg must miss those.
-    let mut exit_gap = AtLeast::ENDLESS;
+    // An entry side that stays short of one watcher can touch only those before it, so the exit side must miss those.
+    let mut nearest = AtLeast::ENDLESS;
     let mut limits = Vec::new();
-    for (from_client, from_endpoint) in watchers {
-        if from_endpoint < exit_gap {
-            let both = limit(from_client, ends[0]).zip(limit(exit_gap, ends[1]));
+    for (from_entry, from_exit) in watchers {
+        if from_exit < nearest {
+            let both = entry_limit(from_entry).zip(exit_limit(nearest));
             limits.extend(both.map(|(entry_rtt_us, exit_rtt_us)| LegLimits { entry_rtt_us, exit_rtt_us }));
-            exit_gap = from_endpoint;
+            nearest = from_exit;
         }
     }
-    Ok(limits)
+    limits
 }

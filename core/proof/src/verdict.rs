@@ -1,50 +1,6 @@
-//! What was measured of a round trip, and what was concluded.
+//! What was concluded of a round trip.
 
 use serde::{Deserialize, Serialize};
-
-/// A round trip's times, each rounded up and each the worst of its cells.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Timings {
-    /// Client to endpoint and back, less the endpoint's hold.
-    pub rtt_us: u32,
-    /// Client to entry relay and back. Only never-twice circuits time it.
-    pub entry_rtt_us: Option<u32>,
-    /// Endpoint to exit relay and back. Only never-twice circuits time it.
-    pub exit_rtt_us: Option<u32>,
-    pub stages: StageTimes,
-}
-
-/// Each stage's time there and back, from the client on. It derefs to a slice, which is empty if no landmark stamped.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub enum StageTimes {
-    #[default]
-    None,
-    Two([u32; 2]),
-    Three([u32; 3]),
-}
-
-impl StageTimes {
-    /// A single stage is the whole round trip, and has no time of its own. No circuit has more than three.
-    pub fn new(times_us: &[u32]) -> Self {
-        match *times_us {
-            [first, second] => Self::Two([first, second]),
-            [first, second, third] => Self::Three([first, second, third]),
-            _ => Self::None,
-        }
-    }
-}
-
-impl std::ops::Deref for StageTimes {
-    type Target = [u32];
-
-    fn deref(&self) -> &[u32] {
-        match self {
-            Self::None => &[],
-            Self::Two(times_us) => times_us,
-            Self::Three(times_us) => times_us,
-        }
-    }
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -97,8 +53,8 @@ macro_rules! reasons {
 
 reasons! {
     TooSlow "too_slow" "the round trip took long enough to have touched a forbidden region",
-    LegTooSlow "leg_too_slow" "the entry and exit legs took long enough to have both touched one country",
-    TooFast "too_fast" "the round trip was too fast for the declared positions, so one of them is wrong",
+    LegTooSlow "leg_too_slow" "the entry and exit legs could both have touched one country",
+    TooFast "too_fast" "the round trip was too fast for the positions that it rests on, so one of them is wrong",
     StaleLease "stale_lease" "the directory lease had run out",
     LostCell "lost_cell" "a cell was lost or sent again, so its path was not timed",
     TimedOut "timed_out" "its reply or its timing did not come in time",
@@ -114,4 +70,5 @@ reasons! {
     WrongStages "wrong_stages" "the stage times do not match the circuit's steady landmarks",
     OldBorders "old_borders" "it names a superseded border set, and the newest would not prove it",
     SnapshotLost "snapshot_lost" "the directory no longer has the snapshot, having gone back to an older copy",
+    NotSteady "not_steady" "the endpoint or a landmark is not stated steady, so its times prove nothing",
 }

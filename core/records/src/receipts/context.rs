@@ -1,8 +1,9 @@
 //! What all the round trips on one circuit have in common.
 
+use crate::receipts::Limits;
 use crate::snapshot::{CircuitKey, Entry};
 use alibi_base::{Hash, Private, PublicKey};
-use alibi_proof::{Borders, Disc, Landmark, Policy, Reason, Terms};
+use alibi_proof::{Borders, Disc, LEAST_RELAYS, MOST_RELAYS, Policy, Reason, Terms, Timing, released};
 use serde::{Deserialize, Serialize};
 
 /// The longest story label or endpoint name, in bytes.
@@ -11,22 +12,38 @@ pub const MAX_LABEL_BYTES: usize = 64;
 pub const MAX_CONTEXT_BYTES: usize = 6 * 1024;
 
 /// The details of one circuit in one session. Runs name it by its hash, and the log stores it once.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Context {
     pub session: Session,
     pub policy: Policy,
     /// The border set in which the policy's countries are looked up.
     pub borders: Hash,
-    /// The coarse disc that holds the client.
-    pub client: Private<Disc>,
     pub endpoint_name: String,
     pub endpoint: Anchor,
-    /// Entry, middle and exit.
-    pub hops: [Hop; 3],
+    /// The relays, from entry to exit.
+    pub hops: Vec<Hop>,
+    pub basis: Basis,
+}
+
+/// The rule by which a circuit's round trips are judged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Basis {
+    /// Stage times alone.
+    Stages { timing: Timing, link: Link },
+    /// That of releases up to 0.6.0, which trusted this disc to hold the client. Such a circuit has three relays.
+    Position(Private<Disc>),
+}
+
+/// What carried cells between the client and her entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Link {
+    Udp,
+    Tcp,
 }
 
 /// A stretch of one client's work, whose claims are numbered from 0 with no gap. It may span many circuits.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Session {
     pub client: PublicKey,
     /// Drawn afresh for each session, so that a client on an old disk cannot repeat an id.
@@ -34,7 +51,15 @@ pub struct Session {
     /// Where its runs are saved, unless that shard is down or full.
     pub shard: u16,
     pub story: Option<String>,
+    /// The file or other item that it carries, if that may take several sessions.
+    pub item: Option<ItemTag>,
 }
+
+alibi_base::byte_string!(
+    /// A hash of an item under a key of its sender's, which tells nobody else what the item is.
+    ItemTag,
+    16
+);
 
 /// A landmark or an endpoint, as the client found it in its snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +73,7 @@ pub struct Anchor {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Hop {
     Volunteer(PublicKey),
+    /// One that is not stated steady, which only a released proof could pass through.
     Landmark(Anchor),
     /// A landmark that stamps cells, and so ends a stage.
     SteadyLandmark(Anchor),
@@ -69,17 +95,35 @@ impl Context {
         self.hops.iter().filter_map(Hop::landmark)
     }
 
+    /// Those, and then its endpoint.
+    pub fn anchors(&self) -> impl Iterator<Item = &Anchor> {
+        self.landmarks().chain([&self.endpoint])
+    }
+
+    /// The client's disc, if this context is from a release whose proofs trusted it.
+    pub fn position(&self) -> Option<Disc> {
+        match self.basis {
+            Basis::Stages { .. } => None,
+            Basis::Position(client) => Some(*client),
+        }
+    }
+
     /// The times that this circuit must meet under a policy, which need not be its own.
-    pub fn terms(&self, borders: &Borders, policy: &Policy) -> Result<Terms, Reason> {
-        let landmark = |hop: &Hop| Some(Landmark { disc: hop.landmark()?.disc, steady: hop.is_steady() });
-        let landmarks: Vec<Landmark> = self.hops.iter().filter_map(landmark).collect();
-        Terms::staged(borders, policy, *self.client, &landmarks, self.endpoint.disc)
+    pub fn terms(&self, borders: &Borders, policy: &Policy) -> Result<Limits, Reason> {
+        let Some(client) = self.position() else {
+            let anchors = Vec::from_iter(self.anchors().map(|anchor| anchor.disc));
+            return Terms::new(borders, policy, &anchors).map(Limits::Stages);
+        };
+        let landmark = |hop: &Hop| Some(released::Landmark { disc: hop.landmark()?.disc, steady: hop.is_steady() });
+        let landmarks = Vec::from_iter(self.hops.iter().filter_map(landmark));
+        released::Terms::staged(borders, policy, client, &landmarks, self.endpoint.disc).map(Limits::Released)
     }
 
     /// Whether it is within the limits on size.
     pub fn fits(&self) -> bool {
         self.session.story.as_ref().is_none_or(|story| story.len() <= MAX_LABEL_BYTES)
             && self.endpoint_name.len() <= MAX_LABEL_BYTES
+            && (LEAST_RELAYS..=MOST_RELAYS).contains(&self.hops.len())
             && alibi_base::codec::encode(self).len() <= MAX_CONTEXT_BYTES
     }
 }
@@ -88,7 +132,7 @@ impl Session {
     /// Starts a session, on the client's one of the shards that are `open` now.
     pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
         let shard = open.get(Self::slot(&client, open.len())).copied().unwrap_or(0);
-        Self { client, nonce, shard, story }
+        Self { client, nonce, shard, story, item: None }
     }
 
     /// Which of so many is this client's. Clients that share a slot for one count have neighbouring ones for any other.

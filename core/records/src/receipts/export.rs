@@ -5,12 +5,12 @@
 
 use crate::snapshot::{Anchors, ProvenAnchor, SignedHead};
 use alibi_base::{Hash, PublicKey, codec};
-use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Stage, Terms, Verdict};
+use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Stage, Timing, Verdict};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::receipts::{Body, Checkpoint, Circuit, Claim, ClaimId, Context, Flaw, Record};
+use crate::receipts::{Basis, Body, Checkpoint, Circuit, Claim, ClaimId, Context, Flaw, Limits, Link, Record, Times};
 
 const FORMAT: u32 = 1;
 
@@ -43,7 +43,7 @@ impl Listing {
         verdict: Verdict,
     ) -> impl Iterator<Item = &'a PublicKey> {
         let used = claim.measured.is_ok() && verdict != Verdict::Unproved(Reason::AnchorsNotInSnapshot);
-        context.landmarks().chain([&context.endpoint]).filter(move |_| used).map(|anchor| &anchor.key)
+        context.anchors().filter(move |_| used).map(|anchor| &anchor.key)
     }
 }
 
@@ -64,20 +64,27 @@ pub struct Receipt {
     pub verdict: String,
     #[serde(deserialize_with = "nullable")]
     pub reason: Option<Reason>,
-    pub client: Place,
+    /// Only a receipt from before 0.7.0 has the client's place, and it lacks the next two fields.
+    #[serde(deserialize_with = "nullable")]
+    pub client: Option<Place>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<Link>,
     pub endpoint: Endpoint,
-    pub circuit: [Relay; 3],
+    pub circuit: Vec<Relay>,
     pub regions: Regions,
     pub snapshot: Snapshot,
     #[serde(deserialize_with = "nullable")]
     pub rtt_us: Option<u32>,
-    #[serde(deserialize_with = "nullable")]
-    pub entry_rtt_us: Option<u32>,
-    #[serde(deserialize_with = "nullable")]
-    pub exit_rtt_us: Option<u32>,
+    /// Only a receipt from before 0.7.0 has these three fields, each of which may be null.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "present")]
+    pub entry_rtt_us: Option<Option<u32>>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "present")]
+    pub exit_rtt_us: Option<Option<u32>>,
     /// The longest RTT under the never-once bound, unless it was timed in stages.
-    #[serde(deserialize_with = "nullable")]
-    pub max_rtt_us: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "present")]
+    pub max_rtt_us: Option<Option<u32>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stage_rtt_us: Vec<u32>,
     /// The longest time under the never-once bound, for each of those stages.
@@ -102,6 +109,9 @@ pub struct Opening {
     pub reporter: String,
     #[serde(deserialize_with = "nullable")]
     pub story: Option<String>,
+    /// The keyed hash by which its sender knows the item that it carries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub item: Option<String>,
     pub date: String,
     pub evidence: Evidence,
 }
@@ -202,6 +212,11 @@ fn nullable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<O
     Option::deserialize(from)
 }
 
+/// Tells a field that is null from one that is missing.
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
+}
+
 impl Line {
     pub fn parse(text: &str) -> serde_json::Result<Self> {
         #[derive(Deserialize)]
@@ -222,7 +237,10 @@ impl Line {
         let (reporter, story) = (session.client.to_string(), session.story.clone());
         let (date, evidence) = (logged.record.day.to_string(), Evidence::new(circuit.context(), logged, None));
         match logged.record.run.body {
-            Body::Open { .. } => Some(Self::Opening(Opening { opens: id, reporter, story, date, evidence }.into())),
+            Body::Open { .. } => {
+                let item = session.item.map(|item| item.to_string());
+                Some(Self::Opening(Opening { opens: id, reporter, story, item, date, evidence }.into()))
+            }
             Body::Close { count } => {
                 Some(Self::Closing(Closing { closes: id, count, reporter, story, date, evidence }.into()))
             }
@@ -242,11 +260,20 @@ impl Line {
 impl Receipt {
     /// The receipt of one of the logged record's claims. It has a listing unless its snapshot was lost.
     pub fn new(circuit: &Circuit, logged: &Logged, claim: &Claim, verdict: Verdict, listing: Option<&Listing>) -> Self {
-        let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = circuit.context();
+        let Context { session, policy, borders, endpoint_name, endpoint, hops, basis } = circuit.context();
         let Place { lat, lon, radius_m } = endpoint.disc.into();
-        let timings = claim.measured.ok();
-        let stages = timings.map(|timings| timings.stages).unwrap_or_default();
-        let limits = circuit.terms().filter(|_| !stages.is_empty()).map_or(&[][..], Terms::stages);
+        let times = claim.measured.as_ref().ok();
+        let stages = times.map(Times::stages).unwrap_or_default();
+        let (client, timing, link) = match *basis {
+            Basis::Stages { timing, link } => (None, Some(timing), Some(link)),
+            Basis::Position(client) => (Some(Place::from(*client)), None, None),
+        };
+        let (entry_rtt_us, exit_rtt_us) = match times {
+            Some(Times::Released(timings)) => (timings.entry_rtt_us, timings.exit_rtt_us),
+            _ => (None, None),
+        };
+        let max_rtt_us = circuit.terms().and_then(Limits::max_whole_rtt_us).filter(|_| stages.is_empty());
+        let limits = circuit.terms().filter(|_| !stages.is_empty()).map_or(&[][..], Limits::stages);
         let allies = |Alliance { name, members }: &Alliance| Allies {
             name: name.clone(),
             members: members.iter().copied().collect(),
@@ -255,15 +282,17 @@ impl Receipt {
             id: ClaimId { session: circuit.session(), seq: claim.seq }.to_string(),
             verdict: if verdict.is_proved() { "proved" } else { "unproved" }.into(),
             reason: verdict.reason(),
-            client: (**client).into(),
+            client,
+            timing,
+            link,
             endpoint: Endpoint { name: endpoint_name.clone(), lat, lon, radius_m },
-            circuit: hops.map(|hop| Relay {
+            circuit: Vec::from_iter(hops.iter().map(|hop| Relay {
                 relay: hop.key().to_string(),
                 landmark: hop.landmark().map(|anchor| {
                     let Place { lat, lon, radius_m } = anchor.disc.into();
                     Landmark { lat, lon, radius_m, steady: hop.is_steady() }
                 }),
-            }),
+            })),
             regions: Regions {
                 never: policy.never.iter().copied().collect(),
                 never_twice: policy.never_twice,
@@ -276,10 +305,10 @@ impl Receipt {
                 hash: listing.map(|listing| listing.head.head.hash().to_string()).unwrap_or_default(),
                 age_ms: claim.lease_age_ms,
             },
-            rtt_us: timings.map(|timings| timings.rtt_us),
-            entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
-            exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
-            max_rtt_us: circuit.terms().and_then(Terms::max_rtt_us).filter(|_| stages.is_empty()),
+            rtt_us: times.map(Times::rtt_us),
+            entry_rtt_us: client.map(|_| entry_rtt_us),
+            exit_rtt_us: client.map(|_| exit_rtt_us),
+            max_rtt_us: client.map(|_| max_rtt_us),
             stage_rtt_us: stages.to_vec(),
             max_stage_rtt_us: limits.iter().filter_map(Stage::max_rtt_us).collect(),
             margin_ppm: policy.margin_ppm,

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use crate::snapshot::{Entry, Kind};
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, InUse, PublicKey};
-use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Verdict};
+use alibi_proof::{Borders, Disc, Policy, Reason, Verdict};
 use quick_cache::sync::Cache;
 
-use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, Hop, NotSaved, Run, SessionId, Unconfirmed};
+use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, Hop, Limits, NotSaved, Run, SessionId, Unconfirmed};
 
 /// About 80 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
@@ -20,15 +20,15 @@ pub struct Circuit {
     hash: Hash,
     session: SessionId,
     key: ClientKey,
-    terms: Result<Arc<Terms>, Reason>,
+    terms: Result<Arc<Limits>, Reason>,
     /// Its terms under the newest border set, if it names an older one.
-    newest_terms: Option<Result<Arc<Terms>, Reason>>,
+    newest_terms: Option<Result<Arc<Limits>, Reason>>,
 }
 
 /// Remembers recent circuits. Those that differ only in their session or their volunteers share their geometry.
 pub struct Circuits {
     by_hash: InUse<Hash, Arc<Circuit>>,
-    terms: Cache<Hash, Result<Arc<Terms>, Reason>>,
+    terms: Cache<Hash, Result<Arc<Limits>, Reason>>,
 }
 
 impl Default for Circuits {
@@ -67,11 +67,11 @@ impl Circuits {
     }
 
     /// [`Context::terms`], remembered.
-    pub fn terms(&self, context: &Context, borders: &Borders, policy: &Policy) -> Result<Arc<Terms>, Reason> {
+    pub fn terms(&self, context: &Context, borders: &Borders, policy: &Policy) -> Result<Arc<Limits>, Reason> {
         let landmark = |hop: &Hop| Some((hop.landmark()?.disc, hop.is_steady()));
         let landmarks: Vec<(Disc, bool)> = context.hops.iter().filter_map(landmark).collect();
         let geometry =
-            Hash::of("geometry", &(borders.hash(), policy, context.client, &landmarks, context.endpoint.disc));
+            Hash::of("geometry", &(borders.hash(), policy, context.position(), &landmarks, context.endpoint.disc));
         self.terms.get(&geometry).unwrap_or_else(|| {
             let terms = context.terms(borders, policy).map(Arc::new);
             self.terms.insert(geometry, terms.clone());
@@ -99,12 +99,12 @@ impl Circuit {
     }
 
     /// `None` if the policy is one under which nothing can be Proved.
-    pub fn terms(&self) -> Option<&Terms> {
+    pub fn terms(&self) -> Option<&Limits> {
         self.terms.as_deref().ok()
     }
 
     /// The same under the newest border set.
-    pub fn newest_terms(&self) -> Option<&Arc<Terms>> {
+    pub fn newest_terms(&self) -> Option<&Arc<Limits>> {
         self.newest_terms.as_ref().unwrap_or(&self.terms).as_ref().ok()
     }
 
@@ -128,12 +128,10 @@ impl Circuit {
     fn judge_as_named<'a>(&self, claim: &Claim, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> Verdict {
         match (&claim.measured, &self.terms) {
             (Err(reason), _) => Verdict::Unproved(*reason),
-            _ if !self.anchors_match(listed) => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
+            _ if !self.anchors_match(&listed) => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
+            _ if !self.is_steady(&listed) => Verdict::Unproved(Reason::NotSteady),
             (_, Err(reason)) => Verdict::Unproved(*reason),
-            (Ok(timings), Ok(terms)) => {
-                let (timings, lease_age_ms) = super::planted::flatter(terms, *timings, claim.lease_age_ms);
-                terms.judge(&timings, lease_age_ms)
-            }
+            (Ok(times), Ok(terms)) => terms.judge(times, claim.lease_age_ms),
         }
     }
 
@@ -152,7 +150,15 @@ impl Circuit {
             .ok_or(Flaw::Verdict { logged, rechecked })
     }
 
-    /// Every waypoint but the client must have been surveyed where the context says, and be steady if it ends a stage.
+    /// Every anchor times a stage, so the operator must have stated each steady. The released rule asked that only of
+    /// landmarks that stamped.
+    fn is_steady<'a>(&self, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> bool {
+        self.context.position().is_some()
+            || self.context.anchors().all(|anchor| listed(&anchor.key).is_some_and(Entry::is_steady))
+            || planted(Fault::ClaimedPositions)
+    }
+
+    /// Every anchor must have been listed where the context says, and be steady if it ends a stage.
     /// The circuit key shows that it had not restarted, perhaps elsewhere, since the snapshot.
     fn anchors_match<'a>(&self, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> bool {
         let entry = |anchor: &Anchor| listed(&anchor.key).filter(|entry| Anchor::of(entry).as_ref() == Some(anchor));

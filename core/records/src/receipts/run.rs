@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Signature};
-use alibi_proof::{Reason, Timings};
+use alibi_proof::Reason;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::receipts::{SessionId, with_encoding};
+use crate::receipts::{SessionId, Times, with_encoding};
 use crate::snapshot::SnapshotId;
 
 /// The most claims under one signature.
@@ -51,7 +51,7 @@ pub struct Claim {
     pub lease_age_ms: u32,
     /// The times, or why the client has none that it can vouch for.
     #[serde(with = "super::stored::Measured")]
-    pub measured: Result<Timings, Reason>,
+    pub measured: Result<Times, Reason>,
 }
 
 /// A claim's name, which is also its receipt's.

@@ -68,7 +68,7 @@ pub fn build(files: &Files, segment: &Segment) -> io::Result<Vec<u8>> {
                 sessions.push((session, Entry { session: number, ..Entry::default() }, 0));
                 Some(sessions.len() - 1)
             }
-            Part::Context { session, .. } => {
+            Part::Context { session, .. } | Part::Released { session, .. } => {
                 let owner = owners.get(*session as usize).copied().flatten().ok_or_else(|| invalid("contexts"))?;
                 sessions[owner].1.contexts.push(number);
                 hashes.extend(dictionary.hash(number)?.0);

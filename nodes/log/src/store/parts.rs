@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use alibi_base::{Hash, Private, codec};
 use alibi_proof::{Disc, Policy};
-use alibi_records::receipts::{Anchor, Context, Hop, Session};
+use alibi_records::receipts::{Anchor, Basis, Context, Hop, Session};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -28,7 +28,21 @@ pub enum Part {
     Rule(Box<(Policy, Hash)>),
     Endpoint(Box<(String, Anchor)>),
     Hop(Box<Hop>),
-    Context { session: u32, rule: u32, client: Private<Disc>, endpoint: u32, hops: [u32; 3] },
+    /// A context of a release up to 0.6.0.
+    Released {
+        session: u32,
+        rule: u32,
+        client: Private<Disc>,
+        endpoint: u32,
+        hops: [u32; 3],
+    },
+    Context {
+        session: u32,
+        rule: u32,
+        endpoint: u32,
+        hops: Box<[u32]>,
+        basis: Basis,
+    },
 }
 
 /// The reading side: parts by number. Clones share all but the last chunk of them.
@@ -99,7 +113,9 @@ impl Dictionary {
         for (part, _) in self.parts() {
             taken.push(match part {
                 Part::Session(session) => filter.takes_session(session),
-                Part::Context { session, .. } => taken.get(*session as usize) == Some(&true),
+                Part::Context { session, .. } | Part::Released { session, .. } => {
+                    taken.get(*session as usize) == Some(&true)
+                }
                 _ => false,
             });
         }
@@ -109,20 +125,19 @@ impl Dictionary {
 
 /// Puts together the context of this number.
 pub fn assemble(number: u32, part: impl Fn(u32) -> io::Result<Part>) -> io::Result<Context> {
-    let Part::Context { session, rule, client, endpoint, hops: [entry, middle, exit] } = part(number)? else {
-        return Err(invalid("contexts"));
+    let (session, rule, endpoint, hops, basis) = match part(number)? {
+        Part::Context { session, rule, endpoint, hops, basis } => (session, rule, endpoint, hops.into(), basis),
+        Part::Released { session, rule, client, endpoint, hops } => {
+            (session, rule, endpoint, Vec::from(hops), Basis::Position(client))
+        }
+        _ => return Err(invalid("contexts")),
     };
-    match [part(session)?, part(rule)?, part(endpoint)?, part(entry)?, part(middle)?, part(exit)?] {
-        [
-            Part::Session(session),
-            Part::Rule(rule),
-            Part::Endpoint(endpoint),
-            Part::Hop(a),
-            Part::Hop(b),
-            Part::Hop(c),
-        ] => {
+    let hop = |number| if let Part::Hop(hop) = part(number)? { Ok(*hop) } else { Err(invalid("contexts")) };
+    let hops = hops.into_iter().map(hop).collect::<io::Result<_>>()?;
+    match [part(session)?, part(rule)?, part(endpoint)?] {
+        [Part::Session(session), Part::Rule(rule), Part::Endpoint(endpoint)] => {
             let ((policy, borders), (endpoint_name, endpoint)) = (*rule, *endpoint);
-            Ok(Context { session: *session, policy, borders, client, endpoint_name, endpoint, hops: [*a, *b, *c] })
+            Ok(Context { session: *session, policy, borders, endpoint_name, endpoint, hops, basis })
         }
         _ => Err(invalid("contexts")),
     }
@@ -165,7 +180,7 @@ pub struct Numbering {
 impl Numbering {
     pub fn of(dictionary: &Dictionary) -> io::Result<Self> {
         let key = |(number, (part, _)): (u32, (&Part, _))| match part {
-            Part::Context { .. } => dictionary.hash(number).map(|hash| (hash, number)),
+            Part::Context { .. } | Part::Released { .. } => dictionary.hash(number).map(|hash| (hash, number)),
             _ => Ok((part.hash(), number)),
         };
         Ok(Self { numbers: (0..).zip(dictionary.parts()).map(key).collect::<io::Result<_>>()? })
@@ -182,14 +197,15 @@ impl Numbering {
 
     /// Numbers a context, and writes those of its parts that are new.
     pub fn add(&mut self, context: Context, hash: Hash, out: &mut Vec<u8>) -> u32 {
-        let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = context;
+        let Context { session, policy, borders, endpoint_name, endpoint, hops, basis } = context;
         let mut shared = |part: Part| self.number(part.hash(), &part, out);
-        let context = Part::Context {
-            session: shared(Part::Session(session.into())),
-            rule: shared(Part::Rule((policy, borders).into())),
-            client,
-            endpoint: shared(Part::Endpoint((endpoint_name, endpoint).into())),
-            hops: hops.map(|hop| shared(Part::Hop(hop.into()))),
+        let session = shared(Part::Session(session.into()));
+        let rule = shared(Part::Rule((policy, borders).into()));
+        let endpoint = shared(Part::Endpoint((endpoint_name, endpoint).into()));
+        let hops: Box<[u32]> = hops.into_iter().map(|hop| shared(Part::Hop(hop.into()))).collect();
+        let context = match (basis, hops.as_array()) {
+            (Basis::Position(client), Some(&hops)) => Part::Released { session, rule, client, endpoint, hops },
+            _ => Part::Context { session, rule, endpoint, hops, basis },
         };
         self.number(hash, &context, out)
     }

@@ -1,11 +1,10 @@
-//! The verdict on each side of every limit.
+//! The verdict on each side of every limit, under the rule of releases up to 0.6.0.
 
 use alibi_base::{Hash, codec};
 use alibi_places::cities;
 use alibi_proof::Verdict::Unproved;
-use alibi_proof::{
-    Alliance, AtLeast, Borders, Disc, LEASE_MS, Landmark, Point, Policy, Reason, StageTimes, Terms, Timings,
-};
+use alibi_proof::released::{Landmark, StageTimes, Terms, Timings};
+use alibi_proof::{Alliance, AtLeast, Borders, Disc, LEASE_MS, Point, Policy, Reason};
 
 const BERLIN: &str = "52.52,13.40";
 const PARIS: &str = "48.86,2.35";
