@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Signature};
-use alibi_proof::{Reason, Timings};
+use alibi_proof::Reason;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::receipts::{SessionId, with_encoding};
+use crate::receipts::{SessionId, Times, with_encoding};
 use crate::snapshot::SnapshotId;
 
 /// The most claims under one signature.
@@ -50,8 +50,8 @@ pub struct Claim {
     /// The age of the lease on that snapshot when the round trip ended.
     pub lease_age_ms: u32,
     /// The times, or why the client has none that it can vouch for.
-    #[serde(with = "crate::stored::Measured")]
-    pub measured: Result<Timings, Reason>,
+    #[serde(with = "super::stored::Measured")]
+    pub measured: Result<Times, Reason>,
 }
 
 /// A claim's name, which is also its receipt's.
