@@ -1,26 +1,23 @@
-//! A session's counts of Unproved round trips, which stop circuits (P6), pause the session, or end it.
+//! A session's counts of Unproved round trips, which stop circuits (P6) or end the session.
 
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_onion::{ClientCircuit, LinkId};
 use alibi_proof::Reason;
-use alibi_protocol::advice::RelayId;
+use alibi_protocol::advice::{Hops, RelayId};
 use foldhash::{HashMap, HashSet};
 
-use super::turn::Turn;
-use crate::{DEFAULT_MAX_UNPROVED, Profile, Refusal};
+use crate::course::Course;
 
+/// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
+pub const DEFAULT_MAX_UNPROVED: u32 = 3;
 /// The parts of one Unproved round trip. Most numbers of cells divide a tenth of it.
 const WHOLE: u64 = 10 * CREDIT;
 const CREDIT: u64 = 720_720 * 8;
 /// Counts fade while two circuits have been stopped within this time.
 const FADING: Duration = Duration::from_secs(600);
-/// The failed circuits at which a session pauses, and the Proved round trips that make up for one.
-const PAUSE_AT: f32 = 3.0;
-const PROVED_PER_FAILURE: f32 = 12.0;
-const FIRST_PAUSE: Duration = Duration::from_secs(3);
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 /// A count that has not risen for this long is packed.
 const IDLE: Duration = Duration::from_secs(60);
 
@@ -42,9 +39,11 @@ pub struct Counts {
     unproved: u32,
     /// Why the latest Unproved round trip was.
     last_reason: Reason,
-    failures: f32,
-    paused_until: Stamp,
 }
+
+/// One circuit has not passed its count, and would not even if every round trip whose times are overdue were Unproved.
+#[derive(Debug, Clone, Copy)]
+pub struct Carrying(pub(crate) LinkId);
 
 #[derive(Default)]
 struct Count {
@@ -77,18 +76,18 @@ struct Packed {
 
 /// An Unproved round trip that was counted before it ended.
 #[derive(Debug, Clone, Copy)]
-pub struct Counted {
+pub(crate) struct Counted {
     faded: u64,
 }
 
 /// Neither a rebuild nor another order of the relays starts a new count. A session keeps every count, so names are
 /// short: two circuits that shared one would only stop sooner.
-fn name(relays: [PublicKey; 3]) -> RelayId {
-    RelayId::of_circuit(relays.each_ref().map(RelayId::from))
+fn name(relays: &[PublicKey]) -> RelayId {
+    RelayId::of_circuit(&Hops::from_iter(relays.iter().map(RelayId::from)))
 }
 
 /// Tells apart the circuits of one name.
-fn order(relays: [PublicKey; 3]) -> u32 {
+fn order(relays: &[PublicKey]) -> u32 {
     u32::from_le_bytes(*Hash::of("alibi order", &relays).0.first_chunk().expect("a hash is longer"))
 }
 
@@ -112,10 +111,10 @@ impl Count {
 }
 
 impl Counts {
-    pub fn new(profile: &Profile) -> Self {
+    pub fn new(max_unproved: Option<u32>, stop_after: Option<u32>) -> Self {
         Self {
-            max_unproved: profile.max_unproved,
-            stop_after: profile.stop_after,
+            max_unproved,
+            stop_after,
             never_twice: false,
             circuits: HashMap::default(),
             packed: Vec::new(),
@@ -125,8 +124,6 @@ impl Counts {
             stops: [None; 2],
             unproved: 0,
             last_reason: Reason::TimedOut,
-            failures: 0.0,
-            paused_until: Stamp::default(),
         }
     }
 
@@ -154,10 +151,6 @@ impl Counts {
         self.circuits.shrink_to_fit();
     }
 
-    #[cfg(test)]
-    pub fn unpacked(&self) -> usize {
-        self.circuits.len()
-    }
 
     fn unpack(&mut self, name: RelayId) {
         if let Ok(place) = self.packed.binary_search_by_key(&name, |packed| packed.name) {
@@ -165,7 +158,7 @@ impl Counts {
         }
     }
 
-    fn count(&mut self, relays: [PublicKey; 3]) -> &mut Count {
+    fn count(&mut self, relays: &[PublicKey]) -> &mut Count {
         self.unpack(name(relays));
         self.circuits.entry(name(relays)).or_default()
     }
@@ -180,22 +173,35 @@ impl Counts {
         self.never_twice = true;
     }
 
-    pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
+    pub fn has_stopped(&self, relays: &[PublicKey]) -> bool {
         self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
     }
 
-    /// Whether the session has had all the Unproved round trips that she allows it.
-    pub fn is_spent(&self) -> bool {
-        self.stop_after.is_some_and(|most| self.unproved >= most)
+    /// The session's Unproved round trips, if it has had all that she allows it.
+    pub fn spent(&self) -> Option<u32> {
+        self.stop_after.filter(|most| self.unproved >= *most).map(|_| self.unproved)
+    }
+
+    /// Why the latest Unproved round trip was.
+    pub fn last_reason(&self) -> Reason {
+        self.last_reason
+    }
+
+    pub fn carrying(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<Carrying> {
+        // Round trips whose times are overdue are likely to be counted, and a relay that withholds them must gain nothing.
+        let (relays, overdue) = (course.context().relays(), wire.untimed().filter(|&it| it + wire.timeout() <= now));
+        let is_allowed = !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
+        is_allowed.then_some(Carrying(course.link))
     }
 
     /// Whether payload could still leave on a circuit after so many more Unproved round trips.
-    pub fn has_room_for(&mut self, relays: [PublicKey; 3], more: usize) -> bool {
+    fn has_room_for(&self, relays: &[PublicKey], more: usize) -> bool {
         if more == 0 || planted(Fault::PayloadAfterCount) {
             return true;
         }
-        self.unpack(name(relays));
-        let parts = self.circuits.get(&name(relays)).map_or(0, |count| count.parts);
+        let packed = self.packed.binary_search_by_key(&name(relays), |packed| packed.name);
+        let packed = packed.map_or(0, |place| self.packed[place].parts.into());
+        let parts = self.circuits.get(&name(relays)).map_or(packed, |count| count.parts);
         parts + more as u64 * WHOLE <= self.most_parts()
             && self.stop_after.is_none_or(|most| self.unproved as usize + more < most as usize)
     }
@@ -204,16 +210,9 @@ impl Counts {
         u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE
     }
 
-    /// Why no payload may leave on any circuit.
-    pub fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
-        if self.is_spent() {
-            return Some(Refusal::Stopped { unproved: self.unproved, last: self.last_reason });
-        }
-        (!turn.reached(self.paused_until)).then_some(Refusal::Paused(self.last_reason))
-    }
 
     /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
-    pub fn unproved(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) -> Counted {
+    pub(crate) fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
         let count = self.count(relays);
         count.parts += WHOLE;
@@ -225,7 +224,7 @@ impl Counts {
         counted
     }
 
-    pub fn ended(&mut self, relays: [PublicKey; 3], counted: Counted, cells: u32, now: Stamp) {
+    pub(crate) fn ended(&mut self, relays: &[PublicKey], counted: Counted, cells: u32, now: Stamp) {
         let count = self.count(relays);
         if cells > count.largest.max(count.guessed) {
             count.give_back(count.faded - counted.faded);
@@ -235,15 +234,15 @@ impl Counts {
         self.check(relays, now);
     }
 
-    /// Counts a round trip that the client took for Proved, and that she has withdrawn or the log has not proved.
-    pub fn overruled(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) {
+    /// Counts a round trip that the client took for Proved, and the log did not.
+    pub fn overruled(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) {
         let count = self.count(relays);
         count.give_back(count.faded.min(CREDIT));
         let counted = self.unproved(relays, reason, cells, now);
         self.ended(relays, counted, cells, now);
     }
 
-    fn check(&mut self, relays: [PublicKey; 3], now: Stamp) {
+    fn check(&mut self, relays: &[PublicKey], now: Stamp) {
         let (count, circuit) = (&self.circuits[&name(relays)], name(relays));
         if count.parts > self.most_parts() && self.stopped.insert(circuit) && !count.rounded_up {
             self.stops = [Some(now), self.stops[0]];
@@ -254,8 +253,7 @@ impl Counts {
     }
 
     /// Takes a Proved round trip, whose reply came at `replied`.
-    pub fn proved(&mut self, relays: [PublicKey; 3], cells: u32, replied: Stamp) {
-        self.failures = (self.failures - 1.0 / PROVED_PER_FAILURE).max(0.0);
+    pub(crate) fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
         let fades = self.max_unproved.is_none()
             && !self.never_twice
             && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
@@ -280,12 +278,44 @@ impl Counts {
         self.any_faded |= credit > 0;
     }
 
-    /// Takes the end of a circuit that passed its probes and then lost payload, for no reason that the client has
-    /// measured. Each from the third on pauses the session for twice as long.
-    pub fn circuit_failed(&mut self, turn: &mut Turn) {
-        self.failures += 1.0;
-        if self.failures >= PAUSE_AT {
-            self.paused_until = turn.back_off(FIRST_PAUSE, (self.failures - PAUSE_AT) as u32, LONGEST_PAUSE);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn packed_counts_stop_each_circuit_at_the_same_round_trip() {
+        let (mut random, mut now) = (StdRng::seed_from_u64(901), Stamp::default());
+        let [mut packing, mut plain] = [(); 2].map(|()| Counts::new(None, None));
+    let keys = Vec::from_iter((0..14).map(|_| PublicKey(random.random())));
+    let mut stopped = 0;
+    for _ in 0..2500 {
+        now = now + Duration::from_secs(random.random_range(1..20));
+        let mut relays = [0..4, 4..9, 9..14].map(|some| keys[random.random_range(some)]);
+        relays.rotate_left(usize::from(random.random_bool(0.02)));
+        let draw = random.random_range(0..100);
+        if plain.has_stopped(&relays) {
+            continue;
         }
+        for counts in [&mut packing, &mut plain] {
+            match draw {
+                0..2 => counts.overruled(&relays, Reason::TimedOut, 2, now),
+                2..14 => {
+                    let counted = counts.unproved(&relays, Reason::TimedOut, 2, now);
+                    counts.ended(&relays, counted, 2, now);
+                }
+                _ => counts.proved(&relays, 2, now),
+            }
+        }
+        packing.give_back_room(now);
+        assert_eq!(packing.has_stopped(&relays), plain.has_stopped(&relays));
+        stopped += u32::from(plain.has_stopped(&relays));
     }
+    assert!(packing.has_faded() && stopped > 20);
+    assert!(packing.circuits.len() < 10 && plain.circuits.len() > 30);
+}
 }

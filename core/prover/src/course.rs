@@ -1,0 +1,100 @@
+//! A circuit as its receipts name it, and the times that it must meet.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_onion::client::{Hop, Route};
+use alibi_onion::{Binding, ClientCircuit, LinkId};
+use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
+use alibi_records::receipts::{self, Anchor, Basis, Context, Link, SessionId};
+use alibi_records::snapshot::{CircuitKey, Entry};
+use rand::CryptoRng;
+
+use crate::claim::Sealed;
+
+/// The context and the terms of one circuit, made together with it from the same entries.
+#[derive(Debug)]
+pub struct Course {
+    pub(crate) link: LinkId,
+    pub(crate) session: SessionId,
+    context: Arc<Sealed>,
+    terms: Terms,
+    timing: Timing,
+    anchors: Vec<Entry>,
+}
+
+/// How a circuit is to be used. Nothing here but `timing` enters a proof.
+#[derive(Debug, Clone, Copy)]
+pub struct Tuning {
+    pub timing: Timing,
+    pub ipv6_only: bool,
+    /// As in [`Route`].
+    pub tolerant: bool,
+    pub expected_rtt: Duration,
+    pub brisk: bool,
+}
+
+impl Course {
+    /// Starts a circuit through `nodes`, which are its relays and then its endpoint, unless it could never prove.
+    pub fn build(
+        session: &receipts::Session,
+        policy: &Policy,
+        nodes: &[Entry],
+        tuning: Tuning,
+        now: Stamp,
+        random: &mut impl CryptoRng,
+        hello: impl FnOnce(&Binding) -> Vec<u8>,
+    ) -> Result<(Self, ClientCircuit), Reason> {
+        let (borders, Tuning { timing, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
+        let (endpoint, relays) = nodes.split_last().ok_or(Reason::PastLimits)?;
+        let anchors = Vec::from_iter(nodes.iter().filter(|node| node.is_anchor()).cloned());
+        if !anchors.iter().all(Entry::is_steady) {
+            return Err(Reason::NotSteady);
+        }
+        let (name, anchor) = endpoint.endpoint_name().zip(Anchor::of(endpoint)).ok_or(Reason::AnchorsNotInSnapshot)?;
+        let context = Context {
+            session: session.clone(),
+            policy: policy.clone(),
+            borders: borders.hash(),
+            endpoint_name: name.to_owned(),
+            endpoint: anchor,
+            hops: relays.iter().map(receipts::Hop::of).collect(),
+            basis: Basis::Stages { timing, link: Link::Udp },
+        };
+        let terms = Terms::new(borders, policy, &Vec::from_iter(context.anchors().map(|anchor| anchor.disc)))?;
+        if !terms.attainable() {
+            return Err(Reason::TooSlow);
+        }
+
+        let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
+        let mut route = Route { timing, tolerant, expected_rtt, brisk, ..Route::new(Vec::from_iter(nodes.iter().map(hop))) };
+        // Only a volunteer can be an entry.
+        route.hops[0].address = nodes[0].as_entry(ipv6_only).ok_or(Reason::PastLimits)?.address;
+        route.stamping.iter_mut().zip(relays).for_each(|(stamps, relay)| *stamps = relay.is_anchor());
+        let wire = ClientCircuit::new(now, random, &route, hello).map_err(|_| Reason::PastLimits)?;
+        Ok((Self { link: wire.id(), session: session.id(), context: Sealed::new(context), terms, timing, anchors }, wire))
+    }
+
+    pub fn context(&self) -> &Arc<Sealed> {
+        &self.context
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.timing
+    }
+
+    /// The landmarks and the endpoint, which the snapshot in use must list just so.
+    pub fn anchors(&self) -> &[Entry] {
+        &self.anchors
+    }
+
+    /// Names the run of the endpoint's program that it ends at.
+    pub fn process(&self) -> CircuitKey {
+        self.context.context().endpoint.circuit_key
+    }
+}

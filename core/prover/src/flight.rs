@@ -1,0 +1,94 @@
+//! A round trip whose payload has left, and which therefore owes the log exactly one claim.
+
+use alibi_base::Stamp;
+use alibi_onion::client::Flaw;
+use alibi_proof::{Reason, Timing, Timings, Verdict};
+use alibi_records::receipts::{Claim, ClaimId};
+
+use crate::claim::Timed;
+use crate::counts::{Counted, Counts};
+use crate::course::Course;
+use crate::lease::{FreshLease, Leases};
+
+#[derive(Debug)]
+#[must_use]
+pub struct InFlight {
+    id: ClaimId,
+    under: FreshLease,
+    /// Why it can no longer be Proved, once it has been counted for that.
+    spoiled: Option<(Reason, Counted)>,
+    /// When its reply was whole.
+    replied: Option<Stamp>,
+}
+
+fn reason(flaw: Flaw, timing: Timing) -> Reason {
+    match flaw {
+        Flaw::Lost | Flaw::Stopped => Reason::LostCell,
+        Flaw::TimedOut | Flaw::Closed | Flaw::NoEcho | Flaw::Overlong => Reason::TimedOut,
+        Flaw::Slept => Reason::Suspended,
+        // A hold is longer than the time around it only if a clock has stopped, and hers is the likeliest.
+        Flaw::Impossible if timing == Timing::Own => Reason::Suspended,
+        Flaw::Impossible => Reason::TooFast,
+    }
+}
+
+impl InFlight {
+    pub(crate) fn new(id: ClaimId, under: FreshLease) -> Self {
+        Self { id, under, spoiled: None, replied: None }
+    }
+
+    pub fn id(&self) -> ClaimId {
+        self.id
+    }
+
+    pub fn snapshot(&self) -> u64 {
+        self.under.snapshot.number
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.spoiled.is_some()
+    }
+
+    pub fn replied(&self) -> Option<Stamp> {
+        self.replied
+    }
+
+    pub fn take_reply(&mut self, now: Stamp) {
+        self.replied = Some(now);
+    }
+
+    /// Counts it at once, so that its circuit can stop before a resend. `cells` is a guess at all that it will have.
+    pub fn spoil(&mut self, course: &Course, flaw: Flaw, cells: u32, counts: &mut Counts, now: Stamp) {
+        let reason = reason(flaw, course.timing());
+        self.spoiled.get_or_insert_with(|| (reason, counts.unproved(course.context().relays(), reason, cells, now)));
+    }
+
+    /// Judges and counts it. `outcome` has its times, and the endpoint's clock as its reply left.
+    pub fn finish(
+        self,
+        course: &Course,
+        outcome: Result<(Timings, u64), Flaw>,
+        cells: u32,
+        leases: &Leases,
+        counts: &mut Counts,
+        now: Stamp,
+    ) -> Timed {
+        assert_eq!(self.under.link, course.link, "a round trip ends on the circuit that it left by");
+        let outcome = outcome.map_err(|flaw| reason(flaw, course.timing()));
+        let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), |(reason, _)| Err(reason)));
+        let timed = outcome.as_ref().ok().map(|(timings, left_us)| (timings, *left_us));
+        let lease_age_ms = leases.age_ms(&self.under, course, timed, now);
+        let verdict = outcome.map_or_else(Verdict::Unproved, |(timings, _)| course.terms().judge(&timings, lease_age_ms));
+
+        let relays = course.context().relays();
+        if let Verdict::Unproved(reason) = verdict {
+            let counted = self.spoiled.map_or_else(|| counts.unproved(relays, reason, cells, now), |(_, counted)| counted);
+            counts.ended(relays, counted, cells, now);
+        } else {
+            counts.proved(relays, cells, self.replied.unwrap_or(now));
+        }
+        let measured = outcome.map(|(timings, _)| timings.into());
+        let claim = Claim { seq: self.id.seq, snapshot: self.under.snapshot, lease_age_ms, measured };
+        Timed { context: course.context().clone(), claim, verdict }
+    }
+}
