@@ -15,6 +15,9 @@ const list = { matching: [], first: 0, chosen: undefined };
 /** @type {(receipt: Receipt) => string} */
 const verdictOf = (receipt) => (receipt.reason ? "Unproved" : "Proved");
 
+/** @type {(proved: number, all: number, reporters: number) => string} */
+const totals = (proved, all, reporters) => `${figure(proved)} Proved, ${figure(all - proved)} Unproved. Reporters: ${figure(reporters)}.`;
+
 function filter() {
   const { verdict, story, from, to, text } = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(filters)));
   const words = text.trim().toLowerCase();
@@ -24,7 +27,11 @@ function filter() {
     (!from || receipt.day >= from) && (!to || receipt.day <= to) && (named.has(receipt.circuit) || receipt.id.includes(words)));
   const proved = list.matching.filter((receipt) => !receipt.reason).length;
   const reporters = new Set(list.matching.map((receipt) => receipt.circuit.reporter)).size;
-  byId("totals").textContent = `${figure(proved)} Proved, ${figure(list.matching.length - proved)} Unproved. Reporters: ${figure(reporters)}.`;
+  // A page that lists only some receipts can count the whole audit, but not what a filter would take of the rest.
+  const isCut = receipts.length !== data.audited;
+  byId("totals").textContent = isCut && !(verdict || story || from || to || words)
+    ? totals(data.proved, data.audited, data.reporters)
+    : (isCut ? "Of those listed: " : "") + totals(proved, list.matching.length, reporters);
   list.first = 0;
   choose(list.matching[0]);
 }

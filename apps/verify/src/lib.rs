@@ -15,7 +15,7 @@ mod tolerance;
 pub use bundle::{Bundle, Sealed};
 pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with_permit};
 pub use outcome::{Assessor, Miss, Outcome};
-pub use report::{Fault, Finding, NOT_SHOWN, Question, Report};
+pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};
 pub use tally::Tally;
 use times::{describe_reach, describe_stages};
 pub use tolerance::{Limit, Tolerance};

@@ -38,6 +38,8 @@ pub struct Checked {
     /// Round trips whose receipts hold, by their worst verdict.
     pub proved: u64,
     pub unproved: u64,
+    /// How many of the Proved rest on the rule of releases up to 0.6.0.
+    pub by_released_rule: u64,
     /// The first few of them, each with its stages.
     pub described: Vec<String>,
     pub failed: u64,
@@ -58,13 +60,18 @@ impl Checked {
         checked
     }
 
-    /// `met` has, for each round trip so far, whether it is Proved.
-    fn count(&mut self, met: &mut Standing<bool>, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
-        match met.enter(claim.seq, verdict.is_proved()) {
+    /// `met` has, for each round trip so far, `None` if it is Unproved, or else what it adds to `by_released_rule`.
+    fn count(&mut self, met: &mut Standing<Option<u64>>, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+        let released = u64::from(circuit.context().position().is_some());
+        match met.enter(claim.seq, verdict.is_proved().then_some(released)) {
             Entered::New => {}
             Entered::Known => return,
-            Entered::Outranks(_) => self.proved -= 1,
+            Entered::Outranks(before) => {
+                self.proved -= 1;
+                self.by_released_rule -= before.unwrap_or(0);
+            }
         }
+        self.by_released_rule += if verdict.is_proved() { released } else { 0 };
         *if verdict.is_proved() { &mut self.proved } else { &mut self.unproved } += 1;
         if self.described.len() < NAMED {
             let id = ClaimId { session: circuit.session(), seq: claim.seq };

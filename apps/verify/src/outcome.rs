@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use alibi_proof::{Borders, LegLimits, Policy, Reason, Terms, Timings, Verdict};
-use alibi_records::receipts::{Circuit, Circuits, Claim};
+use alibi_proof::{Borders, LegLimits, Policy, Reason, Verdict};
+use alibi_records::receipts::{Circuit, Circuits, Claim, Limits, Times};
 use serde::{Deserialize, Serialize};
 
 /// A round trip that is late by no more than this is a narrow miss. Jitter on Wi-Fi and mobile links reaches it.
@@ -14,7 +14,7 @@ const NARROW_US: i64 = 5_000;
 #[serde(rename_all = "snake_case")]
 pub enum Miss {
     Long,
-    /// Something that the times rest on was wrong or stale: a position, a clock, a lease.
+    /// Something that the times rest on was wrong or stale: an anchor's place, a clock, a lease.
     Doubtful,
     Lost,
     Narrow,
@@ -92,7 +92,7 @@ impl Assessor {
     }
 
     /// That policy's terms on this circuit.
-    pub fn terms(&self, circuit: &Circuit) -> Option<Arc<Terms>> {
+    pub fn terms(&self, circuit: &Circuit) -> Option<Arc<Limits>> {
         match &self.asked {
             Some(asked) if *asked != circuit.context().policy => {
                 self.geometry.terms(circuit.context(), Borders::current(), asked).ok()
@@ -111,10 +111,11 @@ impl Assessor {
         }
         let terms = self.terms(circuit);
         let timed = terms.as_deref().zip(claim.measured.ok());
-        let late_us = timed.map_or(0, |(terms, timings)| late_us(terms, &timings));
-        let could_prove =
-            terms.as_deref().is_some_and(Terms::attainable) && (own.never_twice || !self.policy(circuit).never_twice);
-        let proves = |(terms, timings): (&Terms, Timings)| terms.judge(&timings, claim.lease_age_ms).is_proved();
+        let late_us = timed.map_or(0, |(terms, times)| late_us(terms, &times));
+        // The released rule timed the legs only if the reporter had asked for never-twice.
+        let lacks_legs = circuit.context().position().is_some() && self.policy(circuit).never_twice && !own.never_twice;
+        let could_prove = terms.as_deref().is_some_and(Limits::attainable) && !lacks_legs;
+        let proves = |(terms, times): (&Limits, Times)| terms.judge(&times, claim.lease_age_ms).is_proved();
         let outcome = match logged.reason() {
             None if outdated => Outcome::OldBorders,
             None if timed.is_some_and(proves) => Outcome::Rechecked,
@@ -134,10 +135,10 @@ impl Assessor {
     }
 }
 
-/// How much sooner its latest stage or leg would have had to be.
-fn late_us(terms: &Terms, timings: &Timings) -> i64 {
-    let once = terms.tightest(timings).map_or(0, |(_, spare_us)| -spare_us);
-    let twice = timings.entry_rtt_us.zip(timings.exit_rtt_us).and_then(|(entry_us, exit_us)| {
+/// How much sooner its latest stage would have had to be.
+fn late_us(terms: &Limits, times: &Times) -> i64 {
+    let once = terms.tightest(times).map_or(0, |(_, spare_us)| -spare_us);
+    let twice = times.outer().and_then(|[entry_us, exit_us]| {
         let over =
             |way: &LegLimits| entry_us.saturating_sub(way.entry_rtt_us).max(exit_us.saturating_sub(way.exit_rtt_us));
         terms.leg_limits()?.iter().map(over).min()

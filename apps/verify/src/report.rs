@@ -14,11 +14,12 @@ use crate::{Miss, Tolerance};
 pub(crate) const EXAMPLES: usize = 10;
 
 /// Every report says this, whether it passes or not.
-pub const NOT_SHOWN: [&str; 7] = [
+pub const NOT_SHOWN: [&str; 8] = [
     "that nobody copied a packet and sent the copy elsewhere",
-    "the path of circuit set-up, probes, doorbells and other traffic that carries no payload",
+    "the path of circuit set-up, probes and other traffic that carries no payload",
     "the hop from the endpoint to the service behind it",
-    "that a reporter's client told the truth about its own place and clock",
+    "that a reporter's client signed what was measured, or that a clock which was called steady is",
+    "that the operator's survey of each landmark and endpoint is right",
     "anything sent outside Alibi or under another story, or by a client that was altered to hide it",
     "what was sent: a receipt holds no payload",
     "that a detour was prevented: timing only detects one afterwards",
@@ -90,6 +91,8 @@ pub struct Report {
     pub unproved: BTreeMap<Reason, u64>,
     /// How many were Proved under another policy, in times that prove this one too.
     pub rechecked: u64,
+    /// How many of the Proved are from releases up to 0.6.0, whose rule trusted the reporter's position and guessed at clocks.
+    pub by_released_rule: u64,
     /// The Unproved round trips by kind, tolerated or not, the worst of each first.
     pub misses: BTreeMap<Miss, Finding>,
     pub sessions: u64,
@@ -131,6 +134,11 @@ impl Report {
     }
 }
 
+/// What to tell a reader of so many Proved receipts from before 0.7.0.
+pub fn released_rule(count: u64) -> String {
+    format!("{count} of the Proved rest on the rule before 0.7.0, which trusted the reporter's place and clock")
+}
+
 fn list(countries: &BTreeSet<Country>) -> String {
     countries.iter().map(Country::as_str).collect::<Vec<_>>().join(", ")
 }
@@ -149,6 +157,9 @@ impl fmt::Display for Report {
         }
         if self.rechecked > 0 {
             writeln!(f, "           {} Proved under another policy were fast enough for this one", self.rechecked)?;
+        }
+        if self.by_released_rule > 0 {
+            writeln!(f, "           {}", released_rule(self.by_released_rule))?;
         }
         writeln!(f, "Sessions   {}\nReporters  {}", self.sessions, self.reporters)?;
         if let Some((first, last)) = self.days {

@@ -33,6 +33,7 @@ struct Kind {
     is_proved: bool,
     outcome: Outcome,
     reason: Option<Reason>,
+    trusts_position: bool,
 }
 
 struct Failure {
@@ -71,7 +72,8 @@ impl Tally {
         if verdict.is_proved() {
             self.avoided(circuit, outcome);
         }
-        let kind = Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason() };
+        let trusts_position = verdict.is_proved() && circuit.context().position().is_some();
+        let kind = Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason(), trusts_position };
         match self.session(circuit).receipts.enter(claim.seq, kind) {
             Entered::New => {}
             Entered::Known => return false,
@@ -138,8 +140,11 @@ impl Tally {
     pub fn report(self) -> Report {
         let Self { mut report, mut worst, all_avoided, sessions, awaited_stories, awaited_reporters, .. } = self;
         let mut failures: BTreeMap<Outcome, u64> = BTreeMap::new();
-        for (Kind { outcome, reason, .. }, count) in sessions.values().flat_map(|session| session.receipts.counts()) {
+        for (Kind { outcome, reason, trusts_position, .. }, count) in
+            sessions.values().flat_map(|session| session.receipts.counts())
+        {
             *reason.map_or(&mut report.proved, |reason| report.unproved.entry(reason).or_default()) += count;
+            report.by_released_rule += if trusts_position { count } else { 0 };
             match outcome {
                 Outcome::Proved => {}
                 Outcome::Rechecked => report.rechecked += count,
@@ -235,51 +240,4 @@ impl Session {
 }
 
 #[cfg(test)]
-mod tests {
-    use alibi_proof::{Borders, Disc, Policy, StageTimes, Timings};
-    use alibi_records::receipts::{Anchor, Circuits, Hop, Session};
-    use alibi_records::snapshot::CircuitKey;
-
-    use super::*;
-
-    #[test]
-    fn a_staged_receipt_answers_another_policy_stage_by_stage() {
-        let never = |code: &str| Policy::new([code.parse().unwrap()], false);
-        let (key, disc) = (PublicKey([1; 32]), |place: &str| Disc::new(place.parse().unwrap(), 1000));
-        let anchor = |place| Anchor { key, circuit_key: CircuitKey([2; 32]), disc: disc(place) };
-        let context = Context {
-            session: Session::start(key, [3; 16], &[0], None),
-            policy: never("CN"),
-            borders: Borders::current().hash(),
-            client: disc("38.72,-9.14").into(),
-            endpoint_name: "warsaw".into(),
-            endpoint: anchor("52.23,21.01"),
-            hops: [Hop::Volunteer(key), Hop::SteadyLandmark(anchor("48.86,2.35")), Hop::Volunteer(key)],
-        };
-        let circuit = Circuits::default().add(&context).unwrap();
-        let terms = context.terms(Borders::current(), &never("BY")).unwrap();
-        let [first_us, second_us] = [0, 1].map(|stage| terms.stages()[stage].max_rtt_us().unwrap());
-        let audit = |stages: [u32; 2]| {
-            let rtt_us = stages.iter().sum();
-            let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages: StageTimes::Two(stages) };
-            let claim = Claim {
-                seq: 0,
-                snapshot: alibi_records::snapshot::SnapshotId { number: 1, hash: None },
-                lease_age_ms: 0,
-                measured: Ok(timings),
-            };
-            let mut tally = Tally::new(Question { policy: Some(never("BY")), ..Question::default() });
-            tally.receipt(&circuit, Day(1), &claim, Verdict::FORGED);
-            tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
-            tally.report()
-        };
-        assert!(first_us + second_us > terms.max_rtt_us().unwrap(), "the whole time alone would not prove it");
-        let in_time = audit([first_us, second_us]);
-        assert!(in_time.passed() && in_time.rechecked == 1, "{in_time}");
-        let late = audit([first_us - 5_000, second_us + 1]).to_string();
-        assert!(
-            late.contains("FAILED") && late.contains("landmark 01010101 to bureau") && late.contains("reached BY"),
-            "{late}"
-        );
-    }
-}
+mod tests;

@@ -1,7 +1,7 @@
 //! A round trip's times in words: each stage against its limit, and how far its packets could have gone.
 
-use alibi_proof::{Borders, Policy, SPEED_M_PER_S, Terms, Timings};
-use alibi_records::receipts::Context;
+use alibi_proof::{Borders, Policy, SPEED_M_PER_S};
+use alibi_records::receipts::{Context, Limits, Times};
 
 /// How many of the countries in reach are named.
 const COUNTRIES_NAMED: usize = 8;
@@ -15,33 +15,33 @@ fn reach_km(time_us: u32, policy: &Policy) -> f64 {
     (f64::from(time_us) * f64::from(SPEED_M_PER_S) * (1e6 + f64::from(policy.margin_ppm)) / 1e15).ceil()
 }
 
-/// The ends of each stretch that was timed, in the order of [`Terms::timed`].
-fn stage_names(context: &Context, timings: &Timings) -> Vec<String> {
-    let stamping = context.hops.iter().filter(|hop| hop.is_steady() && !timings.stages.is_empty());
+/// The ends of each stretch that was timed, in the order of [`Limits::timed`].
+fn stage_names(context: &Context, times: &Times) -> Vec<String> {
+    let stamping = context.hops.iter().filter(|hop| hop.is_steady() && !times.stages().is_empty());
     let landmarks = stamping.map(|hop| format!("landmark {:.8}", hop.key()));
     let ends: Vec<String> = ["reporter".into()].into_iter().chain(landmarks).chain(["bureau".into()]).collect();
     ends.windows(2).map(|pair| pair.join(" to ")).collect()
 }
 
-/// One line for each stage, and one for the legs of never-twice.
-pub fn describe_stages(context: &Context, terms: &Terms, timings: &Timings) -> Vec<String> {
-    let stages = stage_names(context, timings).into_iter().zip(terms.timed(timings));
+/// One line for each stage, and one for the legs that a released receipt timed.
+pub fn describe_stages(context: &Context, terms: &Limits, times: &Times) -> Vec<String> {
+    let stages = stage_names(context, times).into_iter().zip(terms.timed(times));
     let mut lines = Vec::from_iter(stages.map(|(name, (stage, rtt_us))| match stage.max_rtt_us() {
         Some(limit_us) => format!("{name}: {} of at most {}", ms(rtt_us), ms(limit_us)),
         None => format!("{name}: {}", ms(rtt_us)),
     }));
-    let legs = timings.entry_rtt_us.zip(timings.exit_rtt_us);
-    lines.extend(legs.map(|(entry_us, exit_us)| format!("entry leg: {}; exit leg: {}", ms(entry_us), ms(exit_us))));
+    let legs = times.outer().filter(|_| context.position().is_some());
+    lines.extend(legs.map(|[entry_us, exit_us]| format!("entry leg: {}; exit leg: {}", ms(entry_us), ms(exit_us))));
     lines
 }
 
 /// How far a round trip that does not prove `policy` could have reached. It works out much geometry.
-pub fn describe_reach(context: &Context, policy: &Policy, timings: Option<Timings>) -> String {
+pub fn describe_reach(context: &Context, policy: &Policy, times: Option<Times>) -> String {
     let terms_of = |policy: &Policy| context.terms(Borders::current(), policy).ok();
-    let Some((timings, terms)) = timings.zip(terms_of(policy)) else {
+    let Some((times, terms)) = times.zip(terms_of(policy)) else {
         return "it could have gone anywhere".into();
     };
-    let late = |terms: &Terms| terms.tightest(&timings).filter(|&(_, spare_us)| spare_us < 0).map(|(stage, _)| stage);
+    let late = |terms: &Limits| terms.tightest(&times).filter(|&(_, spare_us)| spare_us < 0).map(|(stage, _)| stage);
     let mut parts = Vec::new();
     if let Some(latest) = late(&terms) {
         let reaches = |never, areas| {
@@ -55,22 +55,31 @@ pub fn describe_reach(context: &Context, policy: &Policy, timings: Option<Timing
             reached.push(format!("{more} more"));
         }
         reached.extend(reaches([].into(), policy.areas.clone()).then(|| "a forbidden area".into()));
-        let spare_us = terms.timed(&timings).map(|(stage, rtt_us)| rtt_us.saturating_sub(stage.least_rtt_us())).max();
+        let (stage, rtt_us) = terms.timed(&times)[latest];
         parts.push(format!(
             "{}; time for a detour of {} km, which could have reached {}",
-            describe_stages(context, &terms, &timings)[latest],
-            reach_km(spare_us.unwrap_or(0), policy),
+            describe_stages(context, &terms, &times)[latest],
+            reach_km(rtt_us.saturating_sub(stage.least_rtt_us()), policy),
             reached.join(", ")
         ));
     }
-    match timings.entry_rtt_us.zip(timings.exit_rtt_us) {
-        Some((entry_us, exit_us)) if !terms.legs_allow(entry_us, exit_us) => parts.push(format!(
+    let is_met = |[entry_us, exit_us]: [u32; 2]| {
+        terms.leg_limits().is_none_or(|ways| ways.iter().any(|way| way.allow(entry_us, exit_us)))
+    };
+    match times.outer() {
+        Some(outer) if is_met(outer) => {}
+        Some([entry_us, exit_us]) if context.position().is_some() => parts.push(format!(
             "the entry leg could have gone {} km out and the exit leg {} km, so one country could have seen both",
             reach_km(entry_us.div_ceil(2), policy),
             reach_km(exit_us.div_ceil(2), policy)
         )),
+        Some([first_us, last_us]) => parts.push(format!(
+            "the first stage could have covered {} km and the last {} km, so one country could have seen both outer legs",
+            reach_km(first_us, policy),
+            reach_km(last_us, policy)
+        )),
         None if policy.never_twice => parts.push("its legs were not timed, so they could have gone anywhere".into()),
-        _ => {}
+        None => {}
     }
     if parts.is_empty() { "its times are within the limits of the policy asked for".into() } else { parts.join("; ") }
 }

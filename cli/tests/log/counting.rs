@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use alibi_log::calls::{AskScope, Refusal};
-use alibi_proof::{LEASE_MS, Reason, Timings};
+use alibi_proof::{LEASE_MS, Reason};
 use alibi_records::receipts::Claim;
 use serde_json::{Value, json};
 
@@ -53,7 +53,7 @@ async fn a_late_round_trip_on_a_stale_lease_is_doubtful() {
     let room = Newsroom::start().await;
     let mut reporter = room.reporter("story", never(&["RU"])).await;
     let (claim, _) = reporter.claim(room.snapshot, true);
-    let measured = claim.measured.map(|best| Timings { rtt_us: best.rtt_us + 9_000, ..best });
+    let measured = Ok(reporter.late(9_000));
     let stale = Claim { measured, lease_age_ms: LEASE_MS + 1, ..claim };
     room.save(&reporter.sign([(stale, Verdict::Unproved(Reason::StaleLease))])).await;
     room.save(&reporter.close()).await;
@@ -100,7 +100,7 @@ async fn a_page_lists_the_worst_of_too_many_and_each_area_once() {
     }
     saving.join_all().await;
     let (claim, verdict) = reporter.claim(room.snapshot, false);
-    let measured = claim.measured.map(|late| Timings { rtt_us: late.rtt_us + 3_000, ..late });
+    let measured = Ok(reporter.late(3_001));
     room.save(&reporter.sign([(Claim { measured, ..claim }, verdict)])).await;
     for _ in 0..3 {
         room.save_session(room.session(reporter.identity.clone(), 0, "story", policy.clone()), 1).await;

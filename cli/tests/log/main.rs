@@ -61,16 +61,16 @@ impl Newsroom {
         Self { rig, endpoint, landmark, editor, submitter, snapshot }
     }
 
-    /// A newly enrolled reporter in Berlin, on a circuit through the landmark.
+    /// A newly enrolled reporter, on a circuit through the landmark.
     async fn reporter(&self, story: &str, policy: Policy) -> Reporter {
         self.session(self.rig.enrol("reporter", Role::Client).await.unwrap(), 0, story, policy)
     }
 
     fn session(&self, identity: Identity, shard: u16, story: &str, policy: Policy) -> Reporter {
         let nonce = *Identity::generate().seed().first_chunk().unwrap();
-        let session = Session { client: identity.public(), nonce, shard, story: Some(story.into()) };
+        let session = Session { client: identity.public(), nonce, shard, story: Some(story.into()), item: None };
         let hops = [Hop::Volunteer(PublicKey([1; 32])), Hop::of(&self.landmark), Hop::Volunteer(PublicKey([3; 32]))];
-        Reporter::new(identity, session, policy, Disc::coarse(point(BERLIN)), hops, &self.endpoint.1).unwrap()
+        Reporter::new(identity, session, policy, hops.into(), &self.endpoint.1).unwrap()
     }
 
     async fn submit(&self, signed: &Signed) -> Result<Saved, NotSaved> {

@@ -22,10 +22,10 @@ async fn only_a_fast_fresh_round_trip_between_listed_anchors_is_proved() {
 
     let landmark = Anchor::of(&room.landmark).unwrap();
     let lies: [&dyn Fn(&mut Context); 6] = [
-        &|it| it.hops[1] = Hop::Landmark(Anchor { disc: Disc { radius_m: 0, ..landmark.disc }, ..landmark }),
-        &|it| it.hops[1] = Hop::Landmark(Anchor { circuit_key: CircuitKey([9; 32]), ..landmark }),
-        &|it| it.hops[0] = Hop::Landmark(Anchor { key: it.hops[0].key(), ..landmark }),
-        &|it| it.hops[1] = Hop::Landmark(it.endpoint),
+        &|it| it.hops[1] = Hop::SteadyLandmark(Anchor { disc: Disc { radius_m: 0, ..landmark.disc }, ..landmark }),
+        &|it| it.hops[1] = Hop::SteadyLandmark(Anchor { circuit_key: CircuitKey([9; 32]), ..landmark }),
+        &|it| it.hops[0] = Hop::SteadyLandmark(Anchor { key: it.hops[0].key(), ..landmark }),
+        &|it| it.hops[1] = Hop::SteadyLandmark(it.endpoint),
         &|it| it.endpoint.disc.centre = point("48.8,2.3"),
         &|it| it.endpoint_name = "lisbon".into(),
     ];

@@ -29,12 +29,12 @@ fn main() {
         ("never RU, one landmark", never("RU"), 1),
         ("never five eyes, one landmark", never("AU CA GB NZ US"), 1),
         ("never any country, one landmark", everywhere, 1),
-        ("never-twice, a new client", Policy::new([], true), 0),
-        ("never-twice, a remembered client", Policy::new([], true), 0),
+        ("never-twice, new landmarks", Policy::new([], true), 2),
+        ("never-twice, remembered landmarks", Policy::new([], true), 2),
     ] {
-        let time = |[client, landmark, endpoint]: &[Disc; 3]| {
+        let time = |anchors: &[Disc; 3]| {
             let start = Instant::now();
-            black_box(Terms::new(borders, &policy, *client, &[*landmark][..landmarks], *endpoint).unwrap());
+            black_box(Terms::new(borders, &policy, &anchors[2 - landmarks..]).unwrap());
             start.elapsed()
         };
         let mut times: Vec<_> = cases.iter().map(time).collect();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alibi_places::cities;
-use alibi_proof::{Borders, Country, Disc, Point, Policy, SPEED_M_PER_S, Terms};
+use alibi_proof::{Borders, Country, Disc, Point, Policy, SPEED_M_PER_S, Terms, released};
 use geographiclib_rs::{DirectGeodesic, Geodesic, InverseGeodesic};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -137,9 +137,16 @@ impl Case {
         extra.map(|extra| (2.0 * straight + extra).max(0.0))
     }
 
+    /// The released rule's bound, over all the waypoints as one stage. Between two, it is that of a later stage.
     fn bound_m(&self) -> f64 {
         let [client, landmarks @ .., endpoint] = &self.waypoints[..] else { unreachable!() };
-        let terms = Terms::new(Borders::current(), &Policy::new([self.country], false), *client, landmarks, *endpoint);
+        let terms = released::Terms::new(
+            Borders::current(),
+            &Policy::new([self.country], false),
+            *client,
+            landmarks,
+            *endpoint,
+        );
         f64::from(terms.unwrap().max_rtt_us().unwrap()) * METRES_PER_US
     }
 }
@@ -161,6 +168,28 @@ fn compare(land: &Land, cases: u64) {
 #[test]
 fn the_never_once_bound_is_sound_and_tight_against_cities() {
     compare(&Land::of_cities(), 20_000);
+}
+
+#[test]
+fn each_stages_bound_is_sound_against_cities() {
+    let land = Land::of_cities();
+    (0..4_000).into_par_iter().for_each(|seed| {
+        let Case { country, waypoints, .. } = Case::draw(&land, seed);
+        let terms = Terms::new(Borders::current(), &Policy::new([country], false), &waypoints).unwrap();
+        // The first stage is a way from its anchor to itself, with nothing to cover on the way back.
+        let loop_m = |anchor: Disc| {
+            let stop = land.best_stop(country, anchor.centre, anchor.centre);
+            2.0 * (geodesic(anchor.centre, stop) - 29_999.0 - f64::from(anchor.radius_m)) - 10_000.0
+        };
+        let between_m = |ends: &[Disc]| {
+            let [bare, surrounded] = Case { ordinary: false, country, waypoints: ends.to_vec() }.reference_m(&land);
+            bare.min(surrounded)
+        };
+        let real = [loop_m(waypoints[0]).max(0.0)].into_iter().chain(waypoints.windows(2).map(between_m));
+        for (stage, real_m) in terms.stages().iter().zip(real) {
+            assert!(f64::from(stage.max_rtt_us().unwrap()) * METRES_PER_US <= real_m, "seed {seed}: {stage:?}");
+        }
+    });
 }
 
 #[test]
@@ -217,7 +246,7 @@ fn legs_that_could_both_visit_one_country_never_meet_never_twice() {
     (0..200).into_par_iter().for_each(|seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         let [client, endpoint] = [(); 2].map(|()| Disc::coarse(cities().choose(random).unwrap().point));
-        let terms = Terms::new(Borders::current(), &Policy::new([], true), client, &[], endpoint).unwrap();
+        let terms = released::Terms::new(Borders::current(), &Policy::new([], true), client, &[], endpoint).unwrap();
         for &country in land.0.keys() {
             let [entry_us, exit_us] = [client, endpoint].map(|end| {
                 let gap = geodesic(end.centre, land.best_stop(country, end.centre, end.centre));

@@ -195,12 +195,7 @@ mod tests {
 
     #[test]
     fn the_largest_batch_fits_in_one_command() {
-        let measured = Ok(Timings {
-            rtt_us: u32::MAX,
-            entry_rtt_us: Some(u32::MAX),
-            exit_rtt_us: Some(u32::MAX),
-            stages: Default::default(),
-        });
+        let measured = Ok(Timings::summed(&[u32::MAX; alibi_proof::MOST_RELAYS]).into());
         let snapshot = SnapshotId { number: u64::MAX, hash: Some([0; 8]) };
         let claim = Claim { seq: u64::MAX, snapshot, lease_age_ms: u32::MAX, measured };
         let run = Run {

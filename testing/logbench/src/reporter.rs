@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use alibi_base::{Hash, Identity};
-use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Timings, Verdict};
-use alibi_records::receipts::{Anchor, Claim, Context, Hop, Run, Session};
+use alibi_proof::{Borders, Policy, Reason, Stage, Terms, Timing, Timings, Verdict};
+use alibi_records::receipts::{Anchor, Basis, Claim, Context, Hop, Link, Run, Session, Times};
 use alibi_records::snapshot::{Entry, SnapshotId};
 
 /// Within the lease, and as long in bytes as most real ages.
 const LEASE_AGE_MS: u32 = 17_000;
+const LAST_MILE_US: u32 = 10_000;
 
 /// One session on one circuit.
 #[derive(Clone)]
@@ -31,28 +32,30 @@ pub struct Signed {
 
 impl Reporter {
     /// `None` if no times could prove the policy on this circuit.
-    pub fn new(
-        identity: Identity,
-        session: Session,
-        policy: Policy,
-        client: Disc,
-        hops: [Hop; 3],
-        endpoint: &Entry,
-    ) -> Option<Self> {
+    pub fn new(identity: Identity, session: Session, policy: Policy, hops: Vec<Hop>, endpoint: &Entry) -> Option<Self> {
         let (borders, endpoint_name) = (Borders::current(), endpoint.endpoint_name()?.to_owned());
-        let endpoint = Anchor::of(endpoint)?;
-        let context =
-            Context { session, policy, borders: borders.hash(), client: client.into(), endpoint_name, endpoint, hops };
-        let landmarks: Vec<Disc> = context.landmarks().map(|landmark| landmark.disc).collect();
-        let terms = Terms::new(borders, &context.policy, client, &landmarks, endpoint.disc).ok()?;
-        let legs = terms.leg_limits().and_then(|ways| ways.get(ways.len() / 2));
-        let best = Timings {
-            rtt_us: terms.max_rtt_us().unwrap_or(2 * terms.least_rtt_us()),
-            entry_rtt_us: legs.map(|legs| legs.entry_rtt_us),
-            exit_rtt_us: legs.map(|legs| legs.exit_rtt_us),
-            stages: Default::default(),
-        };
-        terms.attainable().then(|| Self { identity, hash: context.hash(), context: context.into(), best, next_seq: 0 })
+        let (endpoint, basis) = (Anchor::of(endpoint)?, Basis::Stages { timing: Timing::Own, link: Link::Udp });
+        let context = Context { session, policy, borders: borders.hash(), endpoint_name, endpoint, hops, basis };
+        let anchors = Vec::from_iter(context.anchors().map(|anchor| anchor.disc));
+        let terms = Terms::new(borders, &context.policy, &anchors).ok()?;
+        let slowest = |stage: &Stage| stage.max_rtt_us().unwrap_or(2 * stage.least_rtt_us() + LAST_MILE_US);
+        let mut times = Vec::from_iter(terms.stages().iter().map(slowest));
+        if let Some(ways) = terms.leg_limits() {
+            let (way, last) = (ways.get(ways.len() / 2)?, times.len() - 1);
+            times[0] = times[0].min(way.entry_rtt_us);
+            times[last] = times[last].min(way.exit_rtt_us);
+        }
+        let best = Timings::summed(&times);
+        let proves = terms.judge(&best, LEASE_AGE_MS).is_proved();
+        proves.then(|| Self { identity, hash: context.hash(), context: context.into(), best, next_seq: 0 })
+    }
+
+    /// Times at the very limit of the proof, but for a first stage that is this much longer.
+    pub fn late(&self, late_us: u32) -> Times {
+        let mut late = self.best;
+        late.stages[0] += late_us;
+        late.rtt_us += late_us;
+        late.into()
     }
 
     pub fn context(&self) -> &Context {
@@ -67,11 +70,10 @@ impl Reporter {
 
     /// The next claim: at the very limit of its proof, or else a microsecond past it.
     pub fn claim(&mut self, snapshot: SnapshotId, proves: bool) -> (Claim, Verdict) {
-        let (measured, verdict) = match (proves, self.context.policy.never_once()) {
-            (true, _) => (Ok(self.best), Verdict::FORGED),
-            (false, true) => {
-                (Ok(Timings { rtt_us: self.best.rtt_us + 1, ..self.best }), Verdict::Unproved(Reason::TooSlow))
-            }
+        let policy = &self.context.policy;
+        let (measured, verdict) = match (proves, policy.never_once() && !policy.never_twice) {
+            (true, _) => (Ok(self.late(0)), Verdict::FORGED),
+            (false, true) => (Ok(self.late(1)), Verdict::Unproved(Reason::TooSlow)),
             (false, false) => (Err(Reason::LostCell), Verdict::Unproved(Reason::LostCell)),
         };
         self.next_seq += 1;

@@ -248,9 +248,9 @@ impl Rig {
         for &(name, place) in places {
             let surveyed = Disc::new(place, 1000);
             let role = if name.is_some() {
-                Role::Endpoint { surveyed, steady: false }
+                Role::Endpoint { surveyed, steady: true }
             } else {
-                Role::Landmark { surveyed, steady: false }
+                Role::Landmark { surveyed, steady: true }
             };
             let identity = self.enrol(name.unwrap_or("landmark"), role).await?;
             let is_enrolled = async || self.directory.view().roster.surveyed(&identity.public()).map(drop);

@@ -1,7 +1,7 @@
 //! What the page needs to know of a circuit.
 
-use alibi_proof::{Country, Disc, Policy, Stage, Terms};
-use alibi_records::receipts::Circuit;
+use alibi_proof::{Country, Disc, Policy, Stage, Timing};
+use alibi_records::receipts::{Basis, Circuit, Limits, Link};
 use alibi_verify::Assessor;
 use serde::Serialize;
 
@@ -13,9 +13,11 @@ pub struct Details {
     bureau: String,
     /// The places, among the page's rules, of its own policy and of the one that the audit held it to. The limits are the latter's.
     rules: [usize; 2],
-    client: Disc,
+    /// Only a receipt from before 0.7.0 has her place, and only a later one the timing and the link.
+    client: Option<Disc>,
+    timed: Option<(Timing, Link)>,
     endpoint: Disc,
-    relays: [Relay; 3],
+    relays: Vec<Relay>,
     max_rtt_us: Option<u32>,
     max_stage_rtt_us: Vec<Option<u32>>,
     /// The pairs of entry and exit times of which one must be met, for never-twice.
@@ -49,22 +51,23 @@ impl Details {
     pub fn of(circuit: &Circuit, assessor: &Assessor, rules: [usize; 2]) -> Self {
         let (context, terms) = (circuit.context(), assessor.terms(circuit));
         let terms = terms.as_deref();
-        let limits = terms.and_then(Terms::leg_limits);
+        let limits = terms.and_then(Limits::leg_limits);
         Self {
             session: circuit.session().to_string(),
             reporter: context.session.client.to_string(),
             story: context.session.story.clone(),
             bureau: context.endpoint_name.clone(),
             rules,
-            client: *context.client,
+            client: context.position(),
+            timed: if let Basis::Stages { timing, link } = context.basis { Some((timing, link)) } else { None },
             endpoint: context.endpoint.disc,
-            relays: context.hops.map(|hop| Relay {
+            relays: Vec::from_iter(context.hops.iter().map(|hop| Relay {
                 key: format!("{:?}", hop.key()),
                 landmark: hop.landmark().map(|anchor| anchor.disc),
                 steady: hop.is_steady(),
-            }),
-            max_rtt_us: terms.and_then(Terms::max_rtt_us),
-            max_stage_rtt_us: terms.map_or(&[][..], Terms::stages).iter().map(Stage::max_rtt_us).collect(),
+            })),
+            max_rtt_us: terms.and_then(Limits::max_whole_rtt_us),
+            max_stage_rtt_us: terms.map_or(&[][..], Limits::stages).iter().map(Stage::max_rtt_us).collect(),
             leg_limits: limits.map(|ways| ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us]).collect()),
         }
     }

@@ -6,8 +6,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Timings, Verdict};
-use alibi_records::receipts::{Circuit, Claim, ClaimId, Day};
+use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Verdict};
+use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Times};
 use alibi_verify::{Assessor, Fault, Finding, Outcome, Report};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
@@ -52,15 +52,15 @@ struct Shared {
     numbers: HashMap<Hash, usize>,
 }
 
-/// Circuit, sequence number, day, why it is Unproved, its RTT, entry and exit times, stage times, snapshot and lease age.
+/// Circuit, sequence number, day, why it is Unproved, its RTT, the two times that never-twice judges, stage times, snapshot and lease age.
 #[derive(Serialize)]
 struct Row(usize, u64, String, Option<Reason>, [Option<u32>; 3], Vec<u32>, u64, u32);
 
 impl Shared {
     fn row(&mut self, Listed { circuit, claim, day, verdict }: &Listed, assessor: &Assessor) -> Row {
-        let times = |timings: Timings| [Some(timings.rtt_us), timings.entry_rtt_us, timings.exit_rtt_us];
+        let times = |times: Times| [Some(times.rtt_us()), times.outer().map(|it| it[0]), times.outer().map(|it| it[1])];
         let times = claim.measured.map(times).unwrap_or_default();
-        let stages = claim.measured.map(|timings| timings.stages.to_vec()).unwrap_or_default();
+        let stages = claim.measured.map(|times| times.stages().to_vec()).unwrap_or_default();
         let (circuit, day) = (self.circuit(circuit, assessor), day.to_string());
         Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot.number, claim.lease_age_ms)
     }
@@ -137,7 +137,10 @@ impl Page {
             outcome: String,
             /// What the page opens on.
             findings: Vec<String>,
+            /// The whole audit's counts. The rows may be fewer.
             audited: u64,
+            proved: u64,
+            reporters: u64,
             speed_m_per_s: u32,
             reasons: BTreeMap<&'static str, String>,
             #[serde(flatten)]
@@ -150,6 +153,8 @@ impl Page {
             outcome: report.outcome().to_lowercase(),
             findings: findings(report),
             audited: report.receipts(),
+            proved: report.proved,
+            reporters: report.reporters,
             speed_m_per_s: SPEED_M_PER_S,
             reasons: Reason::ALL.iter().map(|reason| (reason.name(), reason.to_string())).collect(),
             shared,

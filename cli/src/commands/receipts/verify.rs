@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{Hash, files};
 use alibi_records::Network;
-use alibi_verify::{Checked, LaterPermit, Sealed, Trust, verify_with_permit};
+use alibi_verify::{Checked, LaterPermit, Sealed, Trust, released_rule, verify_with_permit};
 
 const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
@@ -39,7 +39,7 @@ impl Verify {
         let checked =
             verify_with_permit(open(&self.file)?, trust, later).map_err(|why| files::blame(&self.file, why))?;
 
-        let (out, Checked { proved, unproved, described, failed, failures, bundle }) =
+        let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle }) =
             (&mut io::stdout().lock(), &checked);
         described.iter().try_for_each(|receipt| writeln!(out, "{receipt}"))?;
         if proved + unproved > described.len() as u64 {
@@ -51,6 +51,9 @@ impl Verify {
             write!(out, " Lines that FAIL: {failed}.")?;
         }
         writeln!(out)?;
+        if *by_released_rule > 0 && bundle.is_none() {
+            writeln!(out, "{}.", released_rule(*by_released_rule))?;
+        }
         if let Some(Sealed { by, editor_on, fingerprint, report }) = bundle {
             writeln!(out, "The bundle is whole, and its fingerprint is {fingerprint}.")?;
             match editor_on {

@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 
 use alibi_base::{Hash, Identity, Signature, codec};
-use alibi_proof::{Borders, Disc, Policy, Timings, Verdict};
+use alibi_proof::{Borders, Disc, Policy, Timing, Timings, Verdict};
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{Anchor, Body, Circuits, Claim, Context, Hop, Record, Run, Session, check_signatures};
+use alibi_records::receipts::{
+    Anchor, Basis, Body, Circuits, Claim, Context, Hop, Link, Record, Run, Session, check_signatures,
+};
 use alibi_records::snapshot::{Anchors, CircuitKey, Head, SnapshotId};
 use alibi_replica::{Options, Replica};
 use rand::rngs::StdRng;
@@ -64,20 +66,23 @@ fn context(client: u8, exit: u8) -> Context {
     let disc = |text: &str| Disc::new(text.parse().unwrap(), 1000);
     let story = Some(format!("story-{}", client % 5));
     Context {
-        session: Session { client: PublicKey([client; 32]), nonce: [client; 16], shard: 0, story },
+        session: Session { client: PublicKey([client; 32]), nonce: [client; 16], shard: 0, story, item: None },
         policy: Policy::new(["RU".parse().unwrap()], client.is_multiple_of(4)),
         borders: Borders::current().hash(),
-        client: disc("52.5,13.4").into(),
         endpoint_name: "paris".into(),
         endpoint: Anchor { key: PublicKey([0; 32]), circuit_key: CircuitKey([0; 32]), disc: disc("48.9,2.4") },
-        hops: [client, 255, exit].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
+        hops: [client, 255, exit].map(|key| Hop::Volunteer(PublicKey([key; 32]))).into(),
+        // A segment may hold contexts of both rules.
+        basis: match client % 3 {
+            0 => Basis::Position(disc("52.5,13.4").into()),
+            _ => Basis::Stages { timing: Timing::Own, link: Link::Udp },
+        },
     }
 }
 
 /// A run of one claim, which followers take on the leader's word.
 fn run(context: &Context, rng: &mut StdRng) -> Run {
-    let leg = context.policy.never_twice.then_some(2_000);
-    let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg, stages: Default::default() });
+    let measured = Ok(Timings::summed(&[60_000]).into());
     let snapshot = SnapshotId { number: rng.random_range(1_000_000..1_000_005), hash: Some([1; 8]) };
     let claim = Claim { seq: rng.random_range(0..100_000), snapshot, lease_age_ms: 20_000, measured };
     Run { context: context.hash(), body: Body::Claims(vec![claim].into()), signature: Signature(rng.random()) }

@@ -5,8 +5,9 @@ use std::str::FromStr;
 
 use alibi_base::{Identity, PublicKey};
 use alibi_logbench::{Reporter, Signed};
-use alibi_proof::{Disc, Point, Policy};
+use alibi_proof::{Point, Policy};
 use alibi_records::receipts::{Hop, MAX_CLAIMS, Session};
+use alibi_records::snapshot::Entry;
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Client, Place, World};
 use rand::rngs::StdRng;
@@ -123,11 +124,16 @@ fn reporter(client: &Client, listed: &Listed, story: &str, volunteers: &[Hop], r
     let identity = Identity::from_seed(rng.random());
     let session = Session::start(identity.public(), rng.random(), &[0], Some(story.into()));
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
-    let (policy, place) = (Policy::new(never, client.policy.never_twice), Disc::coarse(point(client.place)));
+    let policy = Policy::new(never, client.policy.never_twice);
     let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;
     let endpoint = &listed.endpoints[client.endpoint.unwrap_or(0)];
-    let through = |middle| {
-        Reporter::new(identity.clone(), session.clone(), policy.clone(), place, [entry, middle, exit], endpoint)
+    let nearest = |place: Point| {
+        let distance = |landmark: &&Entry| landmark.place().distance(place);
+        listed.landmarks.iter().min_by_key(distance).map(Hop::of)
     };
-    through(middle).or_else(|| listed.landmarks.iter().map(Hop::of).find_map(through))
+    let [near_her, near_bureau] = [nearest(point(client.place))?, nearest(endpoint.place())?];
+    let through = |[middle, exit]: [Hop; 2]| {
+        Reporter::new(identity.clone(), session.clone(), policy.clone(), vec![entry, middle, exit], endpoint)
+    };
+    [[middle, exit], [near_her, exit], [near_her, near_bureau]].into_iter().find_map(through)
 }

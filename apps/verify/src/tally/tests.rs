@@ -1,0 +1,75 @@
+use alibi_proof::{Borders, Disc, Policy, Timing, Timings, released};
+use alibi_records::receipts::{Anchor, Basis, Circuits, Hop, Link, Session, Times};
+use alibi_records::snapshot::{CircuitKey, SnapshotId};
+
+use super::*;
+
+const STAGES: Basis = Basis::Stages { timing: Timing::Own, link: Link::Udp };
+
+fn never(code: &str) -> Policy {
+    Policy::new([code.parse().unwrap()], false)
+}
+
+fn disc(place: &str) -> Disc {
+    Disc::new(place.parse().unwrap(), 1000)
+}
+
+/// To Warsaw, under never CN, by way of landmarks in Lisbon and Berlin.
+fn context(basis: Basis) -> Context {
+    let key = PublicKey([1; 32]);
+    let anchor = |place| Anchor { key, circuit_key: CircuitKey([2; 32]), disc: disc(place) };
+    let [lisbon, berlin] = ["38.72,-9.14", "52.52,13.40"].map(|place| Hop::SteadyLandmark(anchor(place)));
+    Context {
+        session: Session::start(key, [3; 16], &[0], None),
+        policy: never("CN"),
+        borders: Borders::current().hash(),
+        endpoint_name: "warsaw".into(),
+        endpoint: anchor("52.23,21.01"),
+        hops: vec![Hop::Volunteer(key), lisbon, berlin],
+        basis,
+    }
+}
+
+fn audit(context: &Context, asked: Policy, times: Times) -> Report {
+    let circuit = Circuits::default().add(context).unwrap();
+    let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured: Ok(times) };
+    let mut tally = Tally::new(Question { policy: Some(asked), ..Question::default() });
+    tally.receipt(&circuit, Day(1), &claim, Verdict::FORGED);
+    tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+    tally.report()
+}
+
+fn limits(context: &Context, policy: &Policy) -> [u32; 3] {
+    let terms = context.terms(Borders::current(), policy).unwrap();
+    [0, 1, 2].map(|stage| terms.stages()[stage].max_rtt_us().unwrap())
+}
+
+#[test]
+fn a_receipt_answers_another_policy_stage_by_stage() {
+    let released = |stages: [u32; 3]| {
+        let (rtt_us, stages) = (stages.iter().sum(), released::StageTimes::Three(stages));
+        Times::Released(released::Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages })
+    };
+    for basis in [STAGES, Basis::Position(disc("40.42,-3.70").into())] {
+        let (context, is_released) = (context(basis), basis != STAGES);
+        let times = |stages: [u32; 3]| if is_released { released(stages) } else { Timings::summed(&stages).into() };
+        let [first_us, second_us, last_us] = limits(&context, &never("BY"));
+
+        let in_time = audit(&context, never("BY"), times([first_us, second_us, last_us]));
+        assert!(in_time.passed() && in_time.rechecked == 1, "{in_time}");
+        assert_eq!(in_time.by_released_rule, u64::from(is_released));
+        assert_eq!(in_time.to_string().contains("rule before 0.7.0"), is_released);
+
+        let late = audit(&context, never("BY"), times([first_us - 5_000, second_us, last_us + 1])).to_string();
+        let words = ["FAILED", "landmark 01010101 to bureau", "reached BY"];
+        assert!(words.iter().all(|word| late.contains(word)), "{late}");
+    }
+}
+
+#[test]
+fn stage_times_answer_never_twice_although_the_reporter_did_not_ask() {
+    let (context, twice) = (context(STAGES), Policy::new([], true));
+    let audit = |first_us| audit(&context, twice.clone(), Timings::summed(&[first_us, 40_000, 6_000]).into());
+    assert!(audit(3_000).passed() && audit(3_000).rechecked == 1, "{}", audit(3_000));
+    assert!(!audit(30_000).passed() && audit(30_000).to_string().contains("could have seen both"), "{}", audit(30_000));
+}
