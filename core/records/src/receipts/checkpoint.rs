@@ -19,8 +19,14 @@ const MOST_SIGNATURES: usize = 100;
 pub struct Checkpoint(String);
 
 impl Checkpoint {
+    /// For a shard that was never restored.
     pub fn sign(network: &Network, shard: u16, head: &TreeHead, key: &Identity) -> Self {
-        let origin = origin(network, shard);
+        Self::sign_in(0, network, shard, head, key)
+    }
+
+    /// Each epoch has a name of its own, so a restored shard never contradicts what it signed under one.
+    pub fn sign_in(epoch: u64, network: &Network, shard: u16, head: &TreeHead, key: &Identity) -> Self {
+        let origin = origin(network, epoch, shard);
         let body = body(&origin, head);
         Self(note(&origin, &body, &key.public(), &key.sign_bare(body.as_bytes())))
     }
@@ -30,9 +36,15 @@ impl Checkpoint {
         self.0.lines().next()?.rsplit('/').next()?.parse().ok()
     }
 
+    /// The epoch that it says it is of, which [`Self::verify`] bears out or not.
+    pub fn epoch(&self) -> u64 {
+        let word = self.0.lines().next().and_then(|origin| origin.rsplit('/').nth(1));
+        word.and_then(|word| word.strip_prefix("log.")?.parse().ok()).unwrap_or(0)
+    }
+
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.
     pub fn verify(&self, network: &Network, shard: u16) -> Result<TreeHead, Flaw> {
-        self.check(&origin(network, shard), &network.log_keys).ok_or(Flaw::Checkpoint)
+        self.check(&origin(network, self.epoch(), shard), &network.log_keys).ok_or(Flaw::Checkpoint)
     }
 
     /// Signatures under other keys, such as a witness's, are passed over. Each under a known key must be right.
@@ -58,9 +70,12 @@ impl Checkpoint {
 }
 
 /// It is also the key's name, which may hold no space or plus sign.
-fn origin(network: &Network, shard: u16) -> String {
+fn origin(network: &Network, epoch: u64, shard: u16) -> String {
     let name = network.name.replace(|c: char| c.is_whitespace() || c.is_control() || c == '+', "-");
-    format!("alibi/{name}/log/{shard}")
+    match epoch {
+        0 => format!("alibi/{name}/log/{shard}"),
+        _ => format!("alibi/{name}/log.{epoch}/{shard}"),
+    }
 }
 
 fn body(origin: &str, head: &TreeHead) -> String {
