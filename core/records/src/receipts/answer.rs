@@ -52,6 +52,8 @@ pub enum NotSaved {
     BadSignature,
     #[error("the run or its context is malformed or too large")]
     Malformed,
+    #[error("too few of the log's witnesses answer")]
+    Unwitnessed,
 }
 
 impl NotSaved {

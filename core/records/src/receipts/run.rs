@@ -97,6 +97,10 @@ impl Run {
         Self { context, body, signature }
     }
 
+    pub fn is_opening(&self) -> bool {
+        matches!(self.body, Body::Open { .. })
+    }
+
     pub fn id(&self) -> RunId {
         RunId(crate::receipts::short_hash(PURPOSE, self))
     }

@@ -39,6 +39,12 @@ impl Frontier {
         let peaks = self.peaks.iter().rev().copied();
         peaks.reduce(|right, left| node_hash(&left, &right)).unwrap_or_else(|| root_of(&[]))
     }
+
+    /// The tree as it was when its size was last a multiple of `2^level`.
+    pub fn head_above(&self, level: u32) -> TreeHead {
+        let size = self.size >> level << level;
+        TreeHead { size, root: Self { size, peaks: self.peaks[..size.count_ones() as usize].into() }.root() }
+    }
 }
 
 /// A stored tree, which can give proofs.
