@@ -98,7 +98,8 @@ mod tests {
             Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity: 1, kind }
         };
         let volunteer = |number| entry(number, Kind::Volunteer { claimed: place, ipv6: None });
-        let bureau = entry(1, Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1), steady: false });
+        let bureau =
+            entry(1, Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1), steady: false, root: None });
         let (anchors, relays_root) = (Anchors::from(vec![bureau.clone()]), merkle::root(&[volunteer(2).leaf()]));
         let head = Head { number: 1, previous: Hash::ZERO, anchors_root: anchors.root(), anchor_count: 1, relays_root };
         let (signpost, nonce) = (Signpost::default(), [7; 8]);

@@ -56,7 +56,7 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         circuit_key: CircuitKey([number; 32]),
         operator: key,
         capacity: 1,
-        kind: Kind::Landmark { surveyed: Disc::new(place(), 1000), steady: false },
+        kind: Kind::Landmark { surveyed: Disc::new(place(), 1000), steady: false, root: None },
     };
     let anchors = Anchors::from((0..5).map(anchor).collect::<Vec<_>>());
     let (anchors_root, anchor_count) = (anchors.root(), anchors.count());

@@ -21,6 +21,7 @@ struct State {
     doubted: AtomicBool,
     doubt: Mutex<Option<Standing>>,
     listed: AtomicBool,
+    steady: AtomicBool,
     rise_us: AtomicU32,
 }
 
@@ -54,6 +55,15 @@ impl Confirmation {
     /// What the anchor's own routes have added to its times, which it tells those who time it.
     pub fn rise_us(&self) -> u32 {
         self.0.rise_us.load(Ordering::Relaxed)
+    }
+
+    pub fn set_steady(&self, steady: bool) {
+        self.0.steady.store(steady, Ordering::Relaxed);
+    }
+
+    /// Whether the operator has stated the anchor steady. If not, it carries no payload.
+    pub fn is_steady(&self) -> bool {
+        self.0.steady.load(Ordering::Relaxed)
     }
 
     /// Says whether the newest snapshot lists this run of the node.

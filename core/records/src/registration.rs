@@ -314,6 +314,11 @@ impl Registrar {
         self.confirmation.is_some()
     }
 
+    /// See [`Confirmation::is_steady`]. No volunteer is.
+    pub fn is_steady(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(Confirmation::is_steady)
+    }
+
     /// See [`Confirmation::rise_us`]. A volunteer has none.
     pub fn rise_us(&self) -> u32 {
         self.confirmation.as_ref().map_or(0, Confirmation::rise_us)

@@ -43,15 +43,45 @@ pub enum Kind {
         ipv6: Option<Ipv6Addr>,
     },
     /// `steady` is the operator's statement that the host is one physical machine, which nothing pauses or migrates.
+    /// With a `root`, the disc is a proved one: that survey's, widened by timings.
     Landmark {
         surveyed: Disc,
         steady: bool,
+        root: Option<Box<Root>>,
     },
     Endpoint {
         name: String,
         surveyed: Disc,
         steady: bool,
+        root: Option<Box<Root>>,
     },
+}
+
+/// What a proved disc rests on.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Root {
+    /// The anchor that was surveyed at the disc's centre, and the number of that survey.
+    pub anchor: PublicKey,
+    pub survey: u64,
+    /// How the keys begin of the other anchors whose timings lead from there.
+    pub timers: Vec<[u8; 8]>,
+}
+
+impl Root {
+    /// It bounds the length of an entry.
+    pub const MOST_TIMERS: usize = 8;
+
+    pub fn rests_on(&self, anchor: &PublicKey) -> bool {
+        self.anchor == *anchor || self.timers.iter().any(|start| anchor.0.starts_with(start))
+    }
+
+    /// The root of a disc that this one's holder proves. `None` if that would rest on too many.
+    pub fn through(&self, timer: &PublicKey) -> Option<Self> {
+        let new = timer.0.first_chunk().filter(|_| !self.rests_on(timer));
+        let timers = Vec::from_iter(self.timers.iter().chain(new).copied());
+        (timers.len() <= Self::MOST_TIMERS).then_some(Self { timers, ..*self })
+    }
 }
 
 impl Entry {
@@ -73,6 +103,14 @@ impl Entry {
         match self.kind {
             Kind::Volunteer { .. } => None,
             Kind::Landmark { surveyed, .. } | Kind::Endpoint { surveyed, .. } => Some(surveyed),
+        }
+    }
+
+    /// `None` unless its disc is a proved one.
+    pub fn root(&self) -> Option<&Root> {
+        match &self.kind {
+            Kind::Volunteer { .. } => None,
+            Kind::Landmark { root, .. } | Kind::Endpoint { root, .. } => root.as_deref(),
         }
     }
 

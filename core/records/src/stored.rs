@@ -11,7 +11,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::registration::Endorsement;
-use crate::snapshot::{CircuitKey, SnapshotId};
+use crate::snapshot::{CircuitKey, Root, SnapshotId};
 use crate::{registration, roster, snapshot};
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum Kind {
     SteadyLandmark { surveyed: Disc },
     SteadyEndpoint { name: String, surveyed: Disc },
     Ipv6Volunteer { claimed: Point, ipv6: Ipv6Addr },
+    ProvedLandmark { disc: Disc, steady: bool, root: Box<Root> },
+    ProvedEndpoint { name: String, disc: Disc, steady: bool, root: Box<Root> },
 }
 
 impl From<snapshot::Kind> for Kind {
@@ -30,10 +32,18 @@ impl From<snapshot::Kind> for Kind {
         match kind {
             snapshot::Kind::Volunteer { claimed, ipv6: None } => Self::Volunteer { claimed },
             snapshot::Kind::Volunteer { claimed, ipv6: Some(ipv6) } => Self::Ipv6Volunteer { claimed, ipv6 },
-            snapshot::Kind::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
-            snapshot::Kind::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
-            snapshot::Kind::Endpoint { name, surveyed, steady: false } => Self::Endpoint { name, surveyed },
-            snapshot::Kind::Endpoint { name, surveyed, steady: true } => Self::SteadyEndpoint { name, surveyed },
+            snapshot::Kind::Landmark { surveyed, steady: false, root: None } => Self::Landmark { surveyed },
+            snapshot::Kind::Landmark { surveyed, steady: true, root: None } => Self::SteadyLandmark { surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: false, root: None } => Self::Endpoint { name, surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: true, root: None } => {
+                Self::SteadyEndpoint { name, surveyed }
+            }
+            snapshot::Kind::Landmark { surveyed: disc, steady, root: Some(root) } => {
+                Self::ProvedLandmark { disc, steady, root }
+            }
+            snapshot::Kind::Endpoint { name, surveyed: disc, steady, root: Some(root) } => {
+                Self::ProvedEndpoint { name, disc, steady, root }
+            }
         }
     }
 }
@@ -43,10 +53,14 @@ impl From<Kind> for snapshot::Kind {
         match kind {
             Kind::Volunteer { claimed } => Self::Volunteer { claimed, ipv6: None },
             Kind::Ipv6Volunteer { claimed, ipv6 } => Self::Volunteer { claimed, ipv6: Some(ipv6) },
-            Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
-            Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
-            Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false },
-            Kind::SteadyEndpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: true },
+            Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false, root: None },
+            Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true, root: None },
+            Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false, root: None },
+            Kind::SteadyEndpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: true, root: None },
+            Kind::ProvedLandmark { disc, steady, root } => Self::Landmark { surveyed: disc, steady, root: Some(root) },
+            Kind::ProvedEndpoint { name, disc, steady, root } => {
+                Self::Endpoint { name, surveyed: disc, steady, root: Some(root) }
+            }
         }
     }
 }

@@ -355,10 +355,10 @@ impl Record {
         }
         let kind = match roster.get(key) {
             Some(Member { role: Role::Landmark { surveyed, steady }, .. }) => {
-                Kind::Landmark { surveyed: *surveyed, steady: *steady }
+                Kind::Landmark { surveyed: *surveyed, steady: *steady, root: None }
             }
             Some(Member { role: Role::Endpoint { surveyed, steady }, name, .. }) => {
-                Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady }
+                Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady, root: None }
             }
             // The address may be unchecked, so it must not lead into a reporter's own network.
             _ => Kind::Volunteer { claimed, ipv6: ipv6.filter(|&ipv6| Scope::of(self.ip).allows_ipv6(ipv6)) },

@@ -55,7 +55,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let mut registrar = Registrar::new(&network, identity.clone(), descriptor, &mut rand::rng());
         let hold = registrar.hold();
         let confirmation = hold.confirmation.clone();
-        alibi_survey::start(home, node.clone(), directory.clone(), hold)?;
+        alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         let backend = Arc::new(Backend {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone(), &home.data()),

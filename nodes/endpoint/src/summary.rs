@@ -123,7 +123,7 @@ mod tests {
                 (PublicKey(Hash::of("key", &number).0), alibi_proof::Disc::new("1,2".parse().unwrap(), 1));
             let mut entry = Entry { key, operator: key, address: (number.to_be_bytes(), 1).into(), ..volunteer(0, 0) };
             if number < 256 {
-                entry.kind = Kind::Endpoint { name: "a".repeat(50), surveyed, steady: false };
+                entry.kind = Kind::Endpoint { name: "a".repeat(50), surveyed, steady: false, root: None };
             }
             entry
         };

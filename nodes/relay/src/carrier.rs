@@ -17,6 +17,7 @@ use crate::{Config, Hook};
 
 /// After each batch of datagrams, and at each deadline, call [`Self::tick`] and send what is in the outbox.
 pub struct Carrier<H> {
+    pub keys: NodeKeys,
     pub(crate) relay: Relay,
     pub(crate) uplink: Uplink,
     pub(crate) registrar: Registrar,
@@ -46,7 +47,8 @@ impl<H: Hook> Carrier<H> {
         };
         Self {
             registrar: Registrar::new(network, identity.clone(), descriptor, random),
-            relay: Relay::new(keys, Limits::default(), random),
+            relay: Relay::new(keys.clone(), Limits::default(), random),
+            keys,
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             hook,

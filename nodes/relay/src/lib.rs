@@ -26,7 +26,7 @@ pub use hook::{Controls, Hook};
 pub use status::Status;
 
 /// What a landmark runs beside its relay, on a thread of its own. The caller brings it, since a volunteer needs none of it.
-pub type Survey = fn(&Home, Hold, Signpost) -> anyhow::Result<()>;
+pub type Survey = fn(&Home, Hold, alibi_onion::NodeKeys, Signpost) -> anyhow::Result<()>;
 
 /// Runs the relay of a home folder, until it fails.
 pub fn run(home: &Home, survey: Survey) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use alibi_base::{BadInput, Home, PublicKey, Stamp};
 use alibi_directory::{Follower, Update};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
+use alibi_onion::NodeKeys;
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_planner::Planners;
 use alibi_protocol::signpost::Signpost;
@@ -49,14 +50,14 @@ struct Driver {
 }
 
 /// Surveys for ever, as a landmark does beside its relay.
-pub fn run(home: &Home, hold: Hold, signpost: Signpost) -> anyhow::Result<()> {
+pub fn run(home: &Home, hold: Hold, keys: NodeKeys, signpost: Signpost) -> anyhow::Result<()> {
     let (identity, network) = (home.identity()?, Network::of(home)?);
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::caller(&identity, toward.address)?;
         let directory = Follower::of_home(&node, &network, home)?;
         tokio::spawn(crate::signs::keep(signpost, directory.clone()));
-        start(home, node, directory, hold)?;
+        start(home, node, directory, hold, keys)?;
         std::future::pending().await
     })
 }
@@ -65,7 +66,7 @@ pub fn run(home: &Home, hold: Hold, signpost: Signpost) -> anyhow::Result<()> {
 ///
 /// It first checks this node's own place, and only then lets it register. If the survey fails, the process ends, so
 /// that whatever supervises it starts it again.
-pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
+pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, _keys: NodeKeys) -> io::Result<()> {
     let (home, key) = (home.clone(), node.peer().key);
     let driver = Driver {
         surveyor: Surveyor::new(key, &mut rand::rng()),

@@ -120,6 +120,8 @@ impl Keeper {
         // One that is revoked has no place, and must not register as a volunteer.
         let enrolled = self.directory.view().roster.surveyed(&self.key).is_some();
         self.hold.confirmation.confirm_until(if enrolled { self.check.confirmed_until() } else { Stamp::default() });
+        let steady = self.directory.view().roster.role(&self.key).is_some_and(|role| role.is_steady());
+        self.hold.confirmation.set_steady(steady);
         self.hold.confirmation.set_rise_us(self.check.rise_us(now));
         challenges
     }

@@ -52,7 +52,7 @@ fn city(number: u8) -> Point {
 fn entry(number: u8, place: Point, is_anchor: bool) -> Entry {
     let (key, address) = (PublicKey([number; 32]), ([127, 0, 0, number], 9000).into());
     let kind = match is_anchor {
-        true => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false },
+        true => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false, root: None },
         false => Kind::Volunteer { claimed: place, ipv6: None },
     };
     Entry { key, address, circuit_key: CircuitKey(key.0), operator: key, capacity: 1000, kind }
@@ -97,7 +97,7 @@ impl World {
     fn view(&self) -> View {
         let mut view = View::default();
         for Entry { key, kind, .. } in &self.entries {
-            if let &Kind::Landmark { surveyed, steady } = kind {
+            if let &Kind::Landmark { surveyed, steady, root: None } = kind {
                 let member = Member { key: *key, name: String::new(), role: Role::Landmark { surveyed, steady } };
                 Arc::make_mut(&mut view.roster).insert(member);
             }
@@ -294,7 +294,7 @@ fn a_suspended_witness_soon_catches_a_second_instance_that_follows_the_first() {
 fn a_steady_landmark_whose_clock_loses_time_is_suspended_though_no_answer_is_too_soon() {
     let mut world = World::new();
     for entry in &mut world.entries[..5] {
-        entry.kind = Kind::Landmark { surveyed: entry.surveyed().unwrap(), steady: true };
+        entry.kind = Kind::Landmark { surveyed: entry.surveyed().unwrap(), steady: true, root: None };
     }
     world.publish();
     assert_eq!(world.run(10, None, |_, _| true), [0; 0]);

@@ -85,8 +85,8 @@ pub static ENTRIES: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let entry = |number: u8| {
         let (key, place) = (PublicKey([number; 32]), point([PARIS, MADRID][usize::from(number % 2)]));
         let kind = match number {
-            0 => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1000), steady: false },
-            1 => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false },
+            0 => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1000), steady: false, root: None },
+            1 => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false, root: None },
             _ => Kind::Volunteer { claimed: place, ipv6: None },
         };
         let address = ([192, 0, 2, number], 7400).into();

@@ -26,8 +26,10 @@ fn logged(
     let network =
         Network { format: 1, name: "a test".into(), operator_keys: vec![], snapshot_keys, log_keys, directory: vec![] };
     let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
-    let (key, kind) =
-        (PublicKey([4; 32]), Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: false });
+    let (key, kind) = (
+        PublicKey([4; 32]),
+        Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: false, root: None },
+    );
     let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
     let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
     let mut context = Context {

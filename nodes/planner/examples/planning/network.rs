@@ -68,14 +68,18 @@ impl<'a> Network<'a> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
-                true => Kind::Landmark { surveyed: surveyed(relay.place), steady },
+                true => Kind::Landmark { surveyed: surveyed(relay.place), steady, root: None },
                 false => Kind::Volunteer { claimed: point(relay.claimed), ipv6: None },
             };
             (&relay.name, &relay.operator, relay.claimed_capacity, kind)
         });
         let endpoints = world.endpoints.iter().map(|endpoint| {
-            let kind =
-                Kind::Endpoint { name: endpoint.name.clone(), surveyed: surveyed(endpoint.place), steady: false };
+            let kind = Kind::Endpoint {
+                name: endpoint.name.clone(),
+                surveyed: surveyed(endpoint.place),
+                steady: false,
+                root: None,
+            };
             (&endpoint.name, &endpoint.name, u32::MAX, kind)
         });
         let entry = |(number, (name, operator, capacity, kind)): (usize, (&String, &String, u32, Kind))| {

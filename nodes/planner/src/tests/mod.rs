@@ -40,15 +40,18 @@ pub(crate) fn volunteer(number: u32, place: (f64, f64)) -> Entry {
 }
 
 pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {
-    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: false })
+    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: false, root: None })
 }
 
 pub(crate) fn steady_landmark(number: u32, place: (f64, f64)) -> Entry {
-    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: true })
+    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: true, root: None })
 }
 
 pub(crate) fn endpoint(number: u32, name: &str, place: (f64, f64)) -> Entry {
-    node(number, Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: false })
+    node(
+        number,
+        Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: false, root: None },
+    )
 }
 
 pub(crate) fn goal(client: (f64, f64), never: &[&str], never_twice: bool) -> Goal {

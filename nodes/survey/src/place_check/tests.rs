@@ -116,7 +116,8 @@ impl Scene {
                 role: Role::Landmark { surveyed, steady: self.steady },
             });
             entries.extend(anchor.listed_run.map(|run| {
-                let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed, steady: false });
+                let (circuit_key, kind) =
+                    (CircuitKey([run; 32]), Kind::Landmark { surveyed, steady: false, root: None });
                 Entry { key, address, circuit_key, operator: key, capacity: 1, kind }
             }));
         }

@@ -156,7 +156,7 @@ fn the_waiting_bytes_of_a_stream_that_was_closed_go_nowhere_and_bind_her_to_noth
 fn probes_that_beat_light_in_one_stage_expire_the_position() {
     let mut sim = Sim::new(62, |profile| profile.position.disc = Disc::coarse(place("38.72,-9.14")).into());
     let Kind::Landmark { surveyed, .. } = sim.bureau.listed[LANDMARK].kind else { unreachable!() };
-    sim.bureau.listed[LANDMARK].kind = Kind::Landmark { surveyed, steady: true };
+    sim.bureau.listed[LANDMARK].kind = Kind::Landmark { surveyed, steady: true, root: None };
     sim.bureau.planned[LANDMARK] = sim.bureau.listed[LANDMARK].clone();
     // The way to Frankfurt is too quick for Lisbon, and the way on is slow enough to hide that in the whole.
     (sim.bureau.routes, sim.slow) = (vec![[0, LANDMARK as u8, 2]], Some((2, 20..=20)));

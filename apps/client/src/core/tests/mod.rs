@@ -147,7 +147,8 @@ fn nothing_is_proved_thirty_seconds_after_the_last_read_of_the_directory() {
 fn a_landmark_counts_only_where_the_snapshot_puts_it() {
     let mut sim = Sim::new(8, |_| {});
     sim.bureau.routes = vec![[0, LANDMARK as u8, 2]];
-    sim.bureau.planned[LANDMARK].kind = Kind::Landmark { surveyed: Disc::new(place("50.0,8.0"), 1000), steady: false };
+    sim.bureau.planned[LANDMARK].kind =
+        Kind::Landmark { surveyed: Disc::new(place("50.0,8.0"), 1000), steady: false, root: None };
     assert!(sim.try_one().refused.is_some());
     sim.bureau.planned[LANDMARK] = sim.bureau.listed[LANDMARK].clone();
     sim.run_s(60);

@@ -151,8 +151,11 @@ impl Sim {
                     name: "paris".into(),
                     surveyed: Disc::new(place("48.86,2.35"), 1000),
                     steady: false,
+                    root: None,
                 },
-                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false },
+                LANDMARK => {
+                    Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false, root: None }
+                }
                 _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
             },
         };
