@@ -6,12 +6,12 @@
 use std::marker::PhantomData;
 use std::net::{Ipv6Addr, SocketAddr};
 
-use alibi_proof::{Disc, Point, Reason, StageTimes, Timings};
+use alibi_proof::{Disc, Point};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::registration::Endorsement;
-use crate::snapshot::{CircuitKey, SnapshotId};
+use crate::snapshot::{CircuitKey, Root, SnapshotId};
 use crate::{registration, roster, snapshot};
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum Kind {
     SteadyLandmark { surveyed: Disc },
     SteadyEndpoint { name: String, surveyed: Disc },
     Ipv6Volunteer { claimed: Point, ipv6: Ipv6Addr },
+    ProvedLandmark { disc: Disc, steady: bool, root: Box<Root> },
+    ProvedEndpoint { name: String, disc: Disc, steady: bool, root: Box<Root> },
 }
 
 impl From<snapshot::Kind> for Kind {
@@ -30,10 +32,18 @@ impl From<snapshot::Kind> for Kind {
         match kind {
             snapshot::Kind::Volunteer { claimed, ipv6: None } => Self::Volunteer { claimed },
             snapshot::Kind::Volunteer { claimed, ipv6: Some(ipv6) } => Self::Ipv6Volunteer { claimed, ipv6 },
-            snapshot::Kind::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
-            snapshot::Kind::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
-            snapshot::Kind::Endpoint { name, surveyed, steady: false } => Self::Endpoint { name, surveyed },
-            snapshot::Kind::Endpoint { name, surveyed, steady: true } => Self::SteadyEndpoint { name, surveyed },
+            snapshot::Kind::Landmark { surveyed, steady: false, root: None } => Self::Landmark { surveyed },
+            snapshot::Kind::Landmark { surveyed, steady: true, root: None } => Self::SteadyLandmark { surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: false, root: None } => Self::Endpoint { name, surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: true, root: None } => {
+                Self::SteadyEndpoint { name, surveyed }
+            }
+            snapshot::Kind::Landmark { surveyed: disc, steady, root: Some(root) } => {
+                Self::ProvedLandmark { disc, steady, root }
+            }
+            snapshot::Kind::Endpoint { name, surveyed: disc, steady, root: Some(root) } => {
+                Self::ProvedEndpoint { name, disc, steady, root }
+            }
         }
     }
 }
@@ -43,10 +53,14 @@ impl From<Kind> for snapshot::Kind {
         match kind {
             Kind::Volunteer { claimed } => Self::Volunteer { claimed, ipv6: None },
             Kind::Ipv6Volunteer { claimed, ipv6 } => Self::Volunteer { claimed, ipv6: Some(ipv6) },
-            Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
-            Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
-            Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false },
-            Kind::SteadyEndpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: true },
+            Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false, root: None },
+            Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true, root: None },
+            Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false, root: None },
+            Kind::SteadyEndpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: true, root: None },
+            Kind::ProvedLandmark { disc, steady, root } => Self::Landmark { surveyed: disc, steady, root: Some(root) },
+            Kind::ProvedEndpoint { name, disc, steady, root } => {
+                Self::Endpoint { name, surveyed: disc, steady, root: Some(root) }
+            }
         }
     }
 }
@@ -137,39 +151,6 @@ impl<'de> Deserialize<'de> for Listening {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (port, rest) = escaped(from, |number| number > u16::MAX.into())?;
         Ok(rest.map_or(Self(port as u16, None), |(port, ipv6)| Self(port, ipv6)))
-    }
-}
-
-/// What a claim measured. Each variant with times begins with the RTT and the two legs' times.
-#[derive(Serialize, Deserialize)]
-pub enum Measured {
-    Whole(u32, Option<u32>, Option<u32>),
-    Untimed(Reason),
-    TwoStages(u32, Option<u32>, Option<u32>, [u32; 2]),
-    ThreeStages(u32, Option<u32>, Option<u32>, [u32; 3]),
-}
-
-impl Measured {
-    pub fn serialize<S: Serializer>(measured: &Result<Timings, Reason>, to: S) -> Result<S::Ok, S::Error> {
-        let stored = match *measured {
-            Err(reason) => Self::Untimed(reason),
-            Ok(Timings { rtt_us, entry_rtt_us: entry, exit_rtt_us: exit, stages }) => match stages {
-                StageTimes::None => Self::Whole(rtt_us, entry, exit),
-                StageTimes::Two(times) => Self::TwoStages(rtt_us, entry, exit, times),
-                StageTimes::Three(times) => Self::ThreeStages(rtt_us, entry, exit, times),
-            },
-        };
-        Serialize::serialize(&stored, to)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Result<Timings, Reason>, D::Error> {
-        let (rtt_us, entry_rtt_us, exit_rtt_us, stages) = match Deserialize::deserialize(from)? {
-            Self::Untimed(reason) => return Ok(Err(reason)),
-            Self::Whole(rtt_us, entry, exit) => (rtt_us, entry, exit, StageTimes::None),
-            Self::TwoStages(rtt_us, entry, exit, times) => (rtt_us, entry, exit, StageTimes::Two(times)),
-            Self::ThreeStages(rtt_us, entry, exit, times) => (rtt_us, entry, exit, StageTimes::Three(times)),
-        };
-        Ok(Ok(Timings { rtt_us, entry_rtt_us, exit_rtt_us, stages }))
     }
 }
 
