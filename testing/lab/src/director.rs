@@ -130,6 +130,7 @@ impl<'a> Director<'a> {
                 self.travellers.insert(client, to);
                 self.crews.change(Some(client), Change::Travel(traveller.address()));
             }
+            Action::Hurry { .. } => anyhow::bail!("clients share their runner's clocks, so `hurry` needs `lab sim`"),
             Action::Confirm { client } => {
                 let place = self.travellers.get(&client).unwrap_or(&stage.world.clients[client].place);
                 self.crews.change(Some(client), Change::Confirm(point(*place)));

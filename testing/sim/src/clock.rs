@@ -2,39 +2,39 @@
 
 use alibi_base::Stamp;
 
-#[derive(Default)]
 pub struct Clock {
     /// How much faster than true time the raw clock runs.
     drift_ppm: f64,
-    stops: Vec<Stop>,
+    /// In order. The clock runs evenly from each to the next, and at the true rate after the last.
+    bends: Vec<Bend>,
     slew_ppm: f64,
     /// When that slew began, and what earlier ones had added by then.
     slewed: (u64, i64),
 }
 
+/// A moment at which the clock's rate changes.
 #[derive(Clone, Copy, Default)]
-struct Stop {
-    since_ns: u64,
-    for_ns: u64,
-    /// The length of all before it.
-    earlier_ns: u64,
+struct Bend {
+    true_ns: u64,
+    /// The reading, but for drift.
+    run_ns: u64,
 }
 
 impl Clock {
     pub fn new(drift_ppm: f64) -> Self {
-        Self { drift_ppm, ..Self::default() }
+        Self { drift_ppm, bends: vec![Bend::default()], slew_ppm: 0.0, slewed: (0, 0) }
     }
 
     pub fn read(&self, true_ns: u64) -> Stamp {
-        let running_ns = true_ns - self.stopped_ns(true_ns);
-        let raw_ns = running_ns.saturating_add_signed((running_ns as f64 * self.drift_ppm / 1e6) as i64);
+        let run_ns = self.run_ns(true_ns);
+        let raw_ns = run_ns.saturating_add_signed((run_ns as f64 * self.drift_ppm / 1e6) as i64);
         Stamp { raw_ns, boot_ns: raw_ns.saturating_add_signed(self.slewed_ns(raw_ns)), asleep_ns: 0 }
     }
 
     /// A true time, just after the raw clock reaches a deadline.
     pub fn when(&self, due: Stamp) -> u64 {
         let gained_ns = due.raw_ns as f64 * self.drift_ppm / (1e6 + self.drift_ppm);
-        due.raw_ns.saturating_add_signed(2 - gained_ns as i64).saturating_add(self.stopped_ns(u64::MAX))
+        self.first_read_at(due.raw_ns.saturating_add_signed(2 - gained_ns as i64))
     }
 
     /// Slews the boot-time clock from now on, as a time daemon can.
@@ -43,24 +43,55 @@ impl Clock {
         (self.slewed, self.slew_ppm) = ((raw_ns, self.slewed_ns(raw_ns)), ppm);
     }
 
-    /// Has both clocks stand still for a while, and never catch up.
-    pub fn stop(&mut self, true_ns: u64, for_ns: u64) {
-        self.stops.push(Stop { since_ns: true_ns, for_ns, earlier_ns: self.stopped_ns(true_ns) });
+    /// Has both clocks count `counted_ns` while `for_ns` truly pass: none for a stop, and more to catch up or leap.
+    /// That ends any such spell which is under way.
+    pub fn bend(&mut self, true_ns: u64, for_ns: u64, counted_ns: u64) {
+        let run_ns = self.run_ns(true_ns);
+        self.bends.truncate(self.bends.partition_point(|bend| bend.true_ns <= true_ns));
+        self.bends.extend([Bend { true_ns, run_ns }, Bend { true_ns: true_ns + for_ns, run_ns: run_ns + counted_ns }]);
     }
 
-    /// The first true time at which a raw clock without drift gave this reading.
-    pub fn first_read_at(&self, raw_ns: u64) -> u64 {
-        let next = self.stops.iter().find(|stop| raw_ns <= stop.since_ns - stop.earlier_ns);
-        raw_ns + next.map_or_else(|| self.stopped_ns(u64::MAX), |stop| stop.earlier_ns)
+    /// The first true time at which a raw clock without drift gave this reading, or a later one.
+    pub fn first_read_at(&self, run_ns: u64) -> u64 {
+        let next = self.bends.partition_point(|bend| bend.run_ns < run_ns).max(1);
+        let (last, rate) = self.stretch(next);
+        let after_ns = rate.map_or(run_ns - last.run_ns, |(for_ns, counted_ns)| {
+            (u128::from(run_ns - last.run_ns) * for_ns).div_ceil(counted_ns.max(1)) as u64
+        });
+        last.true_ns.saturating_add(after_ns)
     }
 
-    fn stopped_ns(&self, true_ns: u64) -> u64 {
-        let Stop { since_ns, for_ns, earlier_ns } = self.stops.last().copied().unwrap_or_default();
-        earlier_ns + (true_ns - since_ns).min(for_ns)
+    fn run_ns(&self, true_ns: u64) -> u64 {
+        let (last, rate) = self.stretch(self.bends.partition_point(|bend| bend.true_ns <= true_ns));
+        let after_ns = true_ns - last.true_ns;
+        last.run_ns + rate.map_or(after_ns, |(for_ns, counted_ns)| (u128::from(after_ns) * counted_ns / for_ns) as u64)
+    }
+
+    /// The bend before this one, and the true and the counted time between the two.
+    fn stretch(&self, next: usize) -> (Bend, Option<(u128, u128)>) {
+        let last = self.bends[next - 1];
+        let between = |next: &Bend| ((next.true_ns - last.true_ns).into(), (next.run_ns - last.run_ns).into());
+        (last, self.bends.get(next).map(between))
     }
 
     fn slewed_ns(&self, raw_ns: u64) -> i64 {
         let (since_ns, earlier_ns) = self.slewed;
         earlier_ns + (raw_ns.saturating_sub(since_ns) as f64 * self.slew_ppm / 1e6) as i64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_stops_catches_up_and_leaps() {
+        let mut clock = Clock::new(0.0);
+        clock.bend(100, 50, 0);
+        clock.bend(150, 100, 150);
+        clock.bend(300, 0, 40);
+        let true_ns = [90, 120, 150, 200, 250, 299, 300, 310];
+        assert_eq!(true_ns.map(|at| clock.read(at).raw_ns), [90, 100, 100, 175, 250, 299, 340, 350]);
+        assert_eq!([90, 100, 175, 320, 350].map(|reading| clock.first_read_at(reading)), [90, 100, 200, 300, 310]);
     }
 }

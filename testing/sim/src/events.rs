@@ -36,6 +36,12 @@ impl Simulation<'_> {
                 self.homes[client].place = to;
                 self.change(client, Change::Travel(traveller.address()));
             }
+            Action::Hurry { client, ms, for_s } => {
+                let (id, for_ns) = (scenery.cast.client(client), (for_s * 1e9) as u64);
+                self.hosts[id as usize].clock.bend(now_ns, for_ns, for_ns + (ms * 1e6) as u64);
+                // Its deadlines have come nearer.
+                return self.give(id, Input::Wake);
+            }
             Action::Confirm { client } => self.change(client, Change::Confirm(point(self.homes[client].place))),
             Action::Freeze { .. } if cue.ending => {
                 std::mem::take(&mut self.frozen).into_iter().for_each(|id| self.resume(id))
@@ -99,7 +105,7 @@ impl Simulation<'_> {
         match *action {
             Action::Clock { slew_ppm, stop_ms, .. } => {
                 self.hosts[id as usize].clock.slew(now_ns, slew_ppm);
-                self.hosts[id as usize].clock.stop(now_ns, (stop_ms * 1e6) as u64);
+                self.hosts[id as usize].clock.bend(now_ns, (stop_ms * 1e6) as u64, 0);
             }
             Action::Backup(_) => home.into_iter().for_each(|home| home.backup = home.disk.clone()),
             Action::Kill(_) | Action::PowerLoss(_) => {

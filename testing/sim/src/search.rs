@@ -1,5 +1,6 @@
 //! The search for false proofs: one hostile world for each seed, of a kind and shape that the seed draws.
 
+mod reporters;
 mod sides;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -54,9 +55,12 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
         flutter(&mut world, random);
     }
     match random.random_range(0..4) {
-        0 => stop_clients(&mut world, random),
-        1 => stop_endpoints(&mut world, random),
+        0 | 1 => reporters::bend_clocks(&mut world, random),
+        2 => stop_endpoints(&mut world, random),
         _ => {}
+    }
+    if random.random_bool(0.4) {
+        reporters::misplace(&mut world, random);
     }
     // A hijack's links follow from its place in the list, and reading a written world sorts that.
     world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
@@ -79,6 +83,7 @@ fn flutter(world: &mut World, random: &mut StdRng) {
     }
 }
 
+#[cfg(test)]
 fn stop_clients(world: &mut World, random: &mut StdRng) {
     stutter((0..world.clients.len()).map(Node::Client), world, random);
 }

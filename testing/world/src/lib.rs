@@ -18,7 +18,7 @@ pub use events::{Action, Event, Hijack, Node, Which};
 pub use generate::{BUILT_IN, Options, Recipe, generate};
 pub use landmarks::sites;
 pub use links::{FIBRE_M_PER_US, Link, Links, draw};
-pub use nodes::{Behaviour, Client, Endpoint, LastMile, Policy, Relay};
+pub use nodes::{Behaviour, Client, Endpoint, LastMile, Policy, Relay, Town};
 pub use settings::{Infrastructure, Network, Settings};
 pub use table::WorldError;
 pub use world::World;

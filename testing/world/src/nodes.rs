@@ -70,7 +70,9 @@ pub struct Policy {
 #[derive(Debug, Clone, PartialEq)]
 pub struct Client {
     pub name: String,
+    /// The truth.
     pub place: Place,
+    pub town: Town,
     /// An index into the world's endpoints, or `None` for any bureau.
     pub endpoint: Option<usize>,
     pub policy: Policy,
@@ -85,6 +87,29 @@ pub struct Client {
     pub fixed: bool,
     /// Whether the report counts it among the breaking story's clients.
     pub story: bool,
+}
+
+/// Where a client's settings say that she is.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Town {
+    /// Her true place at the start.
+    Right,
+    Wrong(Place),
+}
+
+impl Town {
+    fn read(row: &Row) -> Result<Self, String> {
+        let Some(text) = row.text("town") else { return Ok(Self::Right) };
+        let (lat, lon) = text.split_once(' ').ok_or_else(|| format!("town is `{text}`, and must be `LAT LON`"))?;
+        Row(vec![("lat", lat), ("lon", lon.trim())]).place().map(Self::Wrong)
+    }
+
+    fn cell(self) -> String {
+        match self {
+            Self::Right => String::new(),
+            Self::Wrong(place) => format!("{} {}", place.lat, place.lon),
+        }
+    }
 }
 
 /// What a client's own link does to each packet that it sends or receives.
@@ -203,6 +228,7 @@ impl Client {
         Self {
             name,
             place,
+            town: Town::Right,
             endpoint: Some(endpoint),
             policy,
             max_unproved: None,
@@ -224,6 +250,7 @@ impl Client {
         let usual = Self::new(row.name()?, row.place()?, 0, Policy::read(row)?);
         Ok(Self {
             endpoint,
+            town: Town::read(row)?,
             max_unproved: row.value("max_unproved")?,
             per_minute: row.within("per_minute", 0.0..=1e8)?.unwrap_or(usual.per_minute),
             request_bytes: row.within("request_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.request_bytes),
@@ -240,7 +267,7 @@ impl Client {
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 15] = [
+        let values: [&dyn ToString; 16] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,
@@ -256,6 +283,7 @@ impl Client {
             &self.last_mile.loss,
             &self.fixed,
             if self.story { &true } else { &"" },
+            &self.town.cell(),
         ];
         values.map(ToString::to_string).into()
     }
@@ -263,7 +291,7 @@ impl Client {
 
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
-                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,fixed,story";
+                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,fixed,story,town";
     const REQUIRED: usize = 4;
 }
 

@@ -6,6 +6,7 @@ use alibi_base::Identity;
 use alibi_client::{Bureaus, Event, Offer, Position, Profile, Refusal};
 use alibi_protocol::Contacts;
 use alibi_protocol::service::Reply;
+use alibi_world::Town;
 
 use super::talk::{Reporter, What};
 use crate::stage::scenery::Scenery;
@@ -18,7 +19,7 @@ impl Scenery {
         Reporter {
             client: index,
             key_seed: self.cast.identity(id).seed(),
-            confirmed: (point(client.place), address),
+            confirmed: (point(if let Town::Wrong(town) = client.town { town } else { client.place }), address),
             confirmations: 0,
             address,
             fixed: client.fixed,

@@ -111,6 +111,12 @@ pub enum Action {
         /// For this long a relay's clocks stand still, as in a paused virtual machine.
         stop_ms: f64,
     },
+    /// A client's clocks gain `ms` over `for_s`, as a virtual machine's do to catch up. In no time, that is a leap.
+    Hurry {
+        client: usize,
+        ms: f64,
+        for_s: f64,
+    },
     /// Every node and client is paused at once.
     Freeze {
         for_s: f64,

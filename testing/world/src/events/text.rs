@@ -19,7 +19,7 @@ const ARGUMENTS: &[(&str, &str)] = &[
     ("rate", "factor"),
     ("policy", "never never_twice"),
     ("clock", "step_ms slew_ppm stop_ms"),
-    ("slow_disk", "ms for_s"),
+    ("slow_disk hurry", "ms for_s"),
     ("full_disk freeze", "for_s"),
     ("cut heal", "from one_way"),
 ];
@@ -145,6 +145,7 @@ impl<'a> Names<'a> {
                 slew_ppm: args.within("slew_ppm", -999_999.0..=1e6)?.unwrap_or(0.0),
                 stop_ms: args.within("stop_ms", 0.0..=60_000.0)?.unwrap_or(0.0),
             },
+            "hurry" => Action::Hurry { client: client()?, ms: ms()?, for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
             "freeze" if target == "*" => Action::Freeze { for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
             "freeze" => return Err("`freeze` applies to `*`; `pause` stops one node".into()),
             "kill" => Action::Kill(node()?),
@@ -202,6 +203,7 @@ impl Event {
             Action::Clock { node, step_ms, slew_ppm, stop_ms } => {
                 ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm} stop_ms={stop_ms}"))
             }
+            Action::Hurry { client: index, ms, for_s } => ("hurry", client(index), format!("ms={ms} for_s={for_s}")),
             Action::Freeze { for_s } => ("freeze", "*".into(), format!("for_s={for_s}")),
             Action::Kill(node) => ("kill", name(node), none()),
             Action::Start(node) => ("start", name(node), none()),
