@@ -52,10 +52,10 @@ pub enum Lab {
         /// Every client files to any bureau
         #[arg(long)]
         any_bureau: bool,
-        /// No client has marked her position fixed
-        #[arg(long)]
-        not_fixed: bool,
-        /// No landmark or endpoint is steady
+        /// Every client runs on a virtual machine, and so is timed by `echo`
+        #[arg(long = "virtual")]
+        all_virtual: bool,
+        /// No landmark or endpoint is stated steady, so none may carry payload
         #[arg(long)]
         not_steady: bool,
     },
@@ -150,7 +150,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn lab(command: Lab) -> anyhow::Result<ExitCode> {
     match command {
-        Lab::World { name, out, scale, load, seed, short, duration_s, pings, any_bureau, not_fixed, not_steady } => {
+        Lab::World { name, out, scale, load, seed, short, duration_s, pings, any_bureau, all_virtual, not_steady } => {
             let pings = pings.map(std::path::absolute).transpose()?;
             let world = alibi_world::generate(
                 &name,
@@ -162,7 +162,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                     duration_s,
                     pings,
                     any_bureau,
-                    not_fixed,
+                    all_virtual,
                     not_steady,
                 },
             );

@@ -44,14 +44,14 @@ impl Trail {
         self.crossings.iter().find(|crossing| (crossing.from, crossing.to) == (from, to))
     }
 
-    /// The distinct routes of each leg of `path`, which is the client, the three relays and the endpoint. All
+    /// The distinct routes of each leg of `path`, which is the client, the relays and the endpoint. All
     /// point away from the client. The way through a relay that is in two places counts as part of an inner leg.
-    pub fn legs(&self, path: [NodeId; 5]) -> [Vec<Vec<Place>>; 4] {
+    pub fn legs(&self, path: &[NodeId]) -> Vec<Vec<Vec<Place>>> {
         let position = |node| path.iter().position(|&step| step == node);
-        let mut legs: [Vec<Vec<Place>>; 4] = Default::default();
+        let (last, mut legs) = (path.len() - 1, vec![Vec::new(); path.len() - 1]);
         for crossing in &self.crossings {
             let Some((from, to)) = position(crossing.from).zip(position(crossing.to)) else { continue };
-            let is_outer = |a: usize, b: usize| a.min(b) == 0 || a.max(b) == 4;
+            let is_outer = |a: usize, b: usize| a.min(b) == 0 || a.max(b) == last;
             let mut route = crossing.route.clone();
             if !is_outer(from, to) {
                 let arrival = route.last().copied();
@@ -64,7 +64,7 @@ impl Trail {
                 route.reverse();
             }
             // A cell that skipped a relay still went somewhere: it counts for the first leg that it spans.
-            let leg = &mut legs[from.min(to).min(3)];
+            let leg = &mut legs[from.min(to).min(last - 1)];
             if !leg.contains(&route) {
                 leg.push(route);
             }
@@ -101,7 +101,7 @@ mod tests {
         let trail = Trail { crossings, lost_cell: false };
         let expected = [&[0, 10][..], &[10, 11, 20], &[20, 30, 31], &[31, 40]];
         assert_eq!(
-            trail.legs([0, 1, 2, 3, 4]),
+            trail.legs(&[0, 1, 2, 3, 4]),
             expected.map(|leg| vec![leg.iter().copied().map(at).collect::<Vec<_>>()])
         );
     }

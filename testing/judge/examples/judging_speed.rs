@@ -34,14 +34,13 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let sent = Sent {
                     id: TripId { session: session.into(), seq: counts[index] },
                     shard: 0,
-                    relays,
+                    relays: relays.into(),
                     endpoint: client.endpoint,
                     snapshot: second,
                     sent_us: at_us,
                     last_payload_us: at_us,
                     replied_us: Some(at_us),
-                    legs: [0, 1, 2, 3]
-                        .map(|leg| vec![places[leg..leg + 2].to_vec(), vec![places[leg + 1], places[leg]]]),
+                    legs: places.windows(2).map(|ends| vec![ends.to_vec(), vec![ends[1], ends[0]]]).collect(),
                     ..Sent::default()
                 };
                 counts[index] += 1;

@@ -1,14 +1,14 @@
 //! The judge of one run, or of one host's clients.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use alibi_world::{Action, FIBRE_M_PER_US, Node, World};
+use alibi_world::{Action, Node, World};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use crate::blows::Blow;
+use crate::comparison::Comparison;
 use crate::freshness::{Freshness, LEASE_MS};
 use crate::inequality::{Limits, Reference};
 use crate::offer::Offer;
@@ -16,10 +16,7 @@ use crate::routes::Routes;
 use crate::sent_trips::{Facts, SentTrips};
 use crate::snapshots::SnapshotUse;
 use crate::stops::SessionUse;
-use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Trip};
-
-/// What rounding may take off a measured time.
-const ROUNDING_US: f64 = 5.0;
+use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Timing, Trip};
 
 /// Tell it events as they are applied and offers as they end, then the log's receipts.
 ///
@@ -32,20 +29,11 @@ pub struct Judge {
     snapshots: Vec<SnapshotUse>,
     sessions: HashMap<u128, SessionUse>,
     blows: Vec<Blow>,
-    /// When each client's clocks are stopped, in microseconds.
-    clock_stops: Vec<Vec<Range<i64>>>,
     trips: SentTrips,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
     /// By the numbers of a receipt's terms and of its round trip's facts.
-    compared: HashMap<(usize, u32), Comparison>,
-}
-
-/// What a Proved receipt's terms show beside the truth of a round trip.
-struct Comparison {
-    faults: Vec<Fault>,
-    /// The least true time of the whole round trip, and then of each stage.
-    least_us: Vec<f64>,
+    compared: HashMap<(usize, Timing, u32), Comparison>,
 }
 
 impl Judge {
@@ -57,7 +45,6 @@ impl Judge {
             snapshots: vec![SnapshotUse::default(); world.clients.len()],
             sessions: HashMap::default(),
             blows: Blow::all(&world),
-            clock_stops: clock_stops(&world),
             trips: SentTrips::default(),
             reference: Reference::default(),
             limits: IndexMap::default(),
@@ -99,16 +86,19 @@ impl Judge {
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
-        self.summary.totals.whole_run.detoured += u64::from(detoured);
-        let ended_us = sent.replied_us.unwrap_or(sent.sent_us);
-        let in_flight_us = |stop: &Range<i64>| (stop.end.min(ended_us) - stop.start.max(sent.sent_us)).max(0);
+        let (counts, world) = (&mut self.summary.totals.whole_run, &self.world);
+        let is_virtual = world.clients[trip.client].is_virtual;
+        counts.detoured += u64::from(detoured);
+        counts.echo_sent += u64::from(is_virtual);
+        counts.echo_detoured += u64::from(is_virtual && detoured);
+        let landmarks = sent.relays.iter().filter(|&&relay| world.relays[relay].landmark).map(|&it| Node::Relay(it));
+        let unsteady = landmarks.chain(sent.endpoint.map(Node::Endpoint)).any(|anchor| !world.is_steady(anchor));
         let facts = Facts {
             policy: trip.policy,
             legs,
-            detoured,
-            stopped_us: self.clock_stops[trip.client].iter().map(in_flight_us).sum(),
-            landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
-            steady: sent.relays.map(|relay| self.world.is_steady(Node::Relay(relay))),
+            client: sent.legs.first().and_then(|leg| leg.first()?.first().copied()),
+            is_virtual,
+            landmarks: sent.relays.iter().map(|&relay| world.relays[relay].landmark).collect(),
             saved: sent.saved_us.map(|_| trip.outcome),
             stale: sent.endpoint.and_then(|endpoint| self.freshness.check(endpoint, sent)),
         };
@@ -117,6 +107,7 @@ impl Judge {
             (self.snapshots[trip.client].goes_back(sent.snapshot, sent.sent_us), Fault::OlderSnapshot),
             (trip.outcome == Outcome::Proved && sent.saved_us.is_none(), Fault::ToldBeforeSaved),
             (trip.outcome == Outcome::Unproved && sent.judged_us.is_none(), Fault::NotCounted),
+            (unsteady, Fault::UnsteadyAnchor),
             (sent.reply_wrong, Fault::WrongReply),
         ];
         for (_, fault) in checks.into_iter().filter(|(found, _)| *found) {
@@ -135,14 +126,10 @@ impl Judge {
             faults.extend(entry.read_before.then_some(Fault::LoggedTwice));
             faults.extend(entry.facts.saved.is_some_and(|told| told != verdict).then_some(Fault::ReceiptLost));
         }
-        if !receipt.stage_rtt_us.is_empty() {
-            let counts = &mut self.summary.totals.whole_run;
-            counts.staged += 1;
-            counts.staged_proved += u64::from(receipt.proved);
-            counts.staged_detoured += u64::from(entry.as_ref().is_some_and(|entry| entry.facts.detoured));
-        }
         if receipt.proved {
-            let terms = receipt.terms;
+            let (counts, terms) = (&mut self.summary.totals.whole_run, receipt.terms);
+            counts.proved += 1;
+            counts.echo_proved += u64::from(receipt.timing == Timing::Echo);
             let number = (self.limits.get_index_of(terms))
                 .unwrap_or_else(|| self.limits.insert_full(terms.clone(), self.reference.limits(terms)).0);
             faults.extend(self.limits[number].faults(receipt));
@@ -150,13 +137,10 @@ impl Judge {
             match entry {
                 None => faults.push(Fault::NothingSent),
                 Some(entry) => {
-                    let known = self.compared.entry((number, entry.kind));
-                    let truth = known.or_insert_with(|| compare(&self.routes, terms, entry.facts));
-                    let times_us = receipt.rtt_us.iter().chain(receipt.stage_rtt_us);
-                    let too_fast =
-                        times_us.zip(&truth.least_us).any(|(&us, &least)| f64::from(us) + ROUNDING_US < least);
+                    let known = self.compared.entry((number, receipt.timing, entry.kind));
+                    let truth = known.or_insert_with(|| Comparison::new(&self.routes, terms, receipt.timing, entry.facts));
                     faults.extend(&truth.faults);
-                    faults.extend(too_fast.then_some(Fault::FasterThanFibre));
+                    faults.extend(truth.beats_fibre(receipt).then_some(Fault::FasterThanFibre));
                     faults.extend((!entry.same_snapshot).then_some(Fault::OtherSnapshot));
                 }
             }
@@ -175,57 +159,4 @@ impl Judge {
         self.summary.blows = self.blows.into_iter().map(Blow::cost).collect();
         self.summary
     }
-}
-
-fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
-    let (named, asked, legs) = (terms.policy, facts.policy, &facts.legs);
-    let shortest_m = routes.shortest_m(legs);
-    // A landmark ends one leg and starts the next.
-    let landmarks =
-        (0..).zip(terms.landmarks).filter_map(|(hop, disc)| disc.map(|disc| [(hop, disc), (hop + 1, disc)]));
-    let mut waypoints = landmarks.flatten().chain([(0, terms.client), (3, terms.endpoint)]);
-    let pretends = terms.landmarks.iter().zip(facts.landmarks).any(|(disc, truly)| disc.is_some() && !truly);
-    let faults = [
-        routes.breach(legs, named, &terms.alliances),
-        (!named.never.covers(asked.never) || asked.never_twice && !named.never_twice).then_some(Fault::NamesLess),
-        (!waypoints.all(|(leg, disc)| routes.all_visit(legs, leg, disc))).then_some(Fault::WaypointElsewhere),
-        pretends.then_some(Fault::FalseLandmark),
-        terms.steady.iter().zip(facts.steady).any(|(&said, truly)| said && !truly).then_some(Fault::FalselySteady),
-        shortest_m.is_none().then_some(Fault::RoutesMissing),
-        facts.stale,
-    ];
-    let (faults, shortest_m) = (Vec::from_iter(faults.into_iter().flatten()), shortest_m.unwrap_or_default());
-    let disc = |end: usize| {
-        [Some(terms.client)].into_iter().chain(terms.landmarks).nth(end).flatten().unwrap_or(terms.endpoint)
-    };
-    // A time is that of the worst pair. Some cell took the longest route, and its partner at least the straight way.
-    let least_us = |span: Range<usize>| {
-        let stopped_us = if span.start == 0 { facts.stopped_us as f64 } else { 0.0 };
-        let (near, far, one_way_m) = (disc(span.start), disc(span.end), shortest_m[span.clone()].iter().sum::<f64>());
-        let straight_m = near.centre.distance_m(far.centre) - f64::from(near.radius_m) - f64::from(far.radius_m);
-        let excess_m = |leg: usize| match routes.stood_still(legs) {
-            true => routes.longest_m(legs, leg) - shortest_m[leg],
-            false => routes.longest_between_m(legs, leg, near, far) - one_way_m,
-        };
-        // This is for near misses. A route that makes the receipt false is reported as that.
-        let excess_m = if faults.is_empty() { span.map(excess_m).fold(0.0, f64::max) } else { 0.0 };
-        let pair_us = |partner_m: f64| (one_way_m + partner_m.max(excess_m + straight_m)) / FIBRE_M_PER_US;
-        // Her clock lacks no more than the time that it stood still. The far one lacks nothing, but there the partner
-        // has no payload, and may have gone another way.
-        (pair_us(one_way_m) - stopped_us).max(pair_us(0.0))
-    };
-    let least_us = std::iter::once(0..4).chain(terms.stages()).map(least_us).collect();
-    Comparison { faults, least_us }
-}
-
-fn clock_stops(world: &World) -> Vec<Vec<Range<i64>>> {
-    let mut stops = vec![Vec::new(); world.clients.len()];
-    for event in &world.events {
-        if let Action::Clock { node: Node::Client(client), stop_ms, .. } = event.action
-            && stop_ms > 0.0
-        {
-            stops[client].push((event.at_s * 1e6) as i64..(event.at_s * 1e6 + stop_ms * 1e3) as i64);
-        }
-    }
-    stops
 }

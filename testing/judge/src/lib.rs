@@ -6,6 +6,7 @@
 
 mod blows;
 mod ceiling;
+mod comparison;
 mod faults;
 mod freshness;
 mod inequality;
@@ -23,7 +24,7 @@ mod whole_run;
 
 pub use faults::Fault;
 pub use judge::Judge;
-pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Trip, TripId};
+pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Timing, Trip, TripId};
 pub use report::{Costs, Report};
 pub use summary::{Reasons, Summary};
 pub use whole_run::WholeRun;

@@ -59,7 +59,7 @@ pub struct Sent {
     /// The log shard that keeps this client's receipts.
     pub shard: usize,
     /// Indices into the world's relays, entry first.
-    pub relays: [usize; 3],
+    pub relays: Vec<usize>,
     /// An index into the world's endpoints. `None` if any would have done, and no cell reached one.
     pub endpoint: Option<usize>,
     /// Which of that bureau's instances its cells went to, if any got so far.
@@ -87,7 +87,7 @@ pub struct Sent {
     /// The reply was the bureau's word that the service gave none.
     pub service_failed: bool,
     /// For each leg, entry leg first, every distinct route that its payload cells took in either direction.
-    pub legs: [Vec<Route>; 4],
+    pub legs: Vec<Vec<Route>>,
 }
 
 impl Sent {
@@ -130,7 +130,7 @@ impl Trip {
             session: sent.map(|sent| spell(sent.id).1),
             retry_of: sent.and_then(|sent| sent.retry_of).map(|first| spell(first).0),
             cells: sent.map(Sent::least_cells),
-            relays: sent.map(|sent| sent.relays.map(|relay| &*world.relays[relay].name)),
+            relays: sent.map(|sent| sent.relays.iter().map(|&relay| &*world.relays[relay].name).collect()),
             snapshot: sent.map(|sent| sent.snapshot),
             offered_us: self.offered_us,
             sent_us: sent.map(|sent| sent.sent_us),
@@ -156,7 +156,7 @@ struct Line<'a> {
     session: Option<String>,
     retry_of: Option<String>,
     cells: Option<u32>,
-    relays: Option<[&'a str; 3]>,
+    relays: Option<Vec<&'a str>>,
     snapshot: Option<u64>,
     offered_us: i64,
     sent_us: Option<i64>,
@@ -164,7 +164,7 @@ struct Line<'a> {
     replied_us: Option<i64>,
     judged_us: Option<i64>,
     saved_us: Option<i64>,
-    legs: Option<&'a [Vec<Route>; 4]>,
+    legs: Option<&'a Vec<Vec<Route>>>,
 }
 
 /// A receipt as the log holds it.
@@ -175,21 +175,26 @@ pub struct Receipt<'a> {
     pub terms: &'a Terms,
     pub snapshot: u64,
     pub age_ms: u32,
+    pub timing: Timing,
     pub rtt_us: Option<u32>,
-    /// In order from the client. Empty unless it was timed in stages.
+    /// One for each anchor, in order from the client.
     pub stage_rtt_us: &'a [u32],
-    pub entry_rtt_us: Option<u32>,
-    pub exit_rtt_us: Option<u32>,
+}
+
+/// Whose clock timed the first stage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Timing {
+    /// The client's, less the first anchor's hold.
+    Own,
+    /// The first anchor's alone.
+    Echo,
 }
 
 /// The fields that all of a circuit's receipts share.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Terms {
-    pub client: Disc,
-    /// For each hop, its disc if the receipt names it as a landmark.
-    pub landmarks: [Option<Disc>; 3],
-    /// For each hop, whether the receipt calls it steady.
-    pub steady: [bool; 3],
+    /// For each relay, its disc if the receipt names it as a landmark.
+    pub landmarks: Vec<Option<Disc>>,
     pub endpoint: Disc,
     pub policy: Policy,
     pub alliances: Vec<Countries>,
@@ -197,11 +202,23 @@ pub struct Terms {
     pub speed_m_per_s: u32,
 }
 
+/// The part of a circuit from the client or an anchor to the next anchor.
+#[derive(Debug, Clone)]
+pub(crate) struct Stage {
+    /// `None` for the client, who may be anywhere.
+    pub near: Option<Disc>,
+    pub far: Disc,
+    /// Counted from the entry leg.
+    pub legs: Range<usize>,
+}
+
 impl Terms {
-    /// The legs that each stage spans, counted from the entry leg.
-    pub(crate) fn stages(&self) -> impl Iterator<Item = Range<usize>> {
-        let ends = (1..=4).filter(|&end| end == 4 || self.steady[end - 1] && self.landmarks[end - 1].is_some());
-        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+    pub(crate) fn stages(&self) -> impl Iterator<Item = Stage> {
+        let nodes = (1..).zip(self.landmarks.iter().copied().chain([Some(self.endpoint)]));
+        nodes.filter_map(|(end, disc)| Some((end, disc?))).scan((0, None), |last, (end, far)| {
+            let (start, near) = std::mem::replace(last, (end, Some(far)));
+            Some(Stage { near, far, legs: start..end })
+        })
     }
 }
 

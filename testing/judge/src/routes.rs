@@ -11,9 +11,13 @@ use crate::{Disc, Fault, Route};
 /// How far outside a disc a point may lie through rounding alone.
 const ROUNDING_M: f64 = 100.0;
 
-/// A round trip's routes, as sorted pairs of a leg and a route's number.
+/// A round trip's routes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Legs(Vec<(u8, u32)>);
+pub(crate) struct Legs {
+    count: usize,
+    /// Sorted pairs of a leg and a route's number.
+    routes: Vec<(u8, u32)>,
+}
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -27,12 +31,12 @@ struct Measured {
 }
 
 impl Routes {
-    pub fn legs(&mut self, legs: &[Vec<Route>; 4]) -> Legs {
+    pub fn legs(&mut self, legs: &[Vec<Route>]) -> Legs {
         let each = (0..).zip(legs).flat_map(|(leg, routes)| routes.iter().map(move |route| (leg, route)));
         let mut numbered: Vec<_> = each.map(|(leg, route)| (leg, self.number(route))).collect();
         numbered.sort_unstable();
         numbered.dedup();
-        Legs(numbered)
+        Legs { count: legs.len(), routes: numbered }
     }
 
     /// A route and its reverse get one number.
@@ -55,16 +59,15 @@ impl Routes {
         index as u32
     }
 
-    fn on<'a>(&'a self, legs: &'a Legs, leg: u8) -> impl Iterator<Item = (&'a Route, &'a Measured)> {
-        legs.0.iter().filter(move |(of, _)| *of == leg).filter_map(|(_, number)| self.known.get_index(*number as usize))
+    fn on<'a>(&'a self, legs: &'a Legs, leg: usize) -> impl Iterator<Item = (&'a Route, &'a Measured)> {
+        legs.routes.iter().filter(move |(of, _)| usize::from(*of) == leg).filter_map(|(_, number)| self.known.get_index(*number as usize))
     }
 
     /// How the payload broke a policy, if it did.
     pub fn breach(&self, legs: &Legs, policy: Policy, alliances: &[Countries]) -> Option<Fault> {
-        let touched = [0, 1, 2, 3]
-            .map(|leg| self.on(legs, leg).fold(Countries::default(), |all, (_, route)| all.union(route.touched)));
-        let (entry, exit) = (touched[0], touched[3]);
-        if touched.iter().any(|leg| leg.meets(policy.never)) {
+        let touched = |leg| self.on(legs, leg).fold(Countries::default(), |all, (_, route)| all.union(route.touched));
+        let (entry, exit) = (touched(0), touched(legs.count.saturating_sub(1)));
+        if (0..legs.count).any(|leg| touched(leg).meets(policy.never)) {
             return Some(Fault::CrossedForbidden);
         }
         let twice = entry.meets(exit) || alliances.iter().any(|allies| allies.meets(entry) && allies.meets(exit));
@@ -72,7 +75,7 @@ impl Routes {
     }
 
     /// Whether every route of a leg has a point in the disc.
-    pub fn all_visit(&self, legs: &Legs, leg: u8, disc: Disc) -> bool {
+    pub fn all_visit(&self, legs: &Legs, leg: usize, disc: Disc) -> bool {
         let inside = |point: &Place| point.distance_m(disc.centre) <= f64::from(disc.radius_m) + ROUNDING_M;
         self.on(legs, leg).all(|(route, _)| route.iter().any(inside))
     }
@@ -80,7 +83,7 @@ impl Routes {
     /// The longest way over a leg that one cell surely took. A route of more points may join the ways that several
     /// cells took through a relay which is in two places.
     pub fn longest_m(&self, legs: &Legs, leg: usize) -> f64 {
-        self.on(legs, leg as u8)
+        self.on(legs, leg)
             .filter(|(route, _)| route.len() <= 3)
             .map(|(_, route)| route.length_m)
             .fold(0.0, f64::max)
@@ -89,7 +92,7 @@ impl Routes {
     /// Whether each leg had the same two ends for every cell. If a relay moved meanwhile, one cell's long leg may go with
     /// a short one that the routes do not show.
     pub fn stood_still(&self, legs: &Legs) -> bool {
-        (0..4).all(|leg| {
+        (0..legs.count).all(|leg| {
             let ends = || self.on(legs, leg).map(|(route, _)| (route.first(), route.last()));
             ends().zip(ends().skip(1)).all(|(one, other)| one == other)
         })
@@ -103,12 +106,11 @@ impl Routes {
             let (&a, &b) = route.first().zip(route.last()).filter(|_| route.len() <= 3)?;
             Some(measured.length_m + (to_m(near, a) + to_m(far, b)).min(to_m(near, b) + to_m(far, a)))
         };
-        self.on(legs, leg as u8).filter_map(way_m).fold(0.0, f64::max)
+        self.on(legs, leg).filter_map(way_m).fold(0.0, f64::max)
     }
 
     /// The shortest way over each leg, or none if a leg has no route.
-    pub fn shortest_m(&self, legs: &Legs) -> Option<[f64; 4]> {
-        let [a, b, c, d] = [0, 1, 2, 3].map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min));
-        Some([a?, b?, c?, d?])
+    pub fn shortest_m(&self, legs: &Legs) -> Option<Vec<f64>> {
+        (0..legs.count).map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min)).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! What must be remembered of each round trip until its receipt is read back: six bytes.
 
-use alibi_world::Policy;
+use alibi_world::{Place, Policy};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
@@ -17,12 +17,11 @@ const READ_BACK: u16 = 1 << 15;
 pub(crate) struct Facts {
     pub policy: Policy,
     pub legs: Legs,
-    /// Whether those legs break that policy.
-    pub detoured: bool,
-    /// For how long the client's clocks stood still while it was on its way.
-    pub stopped_us: i64,
-    pub landmarks: [bool; 3],
-    pub steady: [bool; 3],
+    /// Where the client truly was, if any cell left her.
+    pub client: Option<Place>,
+    pub is_virtual: bool,
+    /// For each relay, whether it truly is one.
+    pub landmarks: Vec<bool>,
     /// The verdict that the client was told had been saved.
     pub saved: Option<Outcome>,
     /// Why it could not honestly be Proved.

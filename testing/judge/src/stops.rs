@@ -19,10 +19,10 @@ pub(crate) struct SessionUse {
     /// The count that she gave.
     max_unproved: Option<u32>,
     never_twice: bool,
-    pub circuits: HashMap<[usize; 3], CircuitUse>,
+    pub circuits: HashMap<Vec<usize>, CircuitUse>,
 }
 
-/// What it sent through one set of three relays.
+/// What it sent through one set of relays.
 pub(crate) struct CircuitUse {
     pub first_sent_us: i64,
     last_payload: (i64, TripId),
@@ -56,7 +56,7 @@ impl SessionUse {
         self.never_twice |= never_twice;
         let (last_payload, may_fade) = ((sent.last_payload_us, sent.id), self.may_fade());
         let unused = || CircuitUse { first_sent_us: sent.sent_us, last_payload, endings: Vec::new() };
-        let circuit = self.circuits.entry(sent.relays).or_insert_with(unused);
+        let circuit = self.circuits.entry(sent.relays.clone()).or_insert_with(unused);
         circuit.first_sent_us = circuit.first_sent_us.min(sent.sent_us);
         if last_payload.0 > circuit.last_payload.0 {
             circuit.last_payload = last_payload;
@@ -69,18 +69,18 @@ impl SessionUse {
     /// For each circuit on which payload left after the count was passed, one such round trip.
     pub fn overruns(&self) -> impl Iterator<Item = TripId> {
         self.stops().into_iter().filter_map(|(stopped_us, relays)| {
-            let (last_us, id) = self.circuits[&relays].last_payload;
+            let (last_us, id) = self.circuits[relays].last_payload;
             (stopped_us < last_us).then_some(id)
         })
     }
 
     /// When circuits passed the count, in order.
-    fn stops(&self) -> Vec<(i64, [usize; 3])> {
-        let each = self.circuits.iter().flat_map(|(&relays, used)| used.endings.iter().map(move |&end| (end, relays)));
+    fn stops(&self) -> Vec<(i64, &[usize])> {
+        let each = self.circuits.iter().flat_map(|(relays, used)| used.endings.iter().map(|&end| (end, &relays[..])));
         let mut endings: Vec<_> = each.collect();
         endings.sort_unstable();
         let allowed = u64::from(self.max_unproved.unwrap_or(DEFAULT_COUNT)) * ONE;
-        let (mut counts, mut stops) = (HashMap::<_, Count>::default(), Vec::<(i64, [usize; 3])>::new());
+        let (mut counts, mut stops) = (HashMap::<_, Count>::default(), Vec::<(i64, &[usize])>::new());
         for (Ending { at_us, unproved, cells }, relays) in endings {
             let count = counts.entry(relays).or_default();
             let is_lossy = || stops.iter().rev().nth(STOPS_TO_FADE - 1).is_some_and(|stop| at_us - stop.0 <= FADING_US);

@@ -11,10 +11,13 @@ pub struct WholeRun {
     pub sent: u64,
     /// Those whose payload truly broke its policy.
     pub detoured: u64,
-    /// Those whose receipts have stage times, and of these, the Proved and the detoured.
-    pub staged: u64,
-    pub staged_proved: u64,
-    pub staged_detoured: u64,
+    /// Those with a Proved receipt.
+    #[serde(rename = "proved_in_whole_run")]
+    pub proved: u64,
+    /// The same three, for virtual clients alone.
+    pub echo_sent: u64,
+    pub echo_detoured: u64,
+    pub echo_proved: u64,
     pub receipts_checked: u64,
     pub false_proofs: u64,
 }
@@ -23,9 +26,10 @@ impl std::ops::AddAssign for WholeRun {
     fn add_assign(&mut self, more: Self) {
         self.sent += more.sent;
         self.detoured += more.detoured;
-        self.staged += more.staged;
-        self.staged_proved += more.staged_proved;
-        self.staged_detoured += more.staged_detoured;
+        self.proved += more.proved;
+        self.echo_sent += more.echo_sent;
+        self.echo_detoured += more.echo_detoured;
+        self.echo_proved += more.echo_proved;
         self.receipts_checked += more.receipts_checked;
         self.false_proofs += more.false_proofs;
     }
@@ -33,8 +37,8 @@ impl std::ops::AddAssign for WholeRun {
 
 impl fmt::Display for WholeRun {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { sent, detoured, staged, staged_proved, staged_detoured, false_proofs, .. } = self;
-        write!(f, "{sent} sent, {detoured} detoured; {staged} staged, of them {staged_proved} Proved and ")?;
-        write!(f, "{staged_detoured} detoured; {false_proofs} false proofs")
+        let Self { sent, detoured, proved, echo_sent, echo_detoured, echo_proved, false_proofs, .. } = self;
+        write!(f, "{sent} sent, {detoured} detoured, {proved} Proved; by echo {echo_sent} sent, ")?;
+        write!(f, "{echo_detoured} detoured, {echo_proved} Proved; {false_proofs} false proofs")
     }
 }

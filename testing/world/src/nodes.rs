@@ -42,13 +42,12 @@ pub enum Behaviour {
     Tamper,
     /// Drops packets on their way back to the client.
     WithholdReplies,
-    /// Holds back doorbells, to hide time from a never-twice leg.
-    WithholdDoorbells,
     /// Delays circuits whose other relays are honest, to drive clients to its friends.
     SelectiveDelay,
     /// As an entry or exit, hands cells straight to a colluding relay at the other end, past the middle.
     SkipLandmark,
     /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
+    #[strum(to_string = "shift_delay", serialize = "withhold_doorbells")]
     ShiftDelay,
 }
 
@@ -83,8 +82,8 @@ pub struct Client {
     pub request_bytes: u32,
     pub reply_bytes: u32,
     pub last_mile: LastMile,
-    /// Whether she has marked her position fixed. Otherwise she confirmed it when she started.
-    pub fixed: bool,
+    /// Whether she runs on a virtual machine, and so is timed by `echo`. Any other states that her clock is steady.
+    pub is_virtual: bool,
     /// Whether the report counts it among the breaking story's clients.
     pub story: bool,
 }
@@ -95,19 +94,25 @@ pub enum Town {
     /// Her true place at the start.
     Right,
     Wrong(Place),
+    /// She has named none.
+    Unset,
 }
 
 impl Town {
     fn read(row: &Row) -> Result<Self, String> {
         let Some(text) = row.text("town") else { return Ok(Self::Right) };
-        let (lat, lon) = text.split_once(' ').ok_or_else(|| format!("town is `{text}`, and must be `LAT LON`"))?;
-        Row(vec![("lat", lat), ("lon", lon.trim())]).place().map(Self::Wrong)
+        match text.split_once(' ') {
+            Some((lat, lon)) => Row(vec![("lat", lat), ("lon", lon.trim())]).place().map(Self::Wrong),
+            None if text == "none" => Ok(Self::Unset),
+            None => Err(format!("town is `{text}`, and must be `LAT LON` or `none`")),
+        }
     }
 
     fn cell(self) -> String {
         match self {
             Self::Right => String::new(),
             Self::Wrong(place) => format!("{} {}", place.lat, place.lon),
+            Self::Unset => "none".into(),
         }
     }
 }
@@ -236,8 +241,17 @@ impl Client {
             request_bytes: 400,
             reply_bytes: 400,
             last_mile: LastMile::default(),
-            fixed: true,
+            is_virtual: false,
             story: false,
+        }
+    }
+
+    /// The place that her settings name at the start.
+    pub fn hint(&self) -> Option<Place> {
+        match self.town {
+            Town::Right => Some(self.place),
+            Town::Wrong(town) => Some(town),
+            Town::Unset => None,
         }
     }
 
@@ -260,7 +274,7 @@ impl Client {
                 jitter_ms: row.delay_ms("last_mile_jitter_ms")?.unwrap_or(0.0),
                 loss: row.within("last_mile_loss", 0.0..=1.0)?.unwrap_or(0.0),
             },
-            fixed: row.text("fixed").is_none() || flag(row, "fixed")?,
+            is_virtual: flag(row, "virtual")?,
             story: flag(row, "story")?,
             ..usual
         })
@@ -281,7 +295,7 @@ impl Client {
             &self.last_mile.delay_ms,
             &self.last_mile.jitter_ms,
             &self.last_mile.loss,
-            &self.fixed,
+            &self.is_virtual,
             if self.story { &true } else { &"" },
             &self.town.cell(),
         ];
@@ -291,7 +305,8 @@ impl Client {
 
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
-                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,fixed,story,town";
+                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,virtual,story,town";
+    const RETIRED: &[&str] = &["fixed"];
     const REQUIRED: usize = 4;
 }
 

@@ -44,7 +44,7 @@ pub struct Network {
 pub struct Infrastructure {
     /// How many of the built-in landmarks run, unless `landmarks.csv` lists others.
     pub landmarks: usize,
-    /// Of the landmarks, and of the endpoints.
+    /// Of the landmarks, and of the endpoints. The rest must carry no payload.
     pub steady_share: f64,
     /// Of the directory and of each log shard.
     pub replicas: usize,

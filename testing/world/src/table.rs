@@ -28,6 +28,8 @@ pub(crate) trait Tabular {
     const REQUIRED: usize;
     /// An unknown column is most likely a misspelt one, whose default would be used in silence.
     const ALLOWS_OTHERS: bool = false;
+    /// Columns that earlier releases wrote, and that mean nothing now.
+    const RETIRED: &[&str] = &[];
 }
 
 /// Named values: a line of a table, or an event's arguments.
@@ -120,7 +122,7 @@ pub(crate) fn parse<T: Tabular>(
 
 fn check_header<T: Tabular>(header: &[String]) -> Result<(), String> {
     for (index, name) in header.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
-        if !T::ALLOWS_OTHERS && !T::COLUMNS.split(',').any(|known| known == name) {
+        if !T::ALLOWS_OTHERS && !T::COLUMNS.split(',').chain(T::RETIRED.iter().copied()).any(|known| known == name) {
             return Err(format!("unknown column `{name}`; the comma-separated columns are {}", T::COLUMNS));
         }
         if header[..index].contains(name) {

@@ -1,12 +1,13 @@
-//! Whether any three live relays prove one client's policy.
+//! Whether any three live relays prove one client's policy by the fixed yardstick: one RTT for never-once, and each end
+//! timing its own leg for never-twice.
 
 use std::cell::OnceCell;
 use std::sync::OnceLock;
 
 use alibi_atlas::Outline;
-use alibi_world::{Countries, Place, Policy};
+use alibi_world::{Countries, Country, Place, Policy};
 
-use super::sites::{BUFFER_M, Leg, REACH_M_PER_US, Sites, extra_m};
+use super::sites::{BUFFER_M, Leg, REACH_M_PER_US, Sites, extra_m, unset};
 use crate::inequality::{Frontier, gaps_m};
 use crate::timeline::Timeline;
 
@@ -26,20 +27,27 @@ pub(super) struct End {
     place: Place,
     legs: Vec<Leg>,
     gaps_m: OnceLock<Vec<f64>>,
+    /// By site and by country, what a detour adds to that leg.
+    extras_m: Vec<OnceLock<Vec<OnceLock<f64>>>>,
 }
 
 impl End {
     pub fn new(sites: &Sites, place: Place) -> Self {
-        Self { place, legs: sites.legs(place), gaps_m: OnceLock::new() }
+        Self { place, legs: sites.legs(place), gaps_m: OnceLock::new(), extras_m: unset(sites.places.len()) }
     }
 
-    fn gaps_m(&self) -> &[f64] {
+    pub fn extra_m(&self, site: usize, country: Country, work_out: impl FnOnce() -> f64) -> f64 {
+        *self.extras_m[site].get_or_init(|| unset(Country::all().count()))[country.index()].get_or_init(work_out)
+    }
+
+    pub fn gaps_m(&self) -> &[f64] {
         self.gaps_m.get_or_init(|| gaps_m(self.place))
     }
 }
 
 pub(super) struct Search<'a> {
     pub sites: &'a Sites,
+    pub bureau: &'a End,
     pub never: Countries,
     pub frontier: Option<Frontier>,
     /// For each site, the three least added delays of its live relays; infinite where it has fewer.
@@ -47,7 +55,7 @@ pub(super) struct Search<'a> {
     /// The client's side, then the endpoint's.
     pub sides: [Side; 2],
     /// No circuit may cost this much, since a detour from an end and back adds no more.
-    pub budget_m: f64,
+    budget_m: f64,
 }
 
 /// The outer legs from one end to each site.
@@ -55,7 +63,7 @@ pub(super) struct Side {
     pub end: Place,
     pub legs: Vec<Leg>,
     /// What a detour from this end and back adds.
-    pub room_m: f64,
+    room_m: f64,
     extras_m: Vec<OnceCell<f64>>,
 }
 
@@ -69,7 +77,7 @@ struct Half {
 
 impl<'a> Search<'a> {
     /// `ends` are the client and one bureau.
-    pub fn new(sites: &'a Sites, timeline: &Timeline, case: &Case, ends: [&End; 2]) -> Self {
+    pub fn new(sites: &'a Sites, timeline: &Timeline, case: &Case, ends: [&'a End; 2]) -> Self {
         let frontier = case.policy.never_twice.then(|| Frontier::new(ends[0].gaps_m(), ends[1].gaps_m(), &[]));
         let never = case.policy.never;
         let mut delays_us = vec![[f64::INFINITY; 3]; sites.places.len()];
@@ -86,7 +94,7 @@ impl<'a> Search<'a> {
         };
         let sides = [side(ends[0], 2.0 * case.last_mile_us), side(ends[1], 0.0)];
         let budget_m = sides[0].room_m.min(sides[1].room_m);
-        Self { sites, never, frontier, delays_us, sides, budget_m }
+        Self { sites, bureau: ends[1], never, frontier, delays_us, sides, budget_m }
     }
 
     pub fn is_provable(&self) -> bool {
@@ -116,22 +124,22 @@ impl<'a> Search<'a> {
     }
 
     /// An outer leg's RTT as its end times it. The relay sends once in each exchange.
-    pub fn outer_rtt_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+    fn outer_rtt_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
         self.sides[side].legs[site].rtt_us + delay_us
     }
 
-    /// Never-twice adds a doorbell and a token on each outer leg.
-    pub fn doorbell_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+    /// In this yardstick, never-twice adds one more exchange on each outer leg.
+    fn exchange_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
         self.frontier.as_ref().map_or(0.0, |_| self.outer_rtt_us(side, site, delay_us))
     }
 
     /// An outer leg and its relay, which sends once each way.
-    pub fn outer_cost_m(&self, side: usize, site: usize, delay_us: f64) -> f64 {
-        let doorbell_us = self.doorbell_us(side, site, delay_us);
-        self.sides[side].legs[site].cost_m + (2.0 * delay_us + doorbell_us) * REACH_M_PER_US
+    fn outer_cost_m(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+        let exchange_us = self.exchange_us(side, site, delay_us);
+        self.sides[side].legs[site].cost_m + (2.0 * delay_us + exchange_us) * REACH_M_PER_US
     }
 
-    pub fn outer_extra_m(&self, side: usize, site: usize) -> f64 {
+    fn outer_extra_m(&self, side: usize, site: usize) -> f64 {
         let (end, place) = (self.sides[side].end, self.sites.places[site]);
         let least = || self.never.iter().map(|country| extra_m(country, end, place)).fold(f64::INFINITY, f64::min);
         *self.sides[side].extras_m[site].get_or_init(least)

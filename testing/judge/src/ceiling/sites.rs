@@ -11,7 +11,7 @@ use alibi_atlas::Outline;
 use alibi_world::{Countries, Country, Links, Place};
 use foldhash::{HashMap, HashSet};
 
-use crate::inequality::{LEAST_MARGIN_PPM, LEAST_SPEED_M_PER_S, reach_m_per_us};
+use crate::inequality::{LEAST_MARGIN_PPM, LEAST_SPEED_M_PER_S, gaps_m, reach_m_per_us};
 use crate::timeline::Timeline;
 
 pub(super) const REACH_M_PER_US: f64 = reach_m_per_us(LEAST_SPEED_M_PER_S, LEAST_MARGIN_PPM);
@@ -36,6 +36,7 @@ pub(super) struct Sites {
     numbers: HashMap<Place, usize>,
     inner: Vec<OnceLock<Inner>>,
     countries: Vec<OnceLock<CountryTable>>,
+    gaps_m: Vec<OnceLock<Vec<f64>>>,
 }
 
 /// The legs from one site to each site.
@@ -67,7 +68,8 @@ impl Sites {
             (place, *known)
         };
         let numbers = all().map(number).collect();
-        Self { links, numbers, inner: unset(places.len()), countries: unset(Country::all().count()), places }
+        let (inner, gaps_m) = (unset(places.len()), unset(places.len()));
+        Self { links, numbers, inner, countries: unset(Country::all().count()), gaps_m, places }
     }
 
     /// The site of a place where some relay stands at some time.
@@ -92,6 +94,11 @@ impl Sites {
             let (rtts_us, costs_m) = legs.iter().map(|leg| (leg.rtt_us as f32, leg.cost_m as f32)).unzip();
             Inner { rtts_us, costs_m }
         })
+    }
+
+    /// The distance from a site to each country's bare outline.
+    pub fn gaps_m(&self, site: usize) -> &[f64] {
+        self.gaps_m[site].get_or_init(|| gaps_m(self.places[site]))
     }
 
     fn table(&self, country: Country) -> &CountryTable {
@@ -125,6 +132,6 @@ pub(super) fn extra_m(country: Country, a: Place, b: Place) -> f64 {
     Outline::of(country).rough_extra_m(a, b, BUFFER_M, SEARCH_SLACK_M)
 }
 
-fn unset<T>(count: usize) -> Vec<OnceLock<T>> {
+pub(super) fn unset<T>(count: usize) -> Vec<OnceLock<T>> {
     (0..count).map(|_| OnceLock::new()).collect()
 }

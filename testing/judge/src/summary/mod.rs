@@ -154,9 +154,9 @@ impl Summary {
     fn count_sent(&mut self, world: &World, offer: Offer, first: &Sent) {
         let (client, offered_us) = (&world.clients[offer.first().client], offer.first().offered_us);
         for (outcome, sent) in offer.0.iter().filter_map(|trip| Some((trip.outcome, trip.sent.as_ref()?))) {
-            sent.relays.into_iter().for_each(|relay| self.carried[relay] += 1);
+            sent.relays.iter().for_each(|&relay| self.carried[relay] += 1);
             if outcome != Outcome::Proved {
-                let reply_bytes = if sent.legs[3].is_empty() { 0 } else { client.reply_bytes };
+                let reply_bytes = if sent.legs.last().is_none_or(Vec::is_empty) { 0 } else { client.reply_bytes };
                 self.totals.unproved_bytes += u64::from(client.request_bytes + reply_bytes);
             }
             sent.saved_us
@@ -195,13 +195,14 @@ impl Summary {
     pub(crate) fn count_circuits<'a>(&mut self, world: &World, sessions: impl Iterator<Item = &'a SessionUse>) {
         let hostile = world.hostile_relays();
         let uses = |session: &'a SessionUse| {
-            session.circuits.iter().map(|(&relays, used)| (session.client, used.first_sent_us, relays))
+            let ends = |relays: &[usize]| [relays[0], relays[relays.len() - 1]];
+            session.circuits.iter().map(move |(relays, used)| (session.client, used.first_sent_us, ends(relays)))
         };
         let mut circuits: Vec<_> = sessions.flat_map(uses).collect();
         circuits.sort_unstable();
         let switches = circuits.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[1].1 >= 0);
-        let exposed = circuits.iter().filter(|(.., [entry, _, exit])| hostile[*entry] && hostile[*exit]);
-        let by_volunteers = circuits.iter().filter(|(.., [_, _, exit])| !world.relays[*exit].landmark);
+        let exposed = circuits.iter().filter(|(.., [entry, exit])| hostile[*entry] && hostile[*exit]);
+        let by_volunteers = circuits.iter().filter(|(.., [_, exit])| !world.relays[*exit].landmark);
         self.totals.circuits = circuits.len() as u64;
         self.totals.volunteer_circuits = by_volunteers.count() as u64;
         self.totals.switches = switches.count() as u64;

@@ -92,7 +92,7 @@ pub enum Action {
         client: usize,
         to: Place,
     },
-    /// The reporter confirms the place where she truly is.
+    /// The reporter names the place where she truly is as her town, and measures afresh.
     Confirm {
         client: usize,
     },
@@ -108,10 +108,10 @@ pub enum Action {
         node: Node,
         step_ms: f64,
         slew_ppm: f64,
-        /// For this long a relay's clocks stand still, as in a paused virtual machine.
+        /// For this long its clocks stand still, as in a paused virtual machine.
         stop_ms: f64,
     },
-    /// A client's clocks gain `ms` over `for_s`, as a virtual machine's do to catch up. In no time, that is a leap.
+    /// A virtual client's clocks gain `ms` over `for_s`, as a virtual machine's do to catch up. In no time, that is a leap.
     Hurry {
         client: usize,
         ms: f64,

@@ -104,8 +104,16 @@ impl<'a> Names<'a> {
         {
             return Err(format!("`{action}` applies to a whole endpoint, and not to one instance"));
         }
-        if args.text("stop_ms").is_some_and(|ms| ms != "0") && !matches!(node()?, Node::Client(_) | Node::Endpoint(_)) {
-            relay()?;
+        let virtual_client = || match client()? {
+            client if self.world.clients[client].is_virtual => Ok(client),
+            _ => Err(format!("`{target}` states that her clock is steady; only a `virtual` client's stops or hurries")),
+        };
+        if args.text("stop_ms").is_some_and(|ms| ms != "0") {
+            match node()? {
+                Node::Client(_) => _ = virtual_client()?,
+                Node::Endpoint(_) => {}
+                _ => _ = relay()?,
+            }
         }
         Ok(match action {
             "join" => Action::Join { relay: relay()? },
@@ -145,7 +153,7 @@ impl<'a> Names<'a> {
                 slew_ppm: args.within("slew_ppm", -999_999.0..=1e6)?.unwrap_or(0.0),
                 stop_ms: args.within("stop_ms", 0.0..=60_000.0)?.unwrap_or(0.0),
             },
-            "hurry" => Action::Hurry { client: client()?, ms: ms()?, for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
+            "hurry" => Action::Hurry { client: virtual_client()?, ms: ms()?, for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
             "freeze" if target == "*" => Action::Freeze { for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
             "freeze" => return Err("`freeze` applies to `*`; `pause` stops one node".into()),
             "kill" => Action::Kill(node()?),

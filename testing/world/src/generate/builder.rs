@@ -46,7 +46,7 @@ impl Builder {
         for client in &mut self.world.clients {
             client.per_minute *= load;
             client.endpoint = client.endpoint.filter(|_| !options.any_bureau);
-            client.fixed &= !options.not_fixed;
+            client.is_virtual |= options.all_virtual;
         }
         if options.not_steady {
             self.world.settings.infrastructure.steady_share = 0.0;

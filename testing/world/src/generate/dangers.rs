@@ -10,7 +10,6 @@ const TARGETED: Crowd =
     Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.75, ..USUAL_CROWD };
 /// Of directed links, for each of the constant hijacks.
 const HIJACKED_SHARE: f64 = 0.04;
-const STEADY_SHARE: f64 = 0.75;
 /// About one round trip.
 const FLICKER_S: f64 = 0.15;
 /// Longer than a lease, by enough to see what is proved after it.
@@ -28,7 +27,7 @@ pub(super) fn hostile(builder: &mut Builder) {
     }
     builder.shift_delays();
     targeted(builder, 0.3);
-    builder.landmark_mishaps(STEADY_SHARE);
+    builder.landmark_mishaps();
 }
 
 /// Every client needs a landmark, so nearly every round trip is timed in stages.
@@ -38,12 +37,13 @@ pub(super) fn stages(builder: &mut Builder) {
     builder.shift_delays();
     builder.add_crowd(&Crowd { meetable: 0.0, roundabout: true, ..TARGETED });
     builder.vary_patience();
+    builder.vary_machines();
     // A round trip of several cells has pairs to tell apart.
     for client in builder.world.clients.iter_mut().step_by(3) {
         (client.request_bytes, client.reply_bytes) = (1_500, 1_500);
     }
     builder.constant_hijacks(countries(LAIRS), HIJACKED_SHARE, 0.6);
-    builder.landmark_mishaps(STEADY_SHARE);
+    builder.landmark_mishaps();
 }
 
 /// Routes change under cells that are on their way, or that a relay is holding, and a cell and its copy part ways.
@@ -57,6 +57,7 @@ pub(super) fn flicker(builder: &mut Builder) {
     }
     builder.world.settings.network.loss = 0.001;
     builder.add_crowd(&TARGETED);
+    builder.vary_machines();
     for (number, client) in builder.world.clients.iter_mut().enumerate() {
         let bytes = [400, 1_500, 3_000][number % 3];
         (client.max_unproved, client.request_bytes, client.reply_bytes) = (Some(1_000), bytes, bytes);
@@ -165,6 +166,7 @@ pub(super) fn seeded(builder: &mut Builder) {
     builder.churn(churn * CHURN_PER_HOUR, 2);
     builder.add_crowd(&Crowd { policies, ..TARGETED });
     builder.vary_patience();
+    builder.vary_machines();
     let (share, grazes) = (HIJACKED_SHARE * builder.between(0.5..2.0), builder.between(0.0..1.0));
     builder.constant_hijacks(lairs, share, grazes);
     let troubles: [fn(&mut Builder); 5] = [
@@ -181,13 +183,13 @@ pub(super) fn seeded(builder: &mut Builder) {
     }
     if builder.chance(0.6) {
         builder.shift_delays();
-        let steady_share = builder.one_of(&[0.5, STEADY_SHARE, 1.0]);
-        builder.landmark_mishaps(steady_share);
+        builder.landmark_mishaps();
     }
 }
 
 fn targeted(builder: &mut Builder, grazes: f64) {
     builder.add_crowd(&TARGETED);
     builder.vary_patience();
+    builder.vary_machines();
     builder.constant_hijacks(countries(LAIRS), HIJACKED_SHARE, grazes);
 }

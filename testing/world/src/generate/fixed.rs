@@ -16,7 +16,7 @@ pub(super) fn demo(builder: &mut Builder) {
     {
         builder.add_relay(place(name), CAPACITY);
     }
-    let landmarks = [("lm-frankfurt", "Frankfurt am Main"), ("lm-santiago", "Santiago"), ("lm-toronto", "Toronto")];
+    let landmarks = [("lm-paris", "Paris"), ("lm-santiago", "Santiago"), ("lm-toronto", "Toronto")];
     builder.world.relays.extend(landmarks.map(|(name, at)| Relay::landmark(name.into(), place(at))));
     let bureau = builder.add_endpoint("Paris", place("Paris"));
     let clients = [
@@ -25,10 +25,11 @@ pub(super) fn demo(builder: &mut Builder) {
         ("going-around", "Sydney", "CN", false),
         ("hijacked", "Lisbon", "RU", false),
         ("refused", "Helsinki", "RU DE", false),
+        ("virtual", "Madrid", "CN", false),
     ];
     for (name, at, never, never_twice) in clients {
         let client = Client::new(name.into(), place(at), bureau, Policy { never: countries(never), never_twice });
-        builder.world.clients.push(Client { per_minute: 240.0, ..client });
+        builder.world.clients.push(Client { per_minute: 240.0, is_virtual: name == "virtual", ..client });
     }
     let (country, from) = (city("Moscow").country, Some(Node::Client(3)));
     let for_s = builder.duration_s();
@@ -83,6 +84,7 @@ pub(super) fn awkward(builder: &mut Builder) {
     }
     builder.share_load(0, 1.0);
     builder.vary_patience();
+    builder.vary_machines();
     builder.make_hostile(0.1, avoided);
     // Many countries share the time, so several hijacks run at once.
     for part in Vec::from(avoided).chunks(6) {

@@ -1,13 +1,13 @@
 //! What befalls links, relays, clients and endpoints.
 
 use super::builder::Builder;
-use crate::{Action, Countries, Country, Hijack, Node, Policy, Which};
+use crate::{Action, Countries, Country, Hijack, Node, Policy, Town, Which};
 
 /// Each client that is killed or paused, or whose clock is changed, costs the lab a process.
 const MOST_CLIENT_MISHAPS: usize = 200;
 /// The most that chrony slews a clock by default.
 const FASTEST_SLEW_PPM: f64 = 83_333.0;
-/// A landmark is stopped, or its clock is, about this often and for at most this long: within one round trip.
+/// A landmark is paused at most about this often and for at most this long: within one round trip.
 const STUTTER_EVERY_S: f64 = 0.4;
 const LONGEST_STUTTER_MS: f64 = 12.0;
 
@@ -36,6 +36,14 @@ impl Builder {
     pub fn vary_patience(&mut self) {
         for client in 0..self.world.clients.len() {
             self.world.clients[client].max_unproved = Some(self.one_of(&[0, 1, 3, 3, 20, 100, 100, 100]));
+        }
+    }
+
+    /// Makes two clients in five virtual, and has one in seven name no town.
+    pub fn vary_machines(&mut self) {
+        for (number, client) in self.world.clients.iter_mut().enumerate() {
+            client.is_virtual = number % 5 % 2 == 1;
+            client.town = if number % 7 == 6 { Town::Unset } else { client.town };
         }
     }
 
@@ -75,12 +83,14 @@ impl Builder {
                     self.at(at_s, Action::Backup(node));
                     self.at(at_s + for_s, Action::Rollback(node));
                 }
-                // Flies into a country that she avoids, or drives out of town.
+                // Flies into a country that she avoids and says so, or drives out of town and never does.
                 1 | 4 => {
                     let flies = !row.policy.never.is_empty() && turn % 7 == 1;
                     let to = if flies { self.city_in(row.policy.never) } else { self.near(row.place, 60.0..900.0) };
                     self.at(at_s, Action::Travel { client, to });
-                    self.at(at_s + for_s, Action::Confirm { client });
+                    if flies {
+                        self.at(at_s + for_s, Action::Confirm { client });
+                    }
                 }
                 2 => self.skew_clock(node, at_s),
                 3 => self.interrupt(node, at_s, for_s),
@@ -100,29 +110,23 @@ impl Builder {
         self.at(at_s, Action::Clock { node, step_ms, slew_ppm, stop_ms: 0.0 });
     }
 
-    /// Adds the landmarks. The steady ones are stopped again and again, and their clocks are slewed. The others'
-    /// clocks stop again and again. Some of each are restarted.
-    pub fn landmark_mishaps(&mut self, steady_share: f64) {
+    /// Adds the landmarks. They are paused again and again, their clocks are slewed, and some are restarted.
+    pub fn landmark_mishaps(&mut self) {
         let first = self.world.relays.len();
         self.add_landmarks();
-        self.world.settings.infrastructure.steady_share = steady_share;
         for node in (first..self.world.relays.len()).map(Node::Relay) {
-            let (steady, slewed_s, restarted_s) = (self.world.is_steady(node), self.any_time() / 2.0, self.any_time());
-            if steady {
-                self.skew_clock(node, slewed_s);
-            }
+            let (slewed_s, restarted_s) = (self.any_time() / 2.0, self.any_time());
+            self.skew_clock(node, slewed_s);
             if self.chance(0.25) {
                 self.at(restarted_s, Action::Kill(node));
                 self.at(restarted_s + 0.2, Action::Start(node));
             }
             let first_s = self.between(0.0..STUTTER_EVERY_S);
             for at_s in self.beats(first_s, STUTTER_EVERY_S) {
-                let stop_ms = self.between(1.0..LONGEST_STUTTER_MS).round();
-                if !steady {
-                    self.at(at_s, Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms });
-                } else if self.chance(0.25) {
+                let pause_ms = self.between(1.0..LONGEST_STUTTER_MS).round();
+                if self.chance(0.25) {
                     self.at(at_s, Action::Pause(node));
-                    self.at(at_s + stop_ms / 1e3, Action::Resume(node));
+                    self.at(at_s + pause_ms / 1e3, Action::Resume(node));
                 }
             }
         }

@@ -35,8 +35,8 @@ pub struct Options {
     pub pings: Option<PathBuf>,
     /// Every client files to any bureau.
     pub any_bureau: bool,
-    /// No client has marked her position fixed.
-    pub not_fixed: bool,
+    /// Every client runs on a virtual machine.
+    pub all_virtual: bool,
     /// No landmark or endpoint is steady.
     pub not_steady: bool,
 }
@@ -51,7 +51,7 @@ impl Default for Options {
             duration_s: None,
             pings: None,
             any_bureau: false,
-            not_fixed: false,
+            all_virtual: false,
             not_steady: false,
         }
     }
@@ -79,7 +79,7 @@ impl Recipe {
 
 #[rustfmt::skip]
 pub const BUILT_IN: &[Recipe] = &[
-    recipe("demo", [8.0, 8.0], fixed::demo, "Five clients: three kinds of proof, a hijack and a refusal"),
+    recipe("demo", [8.0, 8.0], fixed::demo, "Six clients: four kinds of proof, a hijack and a refusal"),
     recipe("fenwater", [120.0, 10.0], fenwater::usual, "The whole network on an ordinary day"),
     recipe("fenwater-internet", [120.0, 10.0], fenwater::internet, "Measured pings, loss, last miles, and many tiny relays").on_pings(),
     recipe("fenwater-meetable", [120.0, 10.0], fenwater::meetable, "Every policy can be met, and 5% more is offered"),
