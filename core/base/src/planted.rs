@@ -15,6 +15,28 @@ pub enum Fault {
     StampUnbound,
     StageSkipped,
     NoDrift,
+    /// Her wait comes off an echo's pair.
+    EchoSubtracts,
+    /// A question answers for cells that came after she made it.
+    EchoUnheard,
+    EchoSkipsRequest,
+    EchoSkipsReply,
+    /// Under `echo`, the lease's age is read on her clock.
+    LeaseOnHerClock,
+    /// A pair may span any time.
+    LongPair,
+    /// Under `own`, her suspend in flight goes unheeded.
+    SleepIgnored,
+    /// An anchor keeps its key and circuits through a suspend.
+    StampsAfterSleep,
+    UnsteadyCarries,
+    /// Never-twice asks nothing of the last stage.
+    LastStageIgnored,
+    /// An anchor's survey outlasts its boot, or its sleep.
+    SurveyOutlastsBoot,
+    SurveyOutlastsSleep,
+    /// A proved disc has only its timer's radius.
+    ProvedDiscUnwidened,
 }
 
 #[cfg(feature = "planted")]

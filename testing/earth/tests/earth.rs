@@ -105,7 +105,7 @@ impl Lab {
         let route = |route: &Vec<Place>| route.iter().map(|place| place[1]).collect();
         self.earths[0]
             .take_trail(tag, replied_ns)
-            .legs([0, 1, 2, 3, 4])
+            .legs(&[0, 1, 2, 3, 4])
             .iter()
             .map(|leg| leg.iter().map(route).collect())
             .collect()

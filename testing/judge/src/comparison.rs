@@ -21,7 +21,8 @@ impl Comparison {
         let (named, asked, legs) = (terms.policy, facts.policy, &facts.legs);
         let shortest_m = routes.shortest_m(legs).filter(|legs| legs.len() == terms.landmarks.len() + 1);
         let in_place = |Stage { near, far, legs: span }| {
-            near.is_none_or(|near| routes.all_visit(legs, span.start, near)) && routes.all_visit(legs, span.end - 1, far)
+            near.is_none_or(|near| routes.all_visit(legs, span.start, near))
+                && routes.all_visit(legs, span.end - 1, far)
         };
         let pretends = terms.landmarks.iter().zip(&facts.landmarks).any(|(disc, truly)| disc.is_some() && !truly);
         let faults = [

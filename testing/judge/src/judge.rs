@@ -138,7 +138,8 @@ impl Judge {
                 None => faults.push(Fault::NothingSent),
                 Some(entry) => {
                     let known = self.compared.entry((number, receipt.timing, entry.kind));
-                    let truth = known.or_insert_with(|| Comparison::new(&self.routes, terms, receipt.timing, entry.facts));
+                    let truth =
+                        known.or_insert_with(|| Comparison::new(&self.routes, terms, receipt.timing, entry.facts));
                     faults.extend(&truth.faults);
                     faults.extend(truth.beats_fibre(receipt).then_some(Fault::FasterThanFibre));
                     faults.extend((!entry.same_snapshot).then_some(Fault::OtherSnapshot));

@@ -60,7 +60,10 @@ impl Routes {
     }
 
     fn on<'a>(&'a self, legs: &'a Legs, leg: usize) -> impl Iterator<Item = (&'a Route, &'a Measured)> {
-        legs.routes.iter().filter(move |(of, _)| usize::from(*of) == leg).filter_map(|(_, number)| self.known.get_index(*number as usize))
+        legs.routes
+            .iter()
+            .filter(move |(of, _)| usize::from(*of) == leg)
+            .filter_map(|(_, number)| self.known.get_index(*number as usize))
     }
 
     /// How the payload broke a policy, if it did.
@@ -83,10 +86,7 @@ impl Routes {
     /// The longest way over a leg that one cell surely took. A route of more points may join the ways that several
     /// cells took through a relay which is in two places.
     pub fn longest_m(&self, legs: &Legs, leg: usize) -> f64 {
-        self.on(legs, leg)
-            .filter(|(route, _)| route.len() <= 3)
-            .map(|(_, route)| route.length_m)
-            .fold(0.0, f64::max)
+        self.on(legs, leg).filter(|(route, _)| route.len() <= 3).map(|(_, route)| route.length_m).fold(0.0, f64::max)
     }
 
     /// Whether each leg had the same two ends for every cell. If a relay moved meanwhile, one cell's long leg may go with

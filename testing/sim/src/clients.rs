@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Stamp, codec};
 use alibi_client::core::{Action, Core};
-use alibi_client::{Kept, Link, Slot};
+use alibi_client::{Kept, Slot};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, NODE_PORT, Reporter, What};
 use alibi_onion::LinkId;
@@ -52,8 +52,8 @@ impl Client {
     pub fn start(id: NodeId, index: usize, now: Stamp, simulation: &mut Simulation<'_>) -> Self {
         let contacts = simulation.contacts[index % simulation.contacts.len()].clone();
         let Home { reporter, disk, .. } = &simulation.homes[index];
-        let link = Link::from(std::net::IpAddr::from(reporter.address));
-        let core = Core::new(reporter.profile(contacts), disk, link, now, &mut simulation.shared);
+        let core =
+            Core::new(reporter.profile(contacts), disk, Some(reporter.address.into()), now, &mut simulation.shared);
         simulation.tell(index, What::Asks(reporter.policy));
         let mut client = Self { id, index, core, unwritten: Vec::new(), sync_due: None, due: now };
         client.carry_out(now, simulation);
@@ -101,10 +101,8 @@ impl Client {
                 self.core.set_policy(reporter.policy(), now, shared);
                 simulation.tell(self.index, What::Asks(asked));
             }
-            Input::Change(Change::Travel(address)) => {
-                self.core.see_link(Link::from(std::net::IpAddr::from(address)), now, shared);
-            }
-            Input::Change(Change::Confirm(_)) => self.core.confirm_position(reporter.position(), now, shared),
+            Input::Change(Change::Travel(address)) => self.core.see_address(Some(address.into())),
+            Input::Change(Change::Confirm(town)) => self.core.confirm(Some(town), now, shared),
             Input::Close => self.core.close(),
             Input::Synced => return self.sync_due.take_if(|due| *due <= now).is_some() && self.write(disk),
         }
@@ -141,8 +139,7 @@ impl Client {
                 }
                 Action::Listen(_) | Action::Forget(_) => {}
                 write => {
-                    let urgent =
-                        matches!(write, Action::StoreSnapshot { urgent: true, .. } | Action::Write(Slot::Expiry(_), _));
+                    let urgent = matches!(write, Action::StoreSnapshot { urgent: true, .. });
                     self.sync_within(if urgent { SYNC } else { GATHER + SYNC }, now, simulation);
                     self.unwritten.push(write);
                 }

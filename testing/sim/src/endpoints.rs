@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_earth::NodeId;
-use alibi_endpoint::{Asker, Clocks, Comparison, Errand, Question, Reception, Summary, Waiting, lease, read_patience};
+use alibi_endpoint::{Asker, Errand, Question, Reception, Summary, Waiting, lease, read_patience};
 use alibi_lab::parts::{NODE_PORT, point};
 use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::{Failure, Reply, Request};
-use alibi_protocol::{ClockId, Down, LeaseRequest};
+use alibi_protocol::{Down, LeaseRequest};
 use alibi_records::receipts::{Context, NotSaved};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
@@ -42,7 +42,7 @@ pub struct Endpoint {
     address: SocketAddrV4,
     service_time: Duration,
     reception: Reception,
-    clocks: Clocks,
+    circuit_key: [u8; 32],
     registrar: Registrar,
     pub survey: Survey,
     summary: Summary,
@@ -61,14 +61,13 @@ impl Endpoint {
             capacity: u32::MAX,
             endorsement: Endorsement::new(&identity, &member.key),
         };
-        let clocks = Clocks::new(ClockId::new(&member.key, ""));
         Self {
             id,
             key: member.key,
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
-            reception: Reception::new(member.key, keys, clocks.clone(), random),
-            clocks,
+            circuit_key: keys.circuit_key(),
+            reception: Reception::new(member.key, keys, random),
             registrar: Registrar::new(&scenery.network, identity, descriptor, random),
             survey: Survey::new(member, point(member.place), planners.starts, random),
             summary: Summary::default(),
@@ -79,13 +78,14 @@ impl Endpoint {
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
         match input {
             host::Input::Packet(frame, bytes) => self.receive(now, frame, bytes, simulation),
-            host::Input::Feed(feed) => self.follow(now, &feed, &simulation.network),
+            host::Input::Feed(feed) => self.follow(now, &feed),
             host::Input::Endpoint(input) => match *input {
                 Input::Reply(asker, reply) => self.reception.reply(asker, &reply),
                 Input::Answer(waiting, answer) => self.reception.answer(waiting, &answer),
                 Input::Read(waiting, request, feed) => {
-                    self.follow(now, &feed, &simulation.network);
-                    self.reception.answer(waiting, &lease(&self.key, &self.survey.follower, &request, now));
+                    self.follow(now, &feed);
+                    self.reception
+                        .answer(waiting, &lease(&self.key, &self.circuit_key, &self.survey.follower, &request, now));
                 }
                 Input::Again(waiting, question, asked) => self.ask(now, waiting, question, asked, simulation),
             },
@@ -130,10 +130,7 @@ impl Endpoint {
         }
     }
 
-    /// The directory's stand-in has one clock, which is true, and is compared with each feed.
-    fn follow(&mut self, now: Stamp, feed: &Feed, network: &Network) {
-        let (clock, reading) = (ClockId::default(), Duration::from_nanos(network.queue.now_ns));
-        self.clocks.hear(PublicKey([0; 32]), Comparison { clock, reading, sent: now, arrived: now });
+    fn follow(&mut self, now: Stamp, feed: &Feed) {
         if self.survey.follow(now, feed) {
             self.reception.recheck(&self.survey.follower.view, false);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use alibi_earth::TAG_BITS;
 use alibi_onion::{Outgoing, Purpose};
 
-const KINDS: [&str; 7] = ["payload", "control_or_probe", "setup", "ack", "doorbell", "token", "survey"];
+const KINDS: [&str; 4] = ["payload", "control_or_probe", "setup", "survey"];
 
 /// A cell counts once for each link that it crosses.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -17,10 +17,7 @@ impl Packets {
             Purpose::Forward | Purpose::Backward if packet.tag.trailing_zeros() < TAG_BITS => 0,
             Purpose::Forward | Purpose::Backward => 1,
             Purpose::Setup => 2,
-            Purpose::Ack => 3,
-            Purpose::Doorbell => 4,
-            Purpose::Token => 5,
-            Purpose::Survey => 6,
+            Purpose::Survey => 3,
         }] += 1;
     }
 

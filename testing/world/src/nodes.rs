@@ -42,13 +42,14 @@ pub enum Behaviour {
     Tamper,
     /// Drops packets on their way back to the client.
     WithholdReplies,
+    /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
+    /// Worlds of earlier releases may have the second name.
+    #[strum(to_string = "shift_delay", serialize = "withhold_doorbells")]
+    ShiftDelay,
     /// Delays circuits whose other relays are honest, to drive clients to its friends.
     SelectiveDelay,
     /// As an entry or exit, hands cells straight to a colluding relay at the other end, past the middle.
     SkipLandmark,
-    /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
-    #[strum(to_string = "shift_delay", serialize = "withhold_doorbells")]
-    ShiftDelay,
 }
 
 #[derive(Debug, Clone, PartialEq)]

@@ -17,7 +17,6 @@ pub const TRIP_MASK: u64 = (1 << TAG_BITS) - 1;
 pub struct Cell {
     pub circuit: LinkId,
     pub direction: Direction,
-    pub timed: bool,
     pub tag: u64,
     pub layers: Vec<u8>,
 }
@@ -25,8 +24,8 @@ pub struct Cell {
 impl Cell {
     /// The cell itself, whose way still counts as its round trip's.
     pub fn taken(cell: &Passing<'_>) -> Self {
-        let Passing { circuit, direction, timed, tag, .. } = *cell;
-        Self { circuit, direction, timed, tag, layers: cell.layers.to_vec() }
+        let Passing { circuit, direction, tag, .. } = *cell;
+        Self { circuit, direction, tag, layers: cell.layers.to_vec() }
     }
 
     /// An extra copy, whose way counts only if it is the first to reach the far end.
@@ -68,9 +67,9 @@ impl Agenda {
         while let Some(due) = self.deeds.first_entry().filter(|first| first.key().0 <= now) {
             match due.remove() {
                 Deed::Send { to, bytes, tag, purpose } => controls.send(Outgoing { to, bytes: &bytes, tag, purpose }),
-                Deed::Inject(Cell { circuit, direction, timed, tag, mut layers }) => {
+                Deed::Inject(Cell { circuit, direction, tag, mut layers }) => {
                     // The relay knows its own depth on the circuit.
-                    controls.inject(Passing { circuit, depth: 0, direction, timed, tag, layers: &mut layers });
+                    controls.inject(Passing { circuit, depth: 0, direction, tag, layers: &mut layers });
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! An entry and an exit that hand cells straight to each other, past the middle.
+//! An entry and a later relay that hand cells straight to each other, past those between.
 //!
 //! They are given more than real attackers have: the lab's tag tells them for certain that they share a circuit. Each
 //! reports the tag of a circuit's first payload cell to the partner that the tag picks, which introduces the two.
@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use alibi_base::{Stamp, codec};
 use alibi_earth::SPOILED;
 use alibi_onion::relay::Passing;
-use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS};
+use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ const REPORTS_KEPT: usize = 256;
 enum Whisper {
     Saw { trip: u64, circuit: u64 },
     Meet { yours: u64, partner: SocketAddr, theirs: u64 },
-    Cell { circuit: u64, forward: bool, timed: bool, layers: Vec<u8> },
+    Cell { circuit: u64, forward: bool, layers: Vec<u8> },
 }
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Bypass {
         Self { partners, ..Self::default() }
     }
 
-    /// Notices the payload of a circuit on which this relay is an end.
+    /// Notices the payload of a circuit on which this relay is the entry, or has another between them.
     pub fn watch(&mut self, now: Stamp, cell: &Passing<'_>, agenda: &mut Agenda) {
         let trip = cell.tag & TRIP_MASK;
         if trip != 0 && cell.depth != 1 && !self.circuits.contains_key(&cell.circuit) {
@@ -53,9 +53,9 @@ impl Bypass {
     /// Sends a cell that is bound for the middle to the partner beyond it, if there is one.
     pub fn divert(&mut self, now: Stamp, cell: &Passing<'_>, agenda: &mut Agenda) -> bool {
         let forward = cell.direction == Direction::Forward;
-        let inward = cell.depth == if forward { 0 } else { RELAYS - 1 };
+        let inward = forward == (cell.depth == 0);
         let Some(&Some((partner, circuit))) = self.circuits.get(&cell.circuit).filter(|_| inward) else { return false };
-        let message = Whisper::Cell { circuit, forward, timed: cell.timed, layers: cell.layers.to_vec() };
+        let message = Whisper::Cell { circuit, forward, layers: cell.layers.to_vec() };
         whisper(now, partner, cell.tag | SPOILED, &message, agenda);
         true
     }
@@ -82,9 +82,9 @@ impl Bypass {
                 tracing::debug!("skipping the middle of a circuit");
                 self.circuits.insert(LinkId(yours), Some((partner, theirs)));
             }
-            Whisper::Cell { circuit, forward, timed, layers } => {
+            Whisper::Cell { circuit, forward, layers } => {
                 let direction = if forward { Direction::Forward } else { Direction::Backward };
-                agenda.inject(now, Cell { circuit: LinkId(circuit), direction, timed, tag: packet.tag, layers });
+                agenda.inject(now, Cell { circuit: LinkId(circuit), direction, tag: packet.tag, layers });
             }
         }
         true

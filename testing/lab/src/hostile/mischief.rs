@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_earth::{EXTRA_COPY, SPOILED};
 use alibi_onion::relay::Passing;
-use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS, STAMP_BYTES};
+use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, STAMP_BYTES};
 use alibi_relay::{Controls, Hook};
 use alibi_world::{Behaviour, draw};
 use foldhash::{HashMap, HashSet};
@@ -125,11 +125,6 @@ impl Hook for Mischief {
             let stamps = if cell.direction == Direction::Forward { cell.depth * STAMP_BYTES } else { 0 };
             cell.tag |= if at < cell.layers.len() - stamps { SPOILED } else { 0 };
         }
-        if cell.timed && self.strikes(Behaviour::WithholdDoorbells) {
-            // It goes on at once, with no doorbell and so untimed.
-            self.agenda.inject(now, Cell { timed: false, ..Cell::taken(&cell) });
-            return false;
-        }
         let withholds = cell.direction == Direction::Backward && self.strikes(Behaviour::WithholdReplies);
         if tampers && !withholds {
             // The relay's own loop would send it with the tag that it came with.
@@ -143,9 +138,10 @@ impl Hook for Mischief {
         for at in self.replays(now) {
             self.agenda.send(at, Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
         }
-        let to_relay = packet.purpose == if depth == RELAYS - 1 { Purpose::Backward } else { Purpose::Forward };
+        // It takes itself for the exit from the third place on.
+        let to_relay = packet.purpose == if depth >= 2 { Purpose::Backward } else { Purpose::Forward };
         let shuns = to_relay && self.does(Behaviour::SelectiveDelay) && !self.friends.contains(&packet.to);
-        if shuns || packet.purpose == Purpose::Doorbell && self.strikes(Behaviour::WithholdDoorbells) {
+        if shuns {
             let at = self.later(now, HOLD_MS);
             return self.agenda.send(at, packet);
         }

@@ -133,7 +133,7 @@ impl Crew {
                 self.news.push(News { client: reporter.client, at_ns: clock::raw_ns(), what: What::Asks(asked) });
             }
             Change::Travel(address) => self.driver.network_changed(*id, address.into()),
-            Change::Confirm(_) => self.driver.confirm_position(*id, reporter.position()),
+            Change::Confirm(town) => self.driver.confirm(*id, Some(town)),
         }
     }
 

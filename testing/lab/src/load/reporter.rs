@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use alibi_base::Identity;
-use alibi_client::{Bureaus, Event, Offer, Position, Profile, Refusal};
+use alibi_base::{Identity, Private};
+use alibi_client::{Bureaus, Event, Offer, Profile, Refusal};
+use alibi_proof::Timing;
 use alibi_protocol::Contacts;
 use alibi_protocol::service::Reply;
-use alibi_world::Town;
 
 use super::talk::{Reporter, What};
 use crate::stage::scenery::Scenery;
@@ -19,10 +19,9 @@ impl Scenery {
         Reporter {
             client: index,
             key_seed: self.cast.identity(id).seed(),
-            confirmed: (point(if let Town::Wrong(town) = client.town { town } else { client.place }), address),
-            confirmations: 0,
+            town: client.hint().map(point),
             address,
-            fixed: client.fixed,
+            is_virtual: client.is_virtual,
             endpoint: client.endpoint.map(|endpoint| self.world.endpoints[endpoint].name.clone()),
             policy: client.policy,
             max_unproved: client.max_unproved,
@@ -39,22 +38,15 @@ impl Reporter {
     pub fn profile(&self, contacts: Arc<Contacts>) -> Profile {
         Profile {
             identity: Identity::from_seed(self.key_seed),
-            position: self.position(),
+            hint: self.town.map(Private),
+            timing: if self.is_virtual { Timing::Echo } else { Timing::Own },
             bureaus: self.endpoint.as_deref().map_or(Bureaus::Any, Bureaus::one),
             contacts,
             policy: self.policy(),
             max_unproved: self.max_unproved,
             stop_after: None,
             story: None,
-            local_ip: Some(alibi_base::Private(self.address.into())),
-        }
-    }
-
-    pub fn position(&self) -> Position {
-        Position {
-            serial: self.confirmations,
-            fixed: self.fixed,
-            ..Position::exact(self.confirmed.0, self.confirmed.1.into())
+            local_ip: Some(Private(self.address.into())),
         }
     }
 

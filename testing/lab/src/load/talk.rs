@@ -35,11 +35,10 @@ pub struct Reporter {
     /// Its index among the world's clients.
     pub client: usize,
     pub key_seed: [u8; 32],
-    /// The position that she last confirmed, and the address that she had then.
-    pub confirmed: (Point, Ipv4Addr),
-    pub confirmations: u64,
+    /// The place that her settings name, where she may not be.
+    pub town: Option<Point>,
     pub address: Ipv4Addr,
-    pub fixed: bool,
+    pub is_virtual: bool,
     /// `None` for any bureau.
     pub endpoint: Option<String>,
     pub policy: Policy,
@@ -82,10 +81,7 @@ impl Reporter {
             Change::Rate(factor) => self.rate_factor = factor,
             Change::Policy(policy) => self.policy = policy,
             Change::Travel(address) => self.address = address,
-            Change::Confirm(position) => {
-                self.confirmed = (position, self.address);
-                self.confirmations += 1;
-            }
+            Change::Confirm(town) => self.town = Some(town),
         }
     }
 }
@@ -114,7 +110,7 @@ pub enum What {
     Sent {
         tag: u64,
         id: ClaimId,
-        relays: [PublicKey; 3],
+        relays: Vec<PublicKey>,
         instance: PublicKey,
         snapshot: u64,
         shard: u16,

@@ -5,9 +5,9 @@ use std::io::Write;
 
 use alibi_audit::{Editor, Filter};
 use alibi_base::{Hash, PublicKey};
-use alibi_judge::{Disc, Judge, Receipt, Terms};
+use alibi_judge::{Disc, Judge, Receipt, Terms, Timing};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
-use alibi_records::receipts::{Circuit, Claim, ClaimId, Context, SessionId};
+use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SessionId};
 use alibi_records::registration::Standing;
 use alibi_world::{Action, Countries, Event, Node, Place, Policy, Which, World};
 
@@ -96,10 +96,12 @@ impl Reader {
             terms: self.0.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
             snapshot: claim.snapshot.number,
             age_ms: claim.lease_age_ms,
+            timing: match circuit.context().basis {
+                Basis::Stages { timing: alibi_proof::Timing::Echo, .. } => Timing::Echo,
+                _ => Timing::Own,
+            },
             rtt_us: timings.map(|timings| timings.rtt_us),
             stage_rtt_us: timings.as_ref().map_or(&[], |timings| &timings.stages),
-            entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
-            exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
         });
     }
 }
@@ -111,9 +113,7 @@ fn terms(context: &Context) -> Terms {
     };
     let policy = &context.policy;
     Terms {
-        client: disc(*context.client),
-        landmarks: context.hops.map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))),
-        steady: context.hops.map(|hop| hop.is_steady()),
+        landmarks: context.hops.iter().map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))).collect(),
         endpoint: disc(context.endpoint.disc),
         policy: Policy { never: countries(&policy.never), never_twice: policy.never_twice },
         alliances: policy.alliances.iter().map(|alliance| countries(&alliance.members)).collect(),

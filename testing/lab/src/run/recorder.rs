@@ -151,7 +151,7 @@ impl<'a> Recorder<'a> {
             What::Sent { tag, id, relays, instance, snapshot, shard } => {
                 let meant_for = self.instances.get(&instance).copied();
                 let sent =
-                    Sent { shard: shard.into(), meant_for, ..self.sent(client, trip_id(id), relays, snapshot, at_us) };
+                    Sent { shard: shard.into(), meant_for, ..self.sent(client, trip_id(id), &relays, snapshot, at_us) };
                 self.tags.insert(sent.id, tag);
                 self.sessions.insert(id.session);
                 let trip = self.trip(tag);
@@ -191,10 +191,10 @@ impl<'a> Recorder<'a> {
         self.open.get_mut(&tag).and_then(|trip| trip.sent.as_mut()).map(change);
     }
 
-    fn sent(&self, client: usize, id: TripId, relays: [PublicKey; 3], snapshot: u64, sent_us: i64) -> Sent {
+    fn sent(&self, client: usize, id: TripId, relays: &[PublicKey], snapshot: u64, sent_us: i64) -> Sent {
         Sent {
             id,
-            relays: relays.map(|key| self.relays[&key]),
+            relays: relays.iter().map(|key| self.relays[key]).collect(),
             endpoint: self.stage.world.clients[client].endpoint,
             snapshot,
             sent_us,
@@ -225,7 +225,7 @@ impl<'a> Recorder<'a> {
             self.tags.remove(&sent.id);
             let trail =
                 self.stage.earth.take_trail(tag, sent.replied_us.map(|at_us| self.timeline.end_of_micro(at_us)));
-            add_truth(self.stage, trip.client, trip.policy, sent, &trail);
+            add_truth(self.stage, trip.client, sent, &trail);
         }
         let Some(first) = self.firsts.remove(&tag) else { return self.judge_offer(&[trip]) };
         let mut attempts = self.retried.remove(&first).expect("an attempt at it was under way");
@@ -253,26 +253,21 @@ impl<'a> Recorder<'a> {
     }
 }
 
-fn add_truth(stage: &Scenery, client: usize, policy: Policy, sent: &mut Sent, trail: &Trail) {
+fn add_truth(stage: &Scenery, client: usize, sent: &mut Sent, trail: &Trail) {
     let reached = trail.crossings.iter().find_map(|crossing| Some((crossing.to, stage.cast.instance(crossing.to)?)));
     let endpoint = reached.map_or(NodeId::MAX, |(id, _)| id);
     if let Some((_, (bureau, instance))) = reached {
         (sent.endpoint, sent.instance) = (Some(bureau), Some(instance));
     }
     sent.lost_cell = trail.lost_cell;
-    let [entry, middle, exit] = sent.relays.map(|relay| stage.cast.relay(relay));
-    let path = [stage.cast.client(client), entry, middle, exit, endpoint];
-    sent.legs = trail
-        .legs(path)
-        .map(|leg| leg.into_iter().map(|route| route.into_iter().map(physics::place).collect()).collect());
+    let relays = sent.relays.iter().map(|&relay| stage.cast.relay(relay));
+    let path = Vec::from_iter([stage.cast.client(client)].into_iter().chain(relays).chain([endpoint]));
+    let places =
+        |leg: Vec<Vec<_>>| leg.into_iter().map(|route| route.into_iter().map(physics::place).collect()).collect();
+    sent.legs = trail.legs(&path).into_iter().map(places).collect();
 
     let links = path.windows(2).flat_map(|link| [(link[0], link[1]), (link[1], link[0])]);
     let cell_us: u32 = links.filter_map(|(from, to)| trail.crossing(from, to)).map(|crossing| crossing.delay_us).sum();
-    // A never-twice cell waits for a doorbell and a token before it leaves for either end. Those carry no tag, so
-    // only their least delay is taken off, and the rest counts as the product's overhead.
-    let outer = [(path[0], entry), (entry, path[0]), (exit, endpoint), (endpoint, exit)];
-    let doorbells = outer.into_iter().filter(|_| policy.never_twice).filter_map(|(from, to)| trail.crossing(from, to));
     let service_us = sent.endpoint.map_or(0.0, |endpoint| stage.world.endpoints[endpoint].service_ms * 1e3);
-    sent.injected_us =
-        i64::from(cell_us + doorbells.map(|crossing| crossing.floor_us).sum::<u32>()) + service_us as i64;
+    sent.injected_us = i64::from(cell_us) + service_us as i64;
 }

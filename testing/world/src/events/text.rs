@@ -153,7 +153,9 @@ impl<'a> Names<'a> {
                 slew_ppm: args.within("slew_ppm", -999_999.0..=1e6)?.unwrap_or(0.0),
                 stop_ms: args.within("stop_ms", 0.0..=60_000.0)?.unwrap_or(0.0),
             },
-            "hurry" => Action::Hurry { client: virtual_client()?, ms: ms()?, for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
+            "hurry" => {
+                Action::Hurry { client: virtual_client()?, ms: ms()?, for_s: args.needed("for_s", 0.0..=LONGEST_S)? }
+            }
             "freeze" if target == "*" => Action::Freeze { for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
             "freeze" => return Err("`freeze` applies to `*`; `pause` stops one node".into()),
             "kill" => Action::Kill(node()?),

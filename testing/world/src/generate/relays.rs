@@ -114,7 +114,7 @@ impl Builder {
         let mut order: Vec<_> = (0..self.world.relays.len()).collect();
         order.shuffle(&mut self.rng);
         let count = (order.len() as f64 * share).round() as usize;
-        let behaviours: Vec<_> = Behaviour::iter().filter(|&it| it != Behaviour::ShiftDelay).collect();
+        let behaviours: Vec<_> = Behaviour::iter().collect();
         for (turn, &relay) in order.iter().take(count).enumerate() {
             let mut row = self.world.relays[relay].clone();
             match turn % 10 {
