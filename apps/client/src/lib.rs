@@ -1,8 +1,15 @@
 //! A reporter's client: it builds circuits that can prove, sends round trips, and has their receipts saved.
 //!
-//! The `core` module decides everything for one client, with no I/O. A [`Driver`] runs any number of those on one
-//! socket and one thread, and a [`Client`] runs one for async code.
-//! Verdicts are left to `alibi-proof`, cells to `alibi-onion` and draws to [`chooser`].
+//! What a proof rests on is left to `alibi-prover`. Each module here imports only those below it.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `app` | A reporter's home, a [`Client`] for async code, files and the proxy |
+//! | `driver` | A [`Driver`], which runs any number of clients on one socket and one thread |
+//! | [`engine`] | One client's wiring, with no I/O |
+//! | `routing` | Plans, dialling, leases' renewal, and each circuit's role and health |
+//! | `congestion` | What a client has measured of its path, and how fast it lets cells out |
+//! | `platform` | Clocks, addresses and storage: all that names an operating system |
 //!
 //! # Example
 //!
@@ -10,32 +17,29 @@
 #![doc = include_str!("../examples/send.rs")]
 //! ```
 
+mod app;
+mod attempt;
 pub mod chooser;
-pub mod core;
+mod congestion;
 mod driver;
+pub mod engine;
 mod event;
-mod handle;
-mod join;
-mod keeping;
 mod platform;
 mod profile;
 mod refusal;
-mod reporter;
-mod released;
-mod store;
-mod timers;
-mod town;
-pub mod transfer;
-mod way_back;
+mod routing;
+mod turn;
 
+pub use alibi_prover::DEFAULT_MAX_UNPROVED;
+pub use app::handle::{Client, NoReply, Status, Trip, Unfinished};
+pub use app::join::{join, join_with};
+pub use app::reporter::{Reporter, Settings};
+pub use app::town::Town;
+pub use app::transfer;
+pub use app::way_back::find_hosts;
 pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
-pub use handle::{Client, NoReply, Status, Trip, Unfinished};
-pub use join::{join, join_with};
 pub use platform::steadiness::timing;
-pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
+pub use platform::store::{Kept, Slot};
+pub use profile::{Bureaus, Profile, bureau_names};
 pub use refusal::Refusal;
-pub use reporter::{Reporter, Settings};
-pub use store::{Kept, Slot};
-pub use town::Town;
-pub use way_back::find_hosts;

@@ -8,9 +8,6 @@ use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::{Bureau, Contacts};
 
-/// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
-pub const DEFAULT_MAX_UNPROVED: u32 = 3;
-
 #[derive(Debug, Clone)]
 pub struct Profile {
     pub identity: Identity,

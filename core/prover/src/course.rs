@@ -22,6 +22,7 @@ pub struct Course {
     terms: Terms,
     timing: Timing,
     anchors: Vec<Entry>,
+    chunk_bytes: usize,
 }
 
 /// How a circuit is to be used. Nothing here but `timing` enters a proof.
@@ -73,7 +74,8 @@ impl Course {
         route.hops[0].address = nodes[0].as_entry(ipv6_only).ok_or(Reason::PastLimits)?.address;
         route.stamping.iter_mut().zip(relays).for_each(|(stamps, relay)| *stamps = relay.is_anchor());
         let wire = ClientCircuit::new(now, random, &route, hello).map_err(|_| Reason::PastLimits)?;
-        Ok((Self { link: wire.id(), session: session.id(), context: Sealed::new(context), terms, timing, anchors }, wire))
+        let (link, session, chunk_bytes) = (wire.id(), session.id(), route.chunk_bytes());
+        Ok((Self { link, session, context: Sealed::new(context), terms, timing, anchors, chunk_bytes }, wire))
     }
 
     pub fn context(&self) -> &Arc<Sealed> {
@@ -91,6 +93,11 @@ impl Course {
     /// The landmarks and the endpoint, which the snapshot in use must list just so.
     pub fn anchors(&self) -> &[Entry] {
         &self.anchors
+    }
+
+    /// The cells that a request or a reply takes.
+    pub fn cells(&self, message: &[u8]) -> u32 {
+        message.len().div_ceil(self.chunk_bytes).max(1) as u32
     }
 
     /// Names the run of the endpoint's program that it ends at.

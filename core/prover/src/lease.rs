@@ -131,6 +131,11 @@ impl Leases {
         self.current.as_ref()?.reads.first().map(|read| (read.own_age(now), read.endpoint))
     }
 
+    /// Whether this instance gave the latest lease.
+    pub fn is_from(&self, endpoint: PublicKey) -> bool {
+        self.current.as_ref().and_then(|grant| grant.reads.first()).is_some_and(|read| read.endpoint == endpoint)
+    }
+
     /// Takes word that another command of her home has used this snapshot. Returns whether that is news.
     pub fn raise(&mut self, number: u64) -> bool {
         let is_news = number > self.newest;
@@ -155,6 +160,9 @@ impl Leases {
     /// The age of the lease that serves a circuit: by her own clock, and by its endpoint's as far as she has heard.
     pub fn ages_on(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<[Duration; 2]> {
         let (read, (far_us, heard)) = (self.current.as_ref()?.read_for(course)?, wire.far_reading()?);
+        if planted(Fault::LeaseOnHerClock) {
+            return Some([read.own_age(now); 2]);
+        }
         let far_now = Duration::from_micros(far_us) + now.at_least_since(heard);
         Some([read.own_age(now), far_now.saturating_sub(Duration::from_micros(read.begun.raw_us()))])
     }
@@ -169,7 +177,7 @@ impl Leases {
     /// The age of the youngest lease on the snapshot under which a round trip left, as it ended. `timed` are its times,
     /// and the endpoint's clock as its reply left. Without them it is Unproved whatever its age, and her clock tells that.
     pub(crate) fn age_ms(&self, under: &FreshLease, course: &Course, timed: Option<(&Timings, u64)>, now: Stamp) -> u32 {
-        let age_ms = |read: &Read| match timed {
+        let age_ms = |read: &Read| match timed.filter(|_| !planted(Fault::LeaseOnHerClock)) {
             Some((timings, left_us)) => read.begun.age_ms(&course.process().0, left_us, timings),
             None => read.own_age(now).as_micros().div_ceil(1000).try_into().ok(),
         };

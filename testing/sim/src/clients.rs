@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use alibi_base::{Stamp, codec};
-use alibi_client::core::{Action, Core};
+use alibi_client::engine::{Action, Core};
 use alibi_client::{Kept, Slot};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, NODE_PORT, Reporter, What};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::Kept;
-use alibi_client::core::DriverState;
+use alibi_client::engine::DriverState;
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};

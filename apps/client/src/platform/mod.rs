@@ -3,3 +3,4 @@
 pub mod address;
 pub mod family;
 pub mod steadiness;
+pub mod store;

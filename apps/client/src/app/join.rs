@@ -1,0 +1,147 @@
+//! Joining: trading an invitation for the enrolment of a key that never leaves this machine.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_net::clock;
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_onion::LinkId;
+use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
+use anyhow::Context;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+use crate::routing::knock::Knock;
+use crate::turn::DriverState;
+use super::reporter::{make_folder, read, write};
+use crate::platform::address;
+use crate::{Refusal, Reporter, Settings};
+
+const PATIENCE: Duration = Duration::from_secs(12);
+
+/// Which invitation the home's key was enrolled by. Releases before 0.6.0 did not store it.
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    invitation: PublicKey,
+}
+
+/// Redeems the invitation, and makes a home. If it is cut short, running it again finishes the job.
+pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+    join_with(home, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
+}
+
+/// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set her
+/// town, and the home is complete only after it has.
+pub fn join_with(
+    home: Home,
+    invitation: &Invitation,
+    change: impl Fn(&Settings) -> Result<Settings, BadInput>,
+    set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
+) -> anyhow::Result<Reporter> {
+    if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
+        return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
+    }
+    // Of two at once, the second then finds a complete home, and not one that it may give another key.
+    let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
+    let mut reporter =
+        if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
+    set_up(&reporter)?;
+    // The settings come last, since they are what marks the home as complete.
+    reporter.change_settings(change)?;
+    Ok(reporter)
+}
+
+fn take_new(home: &Home) -> anyhow::Result<File> {
+    make_folder(home)?;
+    Ok(files::take_turn(&home.path().join("joining"))?)
+}
+
+fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+    // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
+    if !home.identity_path().exists() {
+        Identity::generate().write(&home.identity_path())?;
+    }
+    let identity = home.identity()?;
+    redeem(&identity, invitation, &invitation.contacts)?;
+    files::write_toml(&home.network_path(), &invitation.network)?;
+    write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
+    let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
+    let reporter = Reporter { home, identity, network, contacts, settings: Settings::default() };
+    reporter.save_contacts()?;
+    Ok(reporter)
+}
+
+/// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
+/// network's present hosts: it must not enrol a key that was revoked.
+fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+    let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
+    let is_same_network =
+        |it: &Reporter| it.network.snapshot_keys.iter().any(|key| invitation.network.snapshot_keys.contains(key));
+    let reporter = Reporter::open(home.clone()).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
+    let is_hers = match read::<Joined>(&joined_path(&home)) {
+        Ok(joined) => joined.invitation == invitation.identity().public(),
+        Err(_) => *reporter.contacts == invitation.contacts,
+    };
+    let mut contacts = invitation.contacts.clone();
+    if is_hers {
+        let known = reporter.all_contacts()?;
+        contacts
+            .volunteers
+            .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
+        contacts = Contacts { volunteers: contacts.volunteers, ..known };
+    }
+    match knock(&contacts, reporter.identity.clone(), None)? {
+        Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
+        Ok(()) => reporter.start_from(&contacts)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
+            redeem(&reporter.identity, invitation, &contacts)?
+        }
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
+        Err(cause) => return Err(cause.into()),
+    }
+    Ok(reporter)
+}
+
+fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+    let guest = invitation.identity();
+    let redemption = Redemption::new(identity, &guest.public());
+    let outcome = match knock(contacts, guest, Some(redemption))? {
+        // An earlier try may have spent it, and lost the answer.
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?,
+        called => called,
+    };
+    if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
+        anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
+    }
+    Ok(outcome?)
+}
+
+fn joined_path(home: &Home) -> PathBuf {
+    home.path().join("joined.toml")
+}
+
+/// Returns whether the key was let in.
+fn knock(contacts: &Contacts, identity: Identity, redemption: Option<Redemption>) -> anyhow::Result<Result<(), Refusal>> {
+    let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
+    let ipv6_only = address::source(address::toward(relay)).is_some_and(|source| source.is_ipv6());
+    let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);
+    let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
+    let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
+    loop {
+        let now = clock::now();
+        let due = knock.advance(now, &mut shared, &mut |packet| outbox.push(packet.to, None, 0, packet.bytes));
+        socket.send(&mut outbox);
+        if let Some(outcome) = knock.outcome.take() {
+            return Ok(outcome);
+        }
+        socket.receive(&mut inbox, Some(due.at_least_since(now)))?;
+        let now = clock::now();
+        for datagram in inbox.datagrams() {
+            LinkId::of(datagram.bytes).into_iter().for_each(|id| knock.receive(id, datagram.bytes, now));
+        }
+    }
+}

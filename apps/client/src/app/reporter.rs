@@ -1,0 +1,251 @@
+//! A reporter's home folder: her key, her network, her settings and her town.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use alibi_base::{BadInput, Home, Identity, codec, files};
+use alibi_proof::Policy;
+use alibi_protocol::{Contacts, MixedContacts};
+use alibi_records::Network;
+use alibi_records::receipts::RunId;
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::routing::memories::Memories;
+use crate::platform::store::{self, Slot, Store};
+use crate::{Bureaus, Profile, Refusal, bureau_names};
+
+const FORMAT: u32 = 1;
+
+#[derive(Debug, Clone)]
+pub struct Reporter {
+    pub home: Home,
+    pub identity: Identity,
+    pub network: Network,
+    /// From her invitation.
+    pub contacts: Arc<Contacts>,
+    pub settings: Settings,
+}
+
+/// What her commands use unless their options say otherwise.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub bureau: Option<String>,
+    pub max_unproved: Option<u32>,
+    pub stop_after: Option<u32>,
+    /// Her statement that nothing pauses, snapshots or migrates this machine while it runs.
+    pub steady: Option<bool>,
+    pub policy: Option<Policy>,
+}
+
+impl Settings {
+    /// These where they say something, and `saved` elsewhere.
+    pub fn over(self, saved: &Self) -> Self {
+        Self {
+            bureau: self.bureau.or_else(|| saved.bureau.clone()),
+            max_unproved: self.max_unproved.or(saved.max_unproved),
+            stop_after: self.stop_after.or(saved.stop_after),
+            steady: self.steady.or(saved.steady),
+            policy: self.policy.or_else(|| saved.policy.clone()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredContacts {
+    /// Release 0.4.0 did not store it, and took the last of some [`MixedContacts`] for a volunteer.
+    #[serde(default)]
+    kinds_known: bool,
+    #[serde(flatten)]
+    contacts: Contacts,
+}
+
+impl From<StoredContacts> for Contacts {
+    fn from(StoredContacts { kinds_known, mut contacts }: StoredContacts) -> Self {
+        if !kinds_known && contacts.volunteers.len() == 1 {
+            contacts.landmarks.append(&mut contacts.volunteers);
+        }
+        contacts
+    }
+}
+
+impl Reporter {
+    pub fn open(home: Home) -> Result<Self, BadInput> {
+        if !home.config_path().exists() {
+            return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
+        }
+        let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), read(&home.config_path())?);
+        let reporter = Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home };
+        // A home that cannot be written just now is read as it is.
+        reporter.drop_released_position().ok();
+        Ok(reporter)
+    }
+
+    /// Whether this is a reporter's folder, whole or not.
+    pub fn is_at(home: &Home) -> bool {
+        contacts_path(home).exists()
+    }
+
+    /// Changes the saved settings, with no other command's change between the reading and the writing.
+    pub fn change_settings(
+        &mut self,
+        change: impl FnOnce(&Settings) -> Result<Settings, BadInput>,
+    ) -> anyhow::Result<()> {
+        let _alone = self.lock()?;
+        self.settings = change(&self.saved_settings()?)?;
+        self.save_settings()
+    }
+
+    /// A home has none until its joining ends.
+    pub(crate) fn saved_settings(&self) -> Result<Settings, BadInput> {
+        let path = self.home.config_path();
+        if path.exists() { read(&path) } else { Ok(Settings::default()) }
+    }
+
+    /// The runs of claims that wait in her home to be saved, whichever command holds them.
+    pub fn unsaved_runs(&self) -> std::io::Result<HashSet<RunId>> {
+        let kept = store::peek_all(&self.home.data())?.into_iter().flat_map(|values| values.into_keys());
+        let run = |(client, slot)| match slot {
+            Slot::Run(id) if client == self.identity.public() => Some(id),
+            _ => None,
+        };
+        Ok(kept.filter_map(run).collect())
+    }
+
+    /// Keeps other commands from changing what she has said. None that sends ever waits for it.
+    pub(crate) fn lock(&self) -> anyhow::Result<File> {
+        Ok(files::take_turn(&self.lock_path())?)
+    }
+
+    pub(crate) fn lock_path(&self) -> PathBuf {
+        self.home.path().join("lock")
+    }
+
+    pub fn save_settings(&self) -> anyhow::Result<()> {
+        write(&self.home.config_path(), &self.settings)
+    }
+
+    pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
+        write(&contacts_path(&self.home), &StoredContacts { kinds_known: true, contacts: (*self.contacts).clone() })
+    }
+
+    /// What the latest command that connected was told, and then whatever else her invitation names.
+    pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
+        let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
+        let mut all: Contacts = cached.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+        let Contacts { mut volunteers, mut landmarks, mut bureaus } = (*self.contacts).clone();
+        for relays in [&mut volunteers, &mut landmarks] {
+            relays.retain(|(it, _)| all.volunteers.iter().chain(&all.landmarks).all(|(known, _)| known.key != it.key));
+        }
+        bureaus.retain(|it| all.bureaus.iter().all(|known| known.peer.key != it.peer.key));
+        all.volunteers.append(&mut volunteers);
+        all.landmarks.append(&mut landmarks);
+        all.bureaus.append(&mut bureaus);
+        Ok(all)
+    }
+
+    /// Makes these the contacts that her next command starts from.
+    pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
+        let (mut store, _) = Store::open(&self.home.data(), || {})?;
+        store.write(self.identity.public(), Slot::Contacts, Some(codec::encode(contacts)), true);
+        store.close().context(Refusal::Storage)
+    }
+
+    /// Has her next command ask for plans anew, whatever its policy. Her guards stay.
+    pub fn forget_plans(&self) -> anyhow::Result<()> {
+        let (mut store, mut kept) = Store::open(&self.home.data(), || {})?;
+        let mut memories = Memories::recall(&kept.remove(&self.identity.public()).unwrap_or_default());
+        memories.forget_plans();
+        store.write(self.identity.public(), Slot::Choices, Some(memories.encode(None)), true);
+        store.close().context(Refusal::Storage)
+    }
+
+    /// Whether some command has learned of volunteers from the network.
+    pub(crate) fn has_connected(&self) -> std::io::Result<bool> {
+        Ok(store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?.is_some())
+    }
+
+    /// The bureaus that her invitation names.
+    pub fn bureaus(&self) -> Vec<String> {
+        bureau_names(&self.contacts.bureaus)
+    }
+
+    /// A client's profile, from `chosen` where it says something and from her settings otherwise.
+    pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
+        let Settings { bureau, max_unproved, stop_after, steady, policy } = chosen.over(&self.settings);
+        let policy = policy.ok_or_else(|| {
+            BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
+        })?;
+        policy.check().map_err(BadInput::new)?;
+        let bureaus = match (bureau, &self.bureaus()[..]) {
+            (Some(text), known) => Bureaus::parse(&text, known)?,
+            (None, [only]) => Bureaus::one(only),
+            (None, several) => return Err(BadInput(format!("choose a --bureau: {}, or any", several.join(", ")))),
+        };
+        story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
+        Ok(Profile {
+            identity: self.identity.clone(),
+            hint: self.town()?.map(|town| town.place),
+            timing: crate::timing(steady == Some(true)),
+            bureaus,
+            contacts: self.contacts.clone(),
+            policy,
+            max_unproved,
+            stop_after,
+            story,
+            local_ip: None,
+        })
+    }
+}
+
+pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
+    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(home.path());
+    made.with_context(|| home.path().display().to_string())
+}
+
+fn contacts_path(home: &Home) -> PathBuf {
+    home.path().join("contacts.toml")
+}
+
+fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
+    read::<StoredContacts>(path)
+        .map(Contacts::from)
+        .or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
+}
+
+pub(crate) fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let text = format!("format = {FORMAT}\n{}", toml::to_string(value)?);
+    files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
+}
+
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
+    let mut table: toml::Table = files::read_toml(path)?;
+    if table.remove("format") != Some(FORMAT.into()) {
+        return Err(files::blame(path, format!("this version reads only format {FORMAT}")));
+    }
+    table.try_into().map_err(|why| files::blame(path, why))
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Peer;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_was_only_guessed_to_be_a_volunteer_is_no_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, key) = (folder.path().join("contacts.toml"), Identity::from_seed([1; 32]).public());
+        let relay = (Peer { key, address: ([10, 0, 0, 1], 9000).into() }, "50.9,7.0".parse().unwrap());
+        let contacts = Contacts { volunteers: vec![relay], ..Contacts::default() };
+        write(&path, &contacts).unwrap();
+        assert_eq!(read_contacts(&path).unwrap(), Contacts { landmarks: vec![relay], ..Contacts::default() });
+        write(&path, &StoredContacts { kinds_known: true, contacts: contacts.clone() }).unwrap();
+        assert_eq!(read_contacts(&path).unwrap(), contacts);
+    }
+}

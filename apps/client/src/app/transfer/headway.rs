@@ -1,0 +1,59 @@
+//! When an upload has gone too long without progress.
+
+use tokio::time::Instant;
+
+use crate::app::transfer::carrying::PATIENCE;
+use crate::app::transfer::upload::Progress;
+
+pub struct Headway {
+    /// The latest word that was not of waiting. It goes down if the inbox has to start again.
+    last: Progress,
+    pub give_up_at: Instant,
+    pub trouble: String,
+}
+
+impl Headway {
+    pub fn new(now: Instant) -> Self {
+        Self { last: Progress::Held(0), give_up_at: now + PATIENCE, trouble: SILENT.into() }
+    }
+
+    pub fn hear(&mut self, news: &Progress, now: Instant) {
+        let (advanced, trouble) = match (&self.last, news) {
+            (_, Progress::Waiting(why)) => return self.trouble.clone_from(why),
+            (Progress::Held(before), Progress::Held(bytes)) => (bytes > before, SILENT),
+            (Progress::Checking(before), Progress::Checking(bytes)) => (bytes > before, STUCK),
+            (_, Progress::Checking(_)) => (true, STUCK),
+            (_, Progress::Held(_)) => (false, SILENT),
+        };
+        (self.last, self.trouble) = (news.clone(), trouble.into());
+        if advanced {
+            self.give_up_at = now + PATIENCE;
+        }
+    }
+}
+
+pub const SILENT: &str = "the inbox does not answer";
+const STUCK: &str = "the inbox has all of the file, but does not finish checking it";
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use Progress::{Checking, Held, Waiting};
+
+    /// The second of the last progress, if there is news each second.
+    fn last_progress(news: &[Progress]) -> u64 {
+        let start = Instant::now();
+        let mut headway = Headway::new(start);
+        (1..).zip(news).for_each(|(second, news)| headway.hear(news, start + Duration::from_secs(second)));
+        (headway.give_up_at - PATIENCE - start).as_secs()
+    }
+
+    #[test]
+    fn starting_again_makes_progress_and_a_check_that_stands_still_makes_none() {
+        assert_eq!(last_progress(&[Held(900), Waiting("gone".into()), Held(0), Held(10), Held(20)]), 5);
+        assert_eq!(last_progress(&[Held(900), Waiting("down".into()), Held(900)]), 1);
+        assert_eq!(last_progress(&[Held(900), Checking(0), Checking(500), Checking(500), Checking(500)]), 3);
+    }
+}

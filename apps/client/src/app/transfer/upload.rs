@@ -1,0 +1,342 @@
+//! Sending a file to a bureau's inbox.
+//!
+//! The file goes in a stream, whose round trips are as small as her link needs. The inbox alone says which pieces it
+//! lacks, so an upload outlives its stream, and a restart of the sender, the endpoint or the inbox.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Hash, files};
+use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, frame, greeting, measure, read_frame};
+use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
+use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
+use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::app::transfer::account::AccountFile;
+use crate::app::transfer::carrying::{News, PATIENCE};
+use crate::app::transfer::headway::{Headway, SILENT};
+use crate::app::transfer::line::Turn;
+use crate::app::transfer::{Account, Line, Tally, pace};
+use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
+
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// After this long with no answer, the inbox is asked on a new connection, since this one may have died unseen.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(45);
+/// How long to wait for the endpoint to hear that a stream is over. If it never does, the stream expires.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Upload {
+    file: File,
+    manifest: Manifest,
+    /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
+    secret: Hash,
+    service: String,
+    account: Arc<Mutex<AccountFile>>,
+}
+
+/// What an upload says as it goes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Progress {
+    /// The inbox has this many of the file's bytes.
+    Held(u64),
+    /// The inbox has them all, and has read this many to check the hash.
+    Checking(u64),
+    /// It will try again.
+    Waiting(String),
+}
+
+/// Why a stream ended before the file was stored.
+enum Setback {
+    Passing(anyhow::Error),
+    Final(anyhow::Error),
+}
+
+impl Upload {
+    /// Reads the whole file, for its hash. Nothing is sent.
+    ///
+    /// If it is being resumed, the profile is narrowed to the bureau at which it began.
+    pub fn prepare(path: &Path, reporter: &Reporter, profile: &mut Profile, service: String) -> anyhow::Result<Self> {
+        let (file, manifest) = read(path)?;
+        // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
+        let terms = (profile.bureaus.to_string(), &service, &profile.policy, &profile.story);
+        let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
+        let account = AccountFile::open(&reporter.home, manifest.id(&secret), manifest.size)?;
+        account.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
+        Ok(Self { file, manifest, secret, service, account: Arc::new(account.into()) })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The least and the longest time that the whole file takes on this circuit, if no queue forms.
+    pub fn forecast(&self, outlook: &Outlook) -> [Duration; 2] {
+        pace::forecast(outlook, self.manifest.size)
+    }
+
+    /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
+    pub async fn send(&self, line: &Line, mut tell: impl FnMut(Progress)) -> anyhow::Result<String> {
+        let (told, mut progress) = watch::channel(Progress::Held(0));
+        let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &told)));
+        let mut headway = Headway::new(Instant::now());
+        loop {
+            let news = tokio::select! {
+                biased;
+                Ok(()) = progress.changed() => progress.borrow().clone(),
+                stored = &mut sending => return stored,
+                Ok(()) = status.changed() => match &*status.borrow() {
+                    Status::Blocked(cause) => Progress::Waiting(cause.to_string()),
+                    _ => continue,
+                },
+                () = sleep_until(headway.give_up_at) => {
+                    return Err(anyhow!("no progress for {} s: {}", PATIENCE.as_secs(), headway.trouble));
+                }
+            };
+            headway.hear(&news, Instant::now());
+            tell(news);
+        }
+    }
+
+    /// Records the session's final tally, and returns the count over all attempts, which holds even if that fails.
+    pub fn settle(self, tally: &Tally) -> (Account, anyhow::Result<()>) {
+        let mut account = self.account.lock();
+        (account.count(tally), account.settle(tally).context("cannot record what was sent"))
+    }
+
+    async fn keep_trying(&self, line: &Line, told: &watch::Sender<Progress>) -> anyhow::Result<String> {
+        let mut wait = FIRST_WAIT;
+        loop {
+            let why = match self.try_once(line, told).await {
+                Ok(path) => return Ok(path),
+                Err(Setback::Final(why)) => return Err(why),
+                Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
+                Err(Setback::Passing(why)) => why,
+            };
+            let before = told.send_replace(Progress::Waiting(why.to_string()));
+            wait = if matches!(before, Progress::Waiting(_)) { LONGEST_WAIT.min(2 * wait) } else { FIRST_WAIT };
+            sleep(wait).await;
+        }
+    }
+
+    /// Goes as far as one stream lasts.
+    async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+        let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
+        let carrier = Recorded { line: line.clone(), account: self.account.clone() };
+        let stream = Stream::open(carrier, &self.service, UPLOAD_PORT).await?;
+        if let Some(bureau) = line.client().last_bureau().filter(|_| self.account.lock().bureau.is_none()) {
+            line.client().keep_to(bureau.clone());
+            let recorded = self.account.lock().begin_at(bureau, &line.tally().borrow());
+            recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
+        }
+        let outcome = tokio::select! {
+            // A stream that fails closes the pipe, and knows better why.
+            biased;
+            Err(why) = stream.carry_pipe(theirs, &nudge) => Err(why.into()),
+            outcome = self.converse(ours, told) => outcome,
+            never = news.pass_on(stream.id(), &nudge) => never,
+        };
+        timeout(CLOSE_PATIENCE, stream.close(false)).await.ok();
+        outcome
+    }
+
+    async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+        // With each offer, since a copy of her home may be sending the file too.
+        let attempts = Ask::Attempts(self.manifest.id(&self.secret));
+        let offer = [attempts, Ask::Offer { secret: self.secret, manifest: self.manifest.clone() }];
+        let offer = offer.map(|ask| frame(&ask)).concat();
+        let greeting = greeting(self.account.lock().tag);
+        inbox.write_all(&greeting).await?;
+        let mut wait = Duration::ZERO;
+        loop {
+            inbox.write_all(&offer).await?;
+            match next_answer(&mut inbox).await? {
+                Answer::Attempts(noted) => self.account.lock().compare(&noted),
+                other => return Err(other.into()),
+            }
+            match next_answer(&mut inbox).await? {
+                Answer::Stored(path) => {
+                    self.account.lock().found(self.manifest.size);
+                    return Ok(path);
+                }
+                Answer::Checking(bytes) => {
+                    // Each question costs a receipt, so a check that stands still is asked ever less often.
+                    let stands_still = told.send_replace(Progress::Checking(bytes)) == Progress::Checking(bytes);
+                    wait = if stands_still { (2 * wait).clamp(FIRST_WAIT, LONGEST_WAIT) } else { Duration::ZERO };
+                    sleep(wait).await;
+                }
+                Answer::Missing { pieces, held_bytes } => {
+                    self.account.lock().found(held_bytes);
+                    self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
+                }
+                other => return Err(other.into()),
+            }
+        }
+    }
+
+    async fn send_pieces(
+        &self,
+        inbox: &mut DuplexStream,
+        pieces: &[Range<u64>],
+        mut held_bytes: u64,
+        told: &watch::Sender<Progress>,
+    ) -> Result<(), Setback> {
+        let (id, count) = (self.manifest.id(&self.secret), self.manifest.pieces());
+        let indices = pieces.iter().flat_map(|range| range.start..range.end.min(count));
+        let spans = indices.map(|index| (index, self.manifest.span(index..index + 1)));
+        let (mut reader, mut writer) = tokio::io::split(inbox);
+        let write = async {
+            for (index, span) in spans.clone() {
+                let mut bytes = vec![0; (span.end - span.start) as usize];
+                let read = self.file.read_exact_at(&mut bytes, span.start);
+                read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
+                writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
+            }
+            Ok(())
+        };
+        let read = async {
+            told.send_replace(Progress::Held(held_bytes));
+            for (_, span) in spans.clone() {
+                match next_answer(&mut reader).await? {
+                    Answer::Taken => held_bytes += span.end - span.start,
+                    other => return Err(Setback::from(other)),
+                }
+                told.send_replace(Progress::Held(held_bytes));
+            }
+            Ok(())
+        };
+        tokio::try_join!(write, read).map(drop)
+    }
+}
+
+async fn next_answer(inbox: &mut (impl AsyncRead + Unpin)) -> Result<Answer, Setback> {
+    Ok(timeout(ANSWER_PATIENCE, read_frame(inbox)).await.map_err(|_| Setback::Passing(anyhow!(SILENT)))??)
+}
+
+/// The only way by which an upload's bytes leave.
+#[derive(Clone)]
+struct Recorded {
+    line: Line,
+    account: Arc<Mutex<AccountFile>>,
+}
+
+impl Carrier for Recorded {
+    type Error = Setback;
+    type Turn = Turn;
+
+    fn piece_bytes(&self) -> usize {
+        self.line.piece_bytes()
+    }
+
+    async fn turn(&self, bytes: usize) -> Turn {
+        self.line.turn(bytes).await
+    }
+
+    fn spare_room(&self, turn: &mut Turn) -> usize {
+        self.line.spare_room(turn)
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Setback> {
+        let clear = |request: &Request| {
+            let tally = *self.line.tally().borrow();
+            let cleared = self.account.lock().clear(request.cargo().len() as u64, &tally);
+            cleared.context("cannot record what is being sent").map_err(Setback::Final)
+        };
+        self.line.persist(request, clear).await
+    }
+}
+
+impl From<NoReply> for Setback {
+    fn from(why: NoReply) -> Self {
+        match why {
+            NoReply::Refused(Refusal::Closed) => Self::Final(anyhow!("the client stopped")),
+            NoReply::Refused(why @ Refusal::Stopped { .. }) => Self::Final(why.into()),
+            NoReply::Refused(why) => Self::Passing(why.into()),
+            why => Self::Passing(why.into()),
+        }
+    }
+}
+
+impl From<StreamError<Self>> for Setback {
+    fn from(why: StreamError<Self>) -> Self {
+        match why {
+            StreamError::Carrier(setback) => setback,
+            StreamError::Endpoint(why @ (Failure::Unlisted { .. } | Failure::Malformed)) => Self::Final(why.into()),
+            StreamError::Endpoint(why) => Self::Passing(why.into()),
+            StreamError::Garbled => Self::Final(not_an_inbox()),
+            StreamError::ServiceReset | StreamError::Program(_) => Self::Passing(anyhow!("the inbox broke off")),
+        }
+    }
+}
+
+impl From<io::Error> for Setback {
+    fn from(why: io::Error) -> Self {
+        match why.kind() {
+            ErrorKind::InvalidData => Self::Final(not_an_inbox()),
+            _ => StreamError::Program(why).into(),
+        }
+    }
+}
+
+impl From<Answer> for Setback {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Unknown => Self::Passing(anyhow!("the inbox has given up the upload")),
+            Answer::Refused(why) => Self::Final(anyhow!("the inbox refused: {why}")),
+            Answer::Damaged => {
+                Self::Final(anyhow!("the inbox's copy has another hash, and was discarded; did the file change?"))
+            }
+            _ => Self::Final(not_an_inbox()),
+        }
+    }
+}
+
+fn not_an_inbox() -> anyhow::Error {
+    anyhow!("the service does not answer like an inbox")
+}
+
+fn read(path: &Path) -> Result<(File, Manifest), BadInput> {
+    let blame = |why| files::blame(path, why);
+    let metadata = path.metadata().map_err(blame)?;
+    if !metadata.is_file() {
+        return Err(files::blame(path, "it is not a plain file; pack a folder into an archive first"));
+    }
+    if metadata.len() > MAX_FILE_BYTES {
+        return Err(files::blame(path, format!("a file holds at most {MAX_FILE_BYTES} bytes; split it")));
+    }
+    let file = File::open(path).map_err(blame)?;
+    let (size, sha256) = measure(&file).map_err(blame)?;
+    Ok((file, Manifest { name: path.file_name().unwrap_or_default().to_string_lossy().into_owned(), size, sha256 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
+        let (folder, manifest) =
+            (tempfile::tempdir().unwrap(), Manifest { name: "a".into(), size: 0, sha256: Hash::ZERO });
+        let account = Arc::new(
+            AccountFile::open(&alibi_base::Home::new(folder.path()), manifest.id(&Hash::ZERO), 0).unwrap().into(),
+        );
+        let upload = Upload {
+            file: tempfile::tempfile().unwrap(),
+            manifest,
+            secret: Hash::ZERO,
+            service: String::new(),
+            account,
+        };
+        let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
+        assert!(matches!(timeout(PATIENCE / 2, upload.converse(ours, &told)).await, Ok(Err(Setback::Passing(_)))));
+    }
+}

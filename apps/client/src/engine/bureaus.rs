@@ -1,0 +1,211 @@
+//! Moving to another bureau, or to another instance of the same.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_onion::LinkId;
+use alibi_onion::client::Route;
+use alibi_protocol::advice::{Answer, Cause};
+use alibi_records::snapshot::Entry;
+
+use super::state::Core;
+use crate::Bureaus;
+use crate::attempt::Attempt;
+use crate::chooser::Choice;
+use crate::routing::circuit::{Circuit, Role};
+use crate::routing::dial;
+use crate::routing::progress::Activity;
+use crate::routing::prospects::Errand;
+use crate::turn::Turn;
+
+/// A circuit's relays, as they were drawn.
+type Way = (Vec<Entry>, Choice);
+
+/// While she has a circuit no refusal stands, so only this keeps her from asking for plan after plan.
+const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+
+/// It borrows only what it needs of the core, so that the prospects can change meanwhile.
+macro_rules! errand {
+    ($core:expr, $now:expr) => {
+        Errand {
+            now: $now,
+            current: $core.progress.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
+            request: $core.offers.waiting.front().map(|Attempt { offer, .. }| &offer.request),
+            has_streams: $core.streams.at($now).is_some(),
+            awaits_reply: $core.circuits.have_flights()
+                || $core.offers.waiting.iter().any(|attempt| attempt.earlier.is_some()),
+        }
+    };
+}
+
+impl Core {
+    /// From now on, nothing goes to any bureau but this.
+    pub fn keep_to(&mut self, bureau: &str) {
+        self.profile.bureaus = Bureaus::one(bureau);
+        self.list_bureaus();
+    }
+
+    /// Call it whenever the contacts, her town or her policy have changed.
+    pub(super) fn list_bureaus(&mut self) {
+        let allowed = self.dialer.bureaus().filter(|bureau| self.profile.bureaus.allows(&bureau.name));
+        self.prospects.list(allowed, &self.profile.identity.public(), self.profile.hint.map(|hint| *hint), &self.profile.policy);
+    }
+
+    /// The instances to try, the most promising first.
+    pub(super) fn ranked_bureaus(&self, now: Stamp) -> Vec<PublicKey> {
+        self.prospects.ranked(errand!(self, now)).iter().map(|bureau| bureau.peer.key).collect()
+    }
+
+    /// Turns to the most promising instance, between two tries at a circuit or if the one in hand will not do.
+    pub(super) fn steer(&mut self, turn: &mut Turn) {
+        let Some(current) = self.progress.goal().map(|goal| goal.endpoint) else { return };
+        let is_allowed = self.prospects.name(current).is_some();
+        if is_allowed && self.prospects.len() == 1 {
+            return;
+        }
+        let is_between_tries = matches!(self.progress.activity, Activity::Free | Activity::Until(_))
+            && !self.circuits.iter().any(Circuit::is_chosen);
+        if is_between_tries || !is_allowed || self.prospects.lacks_service(errand!(self, turn.now)) {
+            match self.ranked_bureaus(turn.now).first() {
+                Some(&best) if best != current => _ = self.turn_to(best, turn),
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives the instance that has her programs' connections one more try, once she has a circuit to another. Its
+    /// silence may have been the way's, and the first step to reach the other would end them.
+    pub(super) fn return_to_streams(&mut self, turn: &mut Turn) {
+        let Some(theirs) = self.streams.of_programs() else { return };
+        if !self.streams.has_returned
+            && self.circuits.in_role(Role::Active).is_some_and(|id| self.circuits[id].endpoint != theirs)
+            && !self.renewal.gives_none(theirs)
+            && self.prospects.try_again(theirs)
+        {
+            self.streams.has_returned = true;
+            self.turn_to(theirs, turn);
+            turn.after(Duration::ZERO);
+        }
+    }
+
+    /// Returns whether it is in the same place as the last.
+    fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
+        self.leave_all(turn);
+        let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
+        let same_place = self.progress.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));
+        self.progress.enter(Activity::Free);
+        same_place
+    }
+
+    /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
+    pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
+        let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
+        self.progress.enter(Activity::Free);
+        if standpoint.holds.is_some() {
+            self.progress.ask_at = self.progress.ask_at.max(turn.now + BETWEEN_PLANS);
+        }
+        let answer = match answer {
+            Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
+                let Some(refusal) = self.prospects.refused(errand, refusal) else { return };
+                Some(Answer::Refused(refusal))
+            }
+            other => other,
+        };
+        if let (Some(Answer::Plan(plan)), Some(current)) = (&answer, errand.current) {
+            self.prospects.planned(current, plan);
+        }
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
+    }
+
+    /// Takes word that the snapshot does not list the instance in hand.
+    pub(super) fn endpoint_unlisted(&mut self, turn: &mut Turn) -> Activity {
+        self.leave_all(turn);
+        self.dialer.stale = true;
+        self.take_answer(Some(Answer::Refused(Cause::UnknownEndpoint.into())), turn);
+        if self.progress.chooser.as_ref().is_some_and(|chooser| chooser.is_refusing()) {
+            self.renewal.is_doubted = true;
+        }
+        Activity::Free
+    }
+
+    /// Takes word that a circuit's endpoint is silent. Returns whether it is the one in hand, and another can take over.
+    pub(super) fn passes_over(&mut self, id: LinkId, turn: &mut Turn) -> bool {
+        let (errand, Circuit { endpoint, health, built, .. }) = (errand!(self, turn.now), &self.circuits[id]);
+        let (endpoint, since) = (*endpoint, health.silent_since().unwrap_or(*built));
+        // If it was heard by another way meanwhile, the fault is the exit's.
+        let was_heard =
+            |other: &Circuit| other.endpoint == endpoint && other.health.last_heard > since.max(other.built);
+        !self.circuits.iter().any(was_heard)
+            && self.prospects.silent(endpoint, errand)
+            && errand.current == Some(endpoint)
+    }
+
+    /// Takes word that an instance cannot read the directory. Her circuits stay, since the directory may be down for all.
+    pub(super) fn lease_declined(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        match errand!(self, turn.now).current {
+            Some(current) if current == endpoint && !self.leases.is_from(endpoint) => self.renewal.wants_read = true,
+            // The one that had the directory in its stead has lost it too.
+            Some(current) if current != endpoint && self.leases.is_from(endpoint) => self.prospects.excuse(current),
+            _ => {}
+        }
+        self.renewal.declined_by(endpoint, !self.offers.waiting.is_empty(), turn.now);
+    }
+
+    /// The instances that are worth asking for a lease which others have declined.
+    pub(super) fn others_to_ask(&self, now: Stamp) -> Vec<PublicKey> {
+        let mut others = self.ranked_bureaus(now);
+        others.retain(|key| self.renewal.is_worth_asking(*key));
+        others
+    }
+
+    /// Takes word that an instance can read the directory. If the one in hand could not, it is cut off, and is left.
+    ///
+    /// Any instance may be the last to notice that the directory is back, so one that has her streams is asked again first.
+    pub(super) fn lease_given(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        let errand = errand!(self, turn.now);
+        self.prospects.excuse(endpoint);
+        let Some(current) = errand.current.filter(|key| *key != endpoint && self.renewal.gives_none(*key)) else {
+            return self.renewal.leaseless.clear();
+        };
+        self.renewal.leaseless.retain(|(key, _)| *key != endpoint);
+        if self.renewal.wants_read {
+            return;
+        }
+        let passed: Vec<_> = self.renewal.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
+        if passed.iter().any(|(key, _)| *key == current) {
+            let way = self.way_that_served(turn.now);
+            self.leave_instance(current, way, turn);
+        } else if errand.has_streams {
+            self.renewal.leaseless.retain(|(key, _)| *key != current);
+        }
+    }
+
+    /// The relays of a circuit that has passed its probes. An exit that feigns silence can keep her so only once.
+    pub(super) fn way_that_served(&mut self, now: Stamp) -> Option<Way> {
+        let held = self.circuits.in_role(Role::Active).or(self.circuits.in_role(Role::Standby))?;
+        let proving = self.circuits[held].proving.as_ref().filter(|_| self.prospects.is_first_move(now))?;
+        Some((proving.hops.clone(), proving.choice))
+    }
+
+    /// Spends no more time on a silent instance. She goes to the next by the `way` that led to this one, since the
+    /// relays of her contacts and of her plan may have died unseen, and a new route may not prove.
+    pub(super) fn leave_instance(&mut self, endpoint: PublicKey, way: Option<Way>, turn: &mut Turn) {
+        self.leave_all(turn);
+        // One that is only cut off from the directory still answers what it was sent.
+        let is_done = |it: &Circuit| it.endpoint == endpoint && (it.health.is_silent() || !it.has_flights());
+        self.circuits.iter_mut().filter(|circuit| is_done(circuit)).for_each(Circuit::close);
+        self.progress.enter(Activity::Free);
+        let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
+        let Some(((hops, choice), next)) = way.zip(next) else { return };
+        let entry = hops[0].as_entry(self.is_ipv6_only()).unwrap_or(hops[0].peer());
+        let peers = [entry].into_iter().chain(hops[1..].iter().map(Entry::peer)).chain([next]);
+        let mut route = Route::new(Vec::from_iter(peers.map(Into::into)));
+        if self.turn_to(next.key, turn) {
+            route.expected_rtt = choice.predicted_rtt() + self.traffic.lateness.get();
+            self.progress.enter(Activity::Drawn { hops, choice });
+        }
+        self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);
+        self.circuits.add(Circuit::bootstrap(&route, &self.profile.identity, turn));
+    }
+}

@@ -1,0 +1,82 @@
+//! Signing claims, sending them to the log, and taking its answers.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_onion::LinkId;
+use alibi_protocol::Up;
+use alibi_records::receipts::{NotSaved, Saved};
+
+use super::outbox::Chance;
+use super::state::{Core, Phase, Trial};
+use crate::Event;
+use crate::turn::Turn;
+
+const TRIAL_EVERY: Duration = Duration::from_secs(1);
+
+impl Core {
+    /// Signs and sends the claims that are due. Returns whether any was sent.
+    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
+        let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
+        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding }, turn);
+        if closing && idle {
+            self.close_session(turn);
+        }
+        if control.is_some_and(|control| !self.circuits[control].health.is_silent()) {
+            let silent = self.circuits.iter().filter(|circuit| circuit.health.is_silent());
+            silent.for_each(|circuit| self.outbox.reroute(circuit.id()));
+        }
+        let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
+            if self.outbox.expire(turn) {
+                circuit.answer_overdue(turn);
+            }
+            self.outbox.send(circuit, riding, &mut self.traffic.allowance, turn)
+        });
+        if closing && idle && self.outbox.is_empty() {
+            self.circuits.close_all();
+            self.phase = Phase::Closed;
+            turn.tell(Event::Closed);
+        }
+        sent
+    }
+
+    pub(super) fn close_session(&mut self, turn: &mut Turn) {
+        if let Some(count) = self.session.as_mut().and_then(|session| session.close(&self.profile.identity)) {
+            self.outbox.close_session(count, turn);
+        }
+    }
+
+    pub(super) fn saved(&mut self, via: LinkId, saved: &Saved, turn: &mut Turn) {
+        let Some((context, claims)) = self.outbox.saved(saved, turn) else { return };
+        self.circuits[via].carried = Some(context.hash());
+        self.session.iter_mut().for_each(|session| session.saved(saved.run()));
+        for (id, mark, verdict) in claims {
+            // She had taken it for Proved.
+            if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
+                turn.tell(Event::Counted { tag: mark.tag });
+                self.counts.overruled(context.relays(), reason, mark.cells, turn.now);
+                self.heed_counts(turn);
+            }
+            turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
+        }
+    }
+
+    /// Has it not be ready until the log has passed a trial. Otherwise only an offer finds out, by opening a session.
+    pub fn try_log(&mut self) {
+        self.trial = Some(Trial { trouble: NotSaved::Unreachable, ask_at: Stamp::default() });
+    }
+
+    pub(super) fn ask_for_trial(&mut self, turn: &mut Turn) {
+        let control = self.control();
+        if let Some((trial, control)) = self.trial.as_mut().zip(control)
+            && turn.reached(trial.ask_at)
+        {
+            self.circuits[control].say(&Up::TryLog, turn.now);
+            trial.ask_at = turn.after(TRIAL_EVERY);
+        }
+    }
+
+    pub(super) fn log_tried(&mut self, outcome: Result<(), NotSaved>) {
+        self.trial = self.trial.take().zip(outcome.err()).map(|(trial, trouble)| Trial { trouble, ..trial });
+    }
+}

@@ -1,0 +1,124 @@
+//! Keeping a way open to the endpoint.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_protocol::Up;
+
+use super::state::{Core, Phase};
+use crate::congestion::traffic::SET_UP_CELLS;
+use crate::routing::circuit::{Circuit, Role};
+use crate::routing::dial::Call;
+use crate::routing::progress::Activity;
+use crate::turn::Turn;
+
+/// Feedback waits this long for a cell to ride on.
+const FEEDBACK_WAIT: Duration = Duration::from_secs(5);
+const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+/// Volunteers leave and instances are added while a client runs.
+const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
+
+impl Core {
+
+
+
+
+
+
+
+
+
+
+
+
+
+    /// Dials while no circuit is open, and otherwise closes those that are of no more use.
+    pub(super) fn keep_control(&mut self, turn: &mut Turn) {
+        let Some(control) = self.control() else { return self.dial(&self.ranked_bureaus(turn.now), turn) };
+        self.send_feedback(turn);
+        let contacts_due = *self.dialer.contacts_due.get_or_insert(turn.now);
+        self.dialer.stale |= turn.reached(contacts_due + CONTACTS_LIFE);
+        if self.dialer.stale && turn.reached(contacts_due) {
+            self.circuits[control].say(&Up::Contacts, turn.now);
+            self.dialer.contacts_due = Some(turn.after(CONTACTS_WAIT));
+        }
+        if let Some(since) = self.circuits[control].health.silent_since() {
+            // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
+            // other relays shows whether the silence is her own link's.
+            let has_failed = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
+            let is_needed =
+                self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
+            // A slow log or planner makes it seem silent too, until its first probe is back.
+            if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
+                self.dial(&self.ranked_bureaus(turn.now), turn);
+            }
+            return;
+        }
+        if self.renewal.gives_none(self.circuits[control].endpoint) && !self.others_to_ask(turn.now).is_empty() {
+            return self.dial(&self.others_to_ask(turn.now), turn);
+        }
+        let answers_due = self.renewal.is_asking()
+            || self.lacks_lease(turn.now).is_some()
+            || self.dialer.stale && self.dialer.contacts_due > Some(turn.now);
+        for circuit in self.circuits.iter_mut().filter(|circuit| circuit.id() != control) {
+            let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
+            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited {
+                circuit.close();
+            }
+        }
+    }
+
+    fn dial(&mut self, bureaus: &[PublicKey], turn: &mut Turn) {
+        if !self.traffic.may_set_up(turn) {
+            return;
+        }
+        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| &circuit.relays[..]);
+        let policy = &self.profile.policy;
+        let (from, suspects) =
+            (self.profile.hint.map(|hint| *hint), self.progress.chooser.as_ref().map(|it| &it.suspects));
+        let call = Call { from, policy, bureaus, ipv6_only: self.is_ipv6_only(), suspects };
+        // A client that asks for nothing has no use for the network.
+        let needed = policy.check().is_ok() || !self.outbox.is_empty();
+        if needed
+            && self.phase != Phase::Closed
+            && let Some(mut route) = self.dialer.dial(&call, racing, turn)
+        {
+            route.expected_rtt += self.traffic.lateness.get();
+            route.brisk = self.expects_deaths(turn.now);
+            self.traffic.allowance.spend(SET_UP_CELLS);
+            self.dialer.delay(2 * self.traffic.lateness.get());
+            self.circuits.add(Circuit::bootstrap(&route, &self.profile.identity, turn));
+        }
+    }
+
+    fn send_feedback(&mut self, turn: &mut Turn) {
+        let active = self.control().filter(|&control| self.circuits[control].role == Role::Active);
+        let asking =
+            self.control().filter(|_| matches!(self.progress.activity, Activity::Asking { .. } | Activity::Until(_)));
+        if let Some(control) = active.or(asking)
+            && let Some(chooser) = self.progress.chooser()
+        {
+            for feedback in chooser.take_feedback() {
+                self.circuits[control].say(&Up::Feedback(feedback), turn.now + FEEDBACK_WAIT);
+            }
+        }
+    }
+
+    /// A bootstrap circuit that answers when nothing did shows that the network is back, unless it was only queueing.
+    pub(super) fn mind_comeback(&mut self, now: Stamp) {
+        let answering = self.circuits.iter().find(|it| it.is_open() && !it.health.is_silent());
+        let is_back = std::mem::replace(&mut self.dialer.is_cut_off, answering.is_none())
+            && answering.is_some_and(|circuit| circuit.proving.is_none())
+            && !self.traffic.allowance.has_met_queue(now);
+        let Some(chooser) = self.progress.chooser().filter(|_| is_back) else { return };
+        // Behind a router, another network looks just like an outage.
+        let was_refusing = chooser.is_refusing();
+        chooser.moved();
+        if chooser.reconnected(now) || was_refusing && !chooser.is_refusing() {
+            self.progress.refusal = None;
+            if matches!(self.progress.activity, Activity::Until(_)) {
+                self.progress.enter(Activity::Free);
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! What a client does with each event of its circuits.
+
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_onion::LinkId;
+use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_protocol::advice::Answer;
+use alibi_protocol::service::Welcome;
+use alibi_protocol::{Contacts, Dismissal, Down, Up};
+use alibi_prover::Calendar;
+use alibi_records::receipts::NotSaved;
+
+use super::state::Core;
+use crate::Event;
+use crate::chooser::Ending as Left;
+use crate::platform::store::Slot;
+use crate::routing::circuit::Role;
+use crate::routing::{dial, standby};
+use crate::turn::{Turn, micros};
+
+impl Core {
+    /// Handles the circuits' events. Returns whether any of them calls for more decisions.
+    pub(super) fn drain(&mut self, turn: &mut Turn) -> bool {
+        let mut news = false;
+        while let Some((id, event)) =
+            self.circuits.iter_mut().find_map(|circuit| Some((circuit.id(), circuit.wire.next_event()?)))
+        {
+            news |= !matches!(event, WireEvent::PayloadSent { .. });
+            self.handle(id, event, turn);
+        }
+        news
+    }
+
+    fn handle(&mut self, id: LinkId, event: WireEvent, turn: &mut Turn) {
+        let circuit = &mut self.circuits[id];
+        match event {
+            WireEvent::Ready { welcome } => {
+                let Welcome { record, date_s, services } = Welcome::decode(&welcome);
+                circuit.calendar = Calendar::new(date_s, &circuit.wire);
+                circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
+                self.prospects.welcomed(circuit.endpoint, services);
+                self.dialer.connected(turn);
+                self.traffic.lateness.opened(circuit.rtt());
+                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(circuit.endpoint) {
+                    self.renewal.ask_again();
+                }
+            }
+            WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(id, trip, at, turn),
+            WireEvent::Unanswered => circuit.health.unanswered(turn),
+            // Streams resend their own pieces, and would only be ended by leaving an instance that has merely stalled.
+            WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
+            WireEvent::Warned => circuit.health.warned(turn),
+            WireEvent::Spoiled { trip, flaw } => self.spoiled(id, trip, flaw, turn),
+            WireEvent::Replied { trip, reply } => {
+                circuit.health.heard_endpoint(turn.now);
+                self.replied(id, trip, &reply, turn);
+            }
+            WireEvent::Finished { trip, outcome, left_us } => self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn),
+            // The circuit's health has its own timer for those, and the close that follows says more.
+            WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
+            WireEvent::Probed { outcome, .. } => {
+                let timings = outcome.ok();
+                circuit.health.heard_endpoint(turn.now);
+                self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
+                if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {
+                    let queue = proving.queue(&timings, &circuit.health.slack);
+                    self.traffic.queued(queue, turn.now);
+                }
+                self.probed(id, timings, turn);
+            }
+            WireEvent::Pong { hop, rtt } => {
+                // A relay that answers shows that the silence is not her own connection's.
+                self.traffic.last_heard = turn.now;
+                circuit.health.heard_relay(hop);
+                if let (Role::Trying, Some(proving), Some(chooser)) =
+                    (circuit.role, &mut circuit.proving, self.progress.chooser())
+                {
+                    chooser.pinged(&mut proving.choice, hop, micros(rtt));
+                }
+                if rtt <= circuit.rtt() {
+                    self.traffic.lateness.prompt(turn.now);
+                }
+                if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
+                    // The whole circuit has more links to queue at.
+                    self.traffic.queued(queue * (circuit.relays.len() as u32 + 1) / (hop as u32 + 1), turn.now);
+                }
+            }
+            WireEvent::Crowded { .. } if !circuit.is_chosen() => self.traffic.allowance.shed(turn),
+            WireEvent::Crowded { hop } => self.leave(id, Left::Full { hop: hop as u8 }, turn),
+            WireEvent::Control(bytes) => {
+                circuit.health.heard_endpoint(turn.now);
+                codec::decode(&bytes).into_iter().for_each(|message| self.hear(id, message, turn));
+            }
+            WireEvent::Closed(ending) => self.closed(id, &ending, turn),
+        }
+    }
+
+    fn hear(&mut self, id: LinkId, message: Down, turn: &mut Turn) {
+        match message {
+            Down::Lease(lease) => self.take_lease(id, &lease, turn),
+            Down::ComeBack { after_ms } => {
+                let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
+                self.renewal.come_back(at);
+                self.progress.ask_at = at;
+            }
+            Down::NoLease { nonce } => {
+                self.renewal.settle(nonce, turn);
+                self.lease_declined(self.circuits[id].endpoint, turn);
+            }
+            Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
+                let mut snapshot = 0;
+                match answer
+                    .map(|answer| answer.check(|head| turn.shared.heads.verify(head).inspect(|it| snapshot = it.number)))
+                {
+                    // One that the snapshot does not bear out is as good as lost.
+                    Some(None) => {}
+                    checked => {
+                        if matches!(checked, Some(Some(Answer::Plan(_)))) {
+                            self.listed.plan = snapshot;
+                        }
+                        self.take_answer(checked.flatten(), turn);
+                    }
+                }
+            }
+            Down::Saved(saved) => self.saved(id, &saved, turn),
+            Down::NotSaved(run, why) => {
+                if why == NotSaved::NeedContext {
+                    self.circuits[id].carried = None;
+                }
+                self.outbox.not_saved(run, why, turn);
+            }
+            Down::LogTried(outcome) => self.log_tried(outcome),
+            Down::Bell { stream } => turn.tell(Event::Bell { stream }),
+            Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
+                self.take_contacts(contacts, turn)
+            }
+            Down::Contacts(_) if self.dialer.stale => self.circuits[id].say(&Up::VouchedContacts, turn.now),
+            Down::VouchedContacts(sent) => {
+                sent.check(|head| turn.shared.heads.verify(head)).into_iter().for_each(|it| self.take_contacts(it, turn));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_contacts(&mut self, contacts: Contacts, turn: &mut Turn) {
+        if contacts.suffice() {
+            turn.keep(Slot::Contacts, &contacts);
+            self.dialer.cache(contacts);
+            self.list_bureaus();
+        }
+    }
+
+    fn suspect(&mut self, id: LinkId, hop: usize, turn: &Turn) {
+        if let Some((proving, chooser)) = self.circuits[id].proving.as_ref().zip(self.progress.chooser()) {
+            chooser.suspects.note(&proving.hops, hop, turn.now);
+        }
+    }
+
+    fn closed(&mut self, id: LinkId, ending: &Ending, turn: &mut Turn) {
+        let far_end = self.circuits[id].relays.len();
+        if let Ending::Hop { hop, cause: Cause::Silent } = *ending {
+            self.traffic.lateness.timed_out(hop == far_end, turn.now);
+            self.suspect(id, hop, turn);
+        }
+        let endpoint = self.circuits[id].endpoint;
+        let moves_on = *ending == (Ending::Hop { hop: far_end, cause: Cause::Silent }) && self.passes_over(id, turn);
+        let way = moves_on.then(|| self.way_that_served(turn.now)).flatten();
+        if way.is_some() {
+            // Its relays are not to blame.
+            self.leave_all(turn);
+        }
+        let circuit = &self.circuits[id];
+        if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
+            self.dialer.failed(&circuit.relays, circuit.built, ending);
+        }
+        if circuit.is_chosen() {
+            let dismissed = dial::dismissal(ending);
+            if matches!(*ending, Ending::Hop { hop, .. } if hop == far_end)
+                || matches!(dismissed, Some(Dismissal::AnchorGone | Dismissal::Unsteady))
+            {
+                self.renewal.is_doubted = true;
+            }
+            let left = match *ending {
+                Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
+                Ending::Hop { cause: Cause::StaleKey, .. } => Left::Outdated,
+                Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },
+                Ending::Endpoint { .. } => Left::Broken { hop: None },
+                Ending::Idle | Ending::Local => Left::Closed,
+            };
+            self.leave(id, left, turn);
+        }
+        let circuit = &mut self.circuits[id];
+        circuit.role = Role::Gone;
+        self.outbox.reroute(circuit.id());
+        if moves_on {
+            self.leave_instance(endpoint, way, turn);
+        }
+        if self.control().is_none() {
+            self.renewal.rerouted();
+            self.progress.rerouted();
+        }
+    }
+
+    /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
+    pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        standby::mind(&mut self.circuits, turn);
+        // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
+        let standby = self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
+        for id in standby.into_iter().chain(self.circuits.ids().into_iter().filter(|&id| Some(id) != standby)) {
+            let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
+            if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn) {
+                circuit.wire.close();
+                self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);
+            } else if let Some(hop) = circuit.health.suspect() {
+                self.suspect(id, hop, turn);
+            } else if circuit.is_chosen()
+                && circuit.proving.as_ref().and_then(|it| self.leases.vouch_for(&it.course)) == Some(false)
+            {
+                // Either the plan or the lease is behind the other.
+                self.renewal.is_doubted = true;
+                self.leave(id, Left::Broken { hop: None }, turn);
+            }
+        }
+    }
+
+}

@@ -1,0 +1,68 @@
+//! Ending a circuit's payload, and what each ending counts against.
+
+use alibi_onion::LinkId;
+
+use super::state::Core;
+use crate::chooser::Ending;
+use crate::routing::circuit::{Proving, Role};
+use crate::routing::progress::Activity;
+use crate::routing::standby;
+use crate::turn::Turn;
+
+impl Core {
+    /// Ends a circuit's payload, if it was chosen for any.
+    pub(super) fn leave(&mut self, id: LinkId, ending: Ending, turn: &mut Turn) {
+        let Some(circuit) = Some(&mut self.circuits[id]).filter(|circuit| circuit.is_chosen()) else { return };
+        let Some(&Proving { choice, mut service, .. }) = circuit.proving.as_deref() else { return };
+        if circuit.role == Role::Trying || matches!(self.progress.activity, Activity::Until(_)) {
+            self.progress.enter(Activity::Free);
+        }
+        // Round trips in flight count as one, lest a relay swallow them unnoticed.
+        service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
+        self.traffic.own_link.add(circuit.wire.link_loss());
+        let was_shed = matches!(ending, Ending::Full { .. }) && circuit.role != Role::Trying;
+        circuit.retire();
+        if matches!(ending, Ending::Full { .. }) {
+            self.traffic.allowance.lift();
+        }
+        if was_shed {
+            self.traffic.allowance.shed(turn);
+            // Its relays admitted the standby while it was idle, and a crowd that turned to theirs would overrun them.
+            self.circuits.in_role(Role::Standby).into_iter().for_each(|standby| self.leave(standby, Ending::Closed, turn));
+        }
+        let ending = match ending {
+            Ending::Stopped { .. } => Ending::Stopped { explained: self.traffic.own_link.explains(&service) },
+            other => other,
+        };
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
+        if ending != Ending::Closed {
+            self.prospects.failed(self.circuits[id].endpoint);
+        }
+        if ending != Ending::Closed && self.traffic.own_link.has_failed(&service) {
+            self.pause.circuit_failed(turn);
+        }
+        if let (Ending::Broken { .. } | Ending::Outdated, Some(standby)) = (ending, self.circuits.in_role(Role::Standby)) {
+            // It may share the hop that broke.
+            self.circuits[standby].doubt_unless_just_heard(turn);
+        }
+        self.heed_counts(turn);
+        standby::mind(&mut self.circuits, turn);
+    }
+
+    pub(super) fn leave_all(&mut self, turn: &mut Turn) {
+        self.circuits.ids().into_iter().for_each(|id| self.leave(id, Ending::Closed, turn));
+    }
+
+    /// Leaves every circuit on which the counts allow no more payload.
+    pub(super) fn heed_counts(&mut self, turn: &mut Turn) {
+        let barred = self.session_bar(turn).is_some();
+        for id in self.circuits.ids() {
+            if self.counts.has_stopped(&self.circuits[id].relays) {
+                self.leave(id, Ending::Stopped { explained: false }, turn);
+            } else if barred {
+                self.leave(id, Ending::Closed, turn);
+            }
+        }
+    }
+
+}

@@ -1,0 +1,82 @@
+//! The offers that wait to leave.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use alibi_protocol::advice::Cause;
+use alibi_protocol::service::{Request, Step};
+
+use crate::attempt::Attempt;
+use crate::congestion::allowance::Allowance;
+use crate::congestion::backlog::Backlog;
+use crate::routing::streams::OpenStreams;
+use crate::turn::Turn;
+use crate::{Event, Refusal};
+
+/// How long all but the newest wait, once the client has said that it is blocked, or is offered far more than her
+/// allowance. More would only store up a surge for the end of the trouble.
+pub const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Offers {
+    /// Oldest first.
+    pub waiting: VecDeque<Attempt>,
+    pub backlog: Backlog,
+    /// None waits any more, and none is tried again.
+    pub are_abandoned: bool,
+    /// Only a stream's closing leaves.
+    pub are_hushed: bool,
+}
+
+impl Offers {
+    pub fn wait_again(&mut self, attempt: Attempt) {
+        let place = self.waiting.partition_point(|earlier| earlier.since <= attempt.since);
+        self.waiting.insert(place, attempt);
+    }
+
+    /// Refuses one that was taken from those that wait.
+    pub fn refuse(&mut self, attempt: &Attempt, cause: Refusal, turn: &mut Turn) {
+        self.backlog.left();
+        turn.tell(Event::Refused { tag: attempt.offer.tag, cause });
+    }
+
+    pub fn abandon(&mut self, turn: &mut Turn) {
+        self.are_abandoned = true;
+        while let Some(attempt) = self.waiting.pop_front() {
+            self.refuse(&attempt, Refusal::Closed, turn);
+        }
+    }
+
+    /// Refuses the messages that have waited too long for an allowance that is exceeded. It sets no timer for each.
+    pub fn refuse_excess(&mut self, allowance: &Allowance, turn: &mut Turn) {
+        let now = turn.now;
+        let is_stale = |it: &mut Attempt| it.is_message() && it.earlier.is_none() && it.since + BLOCKED_PATIENCE <= now;
+        while self.waiting.len() > 1
+            && allowance.is_exceeded(now)
+            && let Some(oldest) = self.waiting.pop_front_if(is_stale)
+        {
+            self.refuse(&oldest, Cause::Busy.into(), turn);
+        }
+    }
+
+    /// Refuses what she has hushed, or whose stream was closed, also if it comes back from a circuit that ended before a
+    /// cell of it had left.
+    pub fn refuse_unwanted(&mut self, streams: &OpenStreams, turn: &mut Turn) {
+        if !self.are_hushed && !streams.has_had_any() {
+            return;
+        }
+        self.waiting.retain(|attempt| {
+            let is_wanted = match attempt.offer.request {
+                Request::Stream { step: Step::Close { .. }, .. } => true,
+                // Nothing keeps her at a closed stream's bureau, so its bytes could go to another.
+                Request::Stream { id, step: Step::Exchange(_) } => !self.are_hushed && streams.is_open(id),
+                _ => !self.are_hushed,
+            };
+            if !is_wanted {
+                self.backlog.left();
+                turn.tell(Event::Refused { tag: attempt.offer.tag, cause: Refusal::Closed });
+            }
+            is_wanted
+        });
+    }
+}

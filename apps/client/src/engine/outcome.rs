@@ -1,0 +1,127 @@
+//! What becomes of a round trip that has left: its reply, its claim, and what it shows of its circuit.
+
+use alibi_base::{Stamp, codec};
+use alibi_onion::LinkId;
+use alibi_onion::client::{Flaw, Trip};
+use alibi_proof::Timings;
+use alibi_protocol::service::{Failure, Reply};
+
+use super::outbox::Mark;
+use super::state::Core;
+use crate::Event;
+use crate::attempt::{Flight, Left};
+use crate::chooser::Ending;
+use crate::routing::circuit::{Circuit, Role};
+use crate::routing::standby;
+use crate::turn::{Action, Turn};
+
+impl Core {
+    pub(super) fn payload_sent(&mut self, id: LinkId, trip: Trip, at: Stamp, turn: &mut Turn) {
+        let circuit = &mut self.circuits[id];
+        let proving = circuit.proving.as_mut().expect("payload leaves only on a circuit that can prove");
+        let Some(flight) = proving.flights.get_mut(&trip) else { return };
+        if let Some(left) = &mut flight.left {
+            return left.last_payload = at;
+        }
+        let session = self.session.as_mut().expect("a clearance has a session");
+        let owed = proving.gate.passed(&proving.course, session);
+        let sent = Event::Sent {
+            tag: flight.attempt.offer.tag,
+            id: owed.id(),
+            relays: circuit.relays.clone(),
+            instance: circuit.endpoint,
+            snapshot: owed.snapshot(),
+            shard: session.record().shard,
+        };
+        flight.left = Some(Left { owed, first_payload: at, last_payload: at });
+        turn.act(Action::Tell(at, sent));
+    }
+
+    pub(super) fn spoiled(&mut self, id: LinkId, trip: Trip, flaw: Flaw, turn: &mut Turn) {
+        let Some(proving) = &mut self.circuits[id].proving else { return };
+        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }) }) = proving.flights.get_mut(&trip)
+            && !owed.is_counted()
+        {
+            let cells = *cells + if owed.replied().is_some() { 0 } else { proving.reply_cells };
+            owed.spoil(&proving.course, flaw, cells, &mut self.counts, turn.now);
+            proving.service.lost += 1;
+            turn.tell(Event::Counted { tag: attempt.offer.tag });
+            self.heed_counts(turn);
+        }
+    }
+
+    pub(super) fn replied(&mut self, id: LinkId, trip: Trip, reply: &[u8], turn: &mut Turn) {
+        let Some(proving) = &mut self.circuits[id].proving else { return };
+        if let Some(Flight { attempt, cells, left: Some(left) }) = proving.flights.get_mut(&trip) {
+            left.owed.take_reply(turn.now);
+            proving.reply_cells = proving.course.cells(reply);
+            *cells += proving.reply_cells;
+            let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
+            self.streams.replied(&attempt.offer.request, &reply);
+            turn.tell(Event::Replied { tag: attempt.offer.tag, reply });
+        }
+    }
+
+    /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
+    pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
+        let circuit = &mut self.circuits[id];
+        let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip)) else {
+            return;
+        };
+        let Some(Left { owed, first_payload, last_payload }) = left else { return self.offers.wait_again(attempt) };
+        let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
+        self.learn_from(id, outcome.map(|(timings, _)| timings), cells, was_counted, turn);
+
+        let Circuit { proving: Some(proving), endpoint, .. } = &mut self.circuits[id] else { return };
+        let timed = owed.finish(&proving.course, outcome, cells, &self.leases, &mut self.counts, turn.now);
+        let (verdict, timings) = (timed.verdict(), timed.timings());
+        let mark = Mark { id: claim, tag, cells, counted: !verdict.is_proved() };
+        self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));
+        if verdict.is_proved() {
+            proving.service.proved += 1;
+            self.pause.proved();
+            self.traffic.lateness.in_time();
+            self.prospects.proved(*endpoint);
+            self.progress.chooser().into_iter().for_each(|it| it.proved(&proving.choice, proving.service.proved, cells));
+        } else if !was_counted {
+            turn.tell(Event::Counted { tag });
+        }
+
+        let wanted = replied.is_none() && !self.offers.are_abandoned;
+        let again = attempt.again(first_payload, proving.memory, turn.now).filter(|_| wanted);
+        let retry = again.as_ref().map(|attempt| attempt.offer.tag);
+        turn.tell(Event::Ended { tag, id: claim, verdict, timings, last_payload, cells, retry });
+        again.into_iter().for_each(|attempt| self.offers.wait_again(attempt));
+        if !verdict.is_proved() {
+            self.heed_counts(turn);
+        }
+        if let Some(slow) = standby::too_slow(&mut self.circuits, self.traffic.own_link.slow_circuits, turn) {
+            self.traffic.own_link.slow_circuits += 1;
+            self.leave(slow, Ending::Slow, turn);
+        }
+    }
+
+    /// Takes what a round trip shows of its circuit's health, and of the network's queues.
+    fn learn_from(&mut self, id: LinkId, outcome: Result<Timings, Flaw>, cells: u32, was_counted: bool, turn: &mut Turn) {
+        let Circuit { proving: Some(proving), health, role, .. } = &mut self.circuits[id] else { return };
+        let queue = outcome.ok().map(|timings| proving.queue(&timings, &health.slack));
+        let slack_us = outcome.ok().and_then(|timings| proving.timed(timings, &mut health.slack));
+        let is_held = matches!(role, Role::Active | Role::Standby);
+        let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| health.timed(slack_us, turn));
+        if is_held {
+            self.traffic.own_link.slack = health.slack;
+        }
+        if is_held && outcome.is_ok() && slack_us.is_none() {
+            health.doubt(turn);
+        }
+        let (service, counts) = (&mut proving.service, u32::from(!was_counted));
+        service.cells += cells;
+        match (outcome, slack_us) {
+            (_, Some(0..)) => {}
+            (_, Some(_)) if !surprise => service.narrow += counts,
+            (Ok(_) | Err(Flaw::TimedOut | Flaw::Closed), _) => service.unexplained += counts,
+            (Err(_), _) => service.lost += counts,
+        }
+        queue.into_iter().for_each(|queue| self.traffic.queued(queue, turn.now));
+    }
+}

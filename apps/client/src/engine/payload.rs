@@ -1,0 +1,226 @@
+//! When payload may leave.
+
+use alibi_base::Stamp;
+use alibi_onion::{LinkId, SendError};
+use alibi_protocol::advice::Cause;
+use alibi_protocol::service::{MessageId, Request};
+use alibi_prover::Clearance;
+
+use super::offers::BLOCKED_PATIENCE;
+use super::state::{Core, Phase, Status};
+use crate::attempt::{Attempt, Flight, PATIENCE};
+use crate::congestion::backlog;
+use crate::routing::circuit::{Circuit, Role};
+use crate::turn::{Action, DriverState, Turn};
+use crate::{Event, Offer, Refusal};
+
+const MOST_WAITING: usize = 1024;
+
+impl Core {
+    /// Returns whether it calls for a turn.
+    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
+        self.streams.offered(&offer.request, now);
+        self.traffic.allowance.offered(matches!(offer.request, Request::Message { .. }), now);
+        let cause = match &self.status {
+            _ if self.phase != Phase::Open => Refusal::Closed,
+            _ if self.offers.waiting.len() >= MOST_WAITING => Refusal::Congested,
+            Status::Blocked { cause, barred: true } => cause.clone(),
+            _ => {
+                // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
+                let is_held = self.traffic.allowance.holds_messages() && self.offers.waiting.front().is_some_and(Attempt::is_message);
+                shared.offers += 1;
+                self.offers.waiting.push_back(Attempt {
+                    offer,
+                    offered: now,
+                    since: now,
+                    number: shared.offers,
+                    earlier: None,
+                });
+                self.outbox.offered(self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some()));
+                self.offers.backlog.offered();
+                self.offers.refuse_excess(&self.traffic.allowance, &mut Turn::new(now, shared));
+                return !is_held;
+            }
+        };
+        shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
+        false
+    }
+
+
+
+    /// What makes waiting pointless.
+    fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
+        self.session_bar(turn).or_else(|| {
+            match self.progress.refusal.clone()? {
+                // Circuits that break say less than why none at all will open.
+                Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
+                    self.dialer.trouble(self.is_ipv6_only(), turn.now)
+                }
+                refusal => Some(refusal),
+            }
+        })
+    }
+
+    /// The circuit on which payload may leave now, or what is being waited for.
+    fn ready_circuit(&self, turn: &Turn) -> Result<LinkId, Refusal> {
+        if turn.shared.store_failing {
+            return Err(Refusal::Storage);
+        }
+        self.control()
+            .ok_or_else(|| self.dialer.trouble(self.is_ipv6_only(), turn.now).unwrap_or(Refusal::NoCircuit))?;
+        let no_lease = || self.renewal.trouble();
+        if !self.leases.is_usable(turn.now) {
+            return Err(no_lease());
+        }
+        let no_circuit = || match self.progress.chooser.as_ref().and_then(|chooser| chooser.trouble()) {
+            Some(cause) => cause.clone().into(),
+            None => Refusal::NoCircuit,
+        };
+        let id = self.circuits.in_role(Role::Active).ok_or_else(no_circuit)?;
+        let circuit = &self.circuits[id];
+        if !circuit.health.is_fit() {
+            return Err(if circuit.health.is_silent() { Refusal::NoCircuit } else { Cause::Busy.into() });
+        }
+        let lease = circuit.proving.as_ref().and_then(|it| self.leases.fresh_for(&it.course, &circuit.wire, turn.now));
+        if lease.is_none() || !self.listed.has_all(circuit.relays.iter().copied(), self.leases.snapshot()) {
+            return Err(no_lease());
+        }
+        let now = circuit.moment(turn.now).ok_or(Refusal::NoCircuit)?;
+        if !self.offers.waiting.is_empty() && self.session.as_ref().and_then(|session| session.as_open(now)).is_none() {
+            return Err(Refusal::NotOpened(self.outbox.trouble()));
+        }
+        if let Some(trial) = &self.trial {
+            return Err(Refusal::NotOpened(trial.trouble));
+        }
+        let full = self.outbox.full(self.traffic.allowance.is_swamped(turn.now), turn.now);
+        full.map_or(Ok(id), |why| Err(Refusal::OutboxFull(why)))
+    }
+
+    /// The prover's word that payload may leave on a circuit that is fit.
+    fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
+        let (course, wire) = (&circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?.course, &circuit.wire);
+        let (lease, session) = (self.leases.fresh_for(course, wire, now)?, self.session.as_ref()?.as_open(circuit.moment(now)?)?);
+        Clearance::new(course, lease, session, self.counts.carrying(course, wire, now)?)
+    }
+
+    /// Resends, the rest of a request and one that waits for its cue need a clearance, as a new one does.
+    pub(super) fn set_gates(&mut self, turn: &Turn) {
+        for id in self.circuits.ids() {
+            let circuit = Some(&self.circuits[id]).filter(|it| it.has_flights() && !turn.shared.store_failing);
+            let clearance = circuit.and_then(|circuit| self.clearance(circuit, turn.now));
+            let Circuit { wire, proving, .. } = &mut self.circuits[id];
+            proving.iter_mut().zip([clearance]).for_each(|(proving, clearance)| proving.gate.set(wire, clearance));
+        }
+    }
+
+    /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the
+    /// probes. A client that is never asked to send leaves nothing in the log, and nor does one whose home could not keep
+    /// the closing count.
+    fn open_session(&mut self, turn: &Turn) {
+        let now = turn.now;
+        if !self.offers.waiting.is_empty()
+            && !turn.shared.store_failing
+            && let Some(id) = self.circuits.in_role(Role::Active).or_else(|| self.control())
+            && let Some(now) = self.circuits[id].moment(now)
+            && let Some(session) = &mut self.session
+            && let Some((_, proving)) = self.circuits.chosen().next()
+            && let Some(opening) = session.open(&self.profile.identity, &proving.course, now)
+        {
+            self.outbox.open_session(opening);
+        }
+    }
+
+    /// Sends or refuses the offers that wait. Returns whether any was sent.
+    pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
+        self.open_session(turn);
+        self.return_to_streams(turn);
+        let bar = self.bar(turn);
+        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err);
+        self.report(&ready, bar.is_some(), turn);
+        if ready.is_err() {
+            self.offers.backlog.hold();
+        }
+        self.offers.refuse_excess(&self.traffic.allowance, turn);
+        let blocked = matches!(self.status, Status::Blocked { .. });
+        let mut sent = false;
+        while let Some(attempt) = self.offers.waiting.pop_front() {
+            let (attempt, cause) = match &ready {
+                Ok(id) => match self.send(*id, attempt, turn) {
+                    None => {
+                        self.offers.backlog.left();
+                        sent = true;
+                        continue;
+                    }
+                    Some(refused) => refused,
+                },
+                Err(cause) => (attempt, cause.clone()),
+            };
+            // A retry sits out a back-off or a pause, since its refusal would leave her not knowing if it arrived.
+            let is_retry = attempt.earlier.is_some();
+            let hopeless =
+                bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_) | Refusal::Paused(_)))
+                    || self.offers.are_abandoned
+                    || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
+            let patience = if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+            if !hopeless && !turn.reached(attempt.since + patience) {
+                self.offers.waiting.push_front(attempt);
+                break;
+            }
+            self.offers.refuse(&attempt, cause, turn);
+        }
+        sent
+    }
+
+    /// Hands an attempt to a circuit, or gives it back with the reason.
+    fn send(&mut self, id: LinkId, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
+        // All else was found in order, so only overdue times can be why there is none.
+        let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else { return Some((attempt, Cause::Busy.into())) };
+        let message = attempt.is_message().then(|| {
+            let provings = self.circuits.iter().filter_map(|circuit| circuit.proving.as_ref());
+            let unfinished =
+                provings.flat_map(|proving| proving.flights.values()).map(|flight| &flight.attempt).chain(&self.offers.waiting);
+            MessageId { number: attempt.number, floor: unfinished.map(|it| it.number).fold(attempt.number, u64::min) }
+        });
+        let circuit = &mut self.circuits[id];
+        let proving = circuit.proving.as_mut().expect("payload is cleared only where there is a proving");
+        if !attempt.may_leave(proving.memory, turn.now) {
+            return Some((attempt, Refusal::BureauChanged));
+        }
+        if attempt.is_message() && !self.traffic.allowance.allows_message(turn) {
+            return Some((attempt, Cause::Busy.into()));
+        }
+        let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
+        let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
+        if !self.offers.backlog.may_send(gap, turn) {
+            return Some((attempt, Refusal::Congested));
+        }
+        self.traffic.allowance.spend(f32::from(attempt.is_message()));
+        self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);
+        let request = attempt.offer.request.encode(message);
+        let cells = proving.course.cells(&request);
+        match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
+            Ok(trip) => proving.flights.insert(trip, Flight { attempt, cells, left: None }).and(None),
+            Err(SendError::TooLong { .. }) => Some((attempt, Refusal::TooLarge)),
+            Err(_) => Some((attempt, Refusal::Congested)),
+        }
+    }
+
+    fn report(&mut self, ready: &Result<LinkId, Refusal>, barred: bool, turn: &mut Turn) {
+        let status = match (ready, &self.status) {
+            (Ok(id), _) => Status::Ready(*id),
+            (Err(_), Status::Ready(_)) if !barred => Status::Waiting(turn.after(PATIENCE)),
+            (Err(_), Status::Waiting(until)) if !barred && !turn.reached(*until) => return,
+            // A bar that has just been lifted earns the usual time.
+            (Err(_), Status::Blocked { barred: true, .. }) if !barred => Status::Waiting(turn.after(PATIENCE)),
+            (Err(cause), _) => Status::Blocked { cause: cause.clone(), barred },
+        };
+        if status != self.status {
+            match (&status, ready.as_ref().ok().and_then(|id| self.circuits[*id].proving.as_ref())) {
+                (Status::Ready(_), Some(proving)) => turn.tell(Event::Ready(proving.outlook())),
+                (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
+                _ => {}
+            }
+            self.status = status;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! One turn of a client.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_onion::{LinkId, Outgoing};
+
+use super::state::{Core, Phase};
+use crate::turn::{DriverState, Turn};
+
+/// Left alone, each list would stay as large as its worst moment ever made it. This waits for a turn that is taken anyway.
+const TIDY_EVERY: Duration = Duration::from_secs(30);
+
+impl Core {
+    /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
+    pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
+        let Some(circuit) = self.circuits.get_mut(id) else {
+            self.progress.scout_answered(datagram, now);
+            self.dialer.receive(datagram, now);
+            return false;
+        };
+        let (taken, prompt) = (circuit.wire.receive(now, datagram), circuit.wire.take_prompt());
+        if prompt {
+            self.traffic.lateness.prompt(now);
+        }
+        if taken || prompt {
+            self.traffic.last_heard = now;
+            self.traffic.allowance.heard();
+        }
+        taken
+    }
+
+    /// Decides all that there is to decide. No packet leaves.
+    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
+        let turn = &mut Turn::new(now, shared);
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
+        self.drain(turn);
+        self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
+        let mut riding = false;
+        while self.phase != Phase::Closed {
+            self.check_circuits(turn);
+            self.mind_comeback(now);
+            self.choose(turn);
+            self.offers.refuse_unwanted(&self.streams, turn);
+            riding |= self.dispatch(turn);
+            riding |= self.settle_claims(riding, turn);
+            self.renew_lease(riding, turn);
+            self.ask_for_trial(turn);
+            self.keep_control(turn);
+            if !self.drain(turn) {
+                break;
+            }
+        }
+        self.set_gates(turn);
+        self.wake = turn.wake;
+    }
+
+    /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.
+    pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+        let turn = &mut Turn::new(now, shared);
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        self.progress.send_challenges(now, out);
+        self.dialer.roll_call.transmit(now, out);
+        let again = self.drain(turn);
+        self.circuits.drop_gone(turn);
+        self.give_back_room(now);
+        let deadlines = self.circuits.iter().filter_map(|circuit| circuit.wire.deadline());
+        deadlines.fold(if again { now } else { self.wake }, Stamp::min)
+    }
+
+    fn give_back_room(&mut self, now: Stamp) {
+        if self.tidied + TIDY_EVERY <= now {
+            self.tidied = now;
+            self.circuits.give_back_room();
+            self.offers.waiting.shrink_to_fit();
+            self.counts.give_back_room(now);
+        }
+    }
+}

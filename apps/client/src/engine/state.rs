@@ -1,0 +1,181 @@
+//! What one client holds.
+
+use std::net::IpAddr;
+
+use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
+use alibi_onion::LinkId;
+use alibi_protocol::{Contacts, MixedContacts};
+use alibi_prover::{Counts, Leases, Session};
+use alibi_records::receipts::NotSaved;
+use serde::de::DeserializeOwned;
+
+use super::offers::Offers;
+use super::outbox::Outbox;
+use crate::attempt::PATIENCE;
+use crate::congestion::traffic::Traffic;
+use crate::platform::store::{Kept, Slot};
+use crate::routing::circuits::Circuits;
+use crate::routing::dial::{self, Dialer};
+use crate::routing::listed::Listed;
+use crate::routing::memories::Memories;
+use crate::routing::pause::Pause;
+use crate::routing::progress::Progress;
+use crate::routing::prospects::Prospects;
+use crate::routing::renewal::Renewal;
+use crate::routing::standby;
+use crate::routing::streams::OpenStreams;
+use crate::turn::{Action, DriverState, Turn};
+use crate::{Profile, Refusal};
+
+pub struct Core {
+    pub(super) profile: Profile,
+    /// The address that the machine was last seen to send from.
+    pub(super) address: Option<Private<IpAddr>>,
+    pub(super) status: Status,
+    pub(super) phase: Phase,
+    pub(super) wake: Stamp,
+    /// When it last gave back the room that it was not using.
+    pub(super) tidied: Stamp,
+
+    pub(super) leases: Leases,
+    /// It starts with the first payload circuit, since it names a log shard.
+    pub(super) session: Option<Session>,
+    pub(super) counts: Counts,
+
+    pub(super) offers: Offers,
+    pub(super) outbox: Outbox,
+    pub(super) trial: Option<Trial>,
+    pub(super) traffic: Traffic,
+
+    pub(super) circuits: Circuits,
+    pub(super) dialer: Dialer,
+    pub(super) renewal: Renewal,
+    pub(super) listed: Listed,
+    pub(super) prospects: Prospects,
+    pub(super) progress: Progress,
+    pub(super) standby: standby::Search,
+    pub(super) streams: OpenStreams,
+    pub(super) pause: Pause,
+}
+
+/// What the client last said of itself.
+#[derive(PartialEq)]
+pub enum Status {
+    Ready(LinkId),
+    /// It will say that it is blocked at this time.
+    Waiting(Stamp),
+    /// `barred` if offers are refused without a wait.
+    Blocked {
+        cause: Refusal,
+        barred: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    /// It takes no more offers, and finishes those that it has.
+    Closing,
+    Closed,
+}
+
+/// A trial of the log that has not passed yet.
+pub struct Trial {
+    pub trouble: NotSaved,
+    pub ask_at: Stamp,
+}
+
+fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
+    codec::decode(kept.get(&slot)?).ok()
+}
+
+impl Core {
+    /// `address` is the one that the machine sends from, if it has any.
+    pub fn new(profile: Profile, kept: &Kept, address: Option<IpAddr>, now: Stamp, shared: &mut DriverState) -> Self {
+        let only_bureaus = |MixedContacts { bureaus, .. }| Contacts { bureaus, ..Contacts::default() };
+        let mixed = || recall(kept, Slot::MixedContacts).map(only_bureaus);
+        let cached = recall(kept, Slot::Contacts).or_else(mixed);
+        let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
+        dialer.stale = true;
+        dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
+        if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {
+            Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
+        }
+        let is_spent = |slot: Slot| slot.is_retired() || slot == Slot::ReleasedChoices;
+        let memories = Memories::recall(kept);
+        if kept.contains_key(&Slot::ReleasedChoices) {
+            shared.actions.push(Action::Write(Slot::Choices, Some(memories.encode(None))));
+        }
+        shared.actions.extend(kept.keys().filter(|&&slot| is_spent(slot)).map(|&slot| Action::Write(slot, None)));
+        Self {
+            address: address.map(Private),
+            status: Status::Waiting(now + PATIENCE),
+            phase: Phase::Open,
+            wake: now,
+            tidied: now,
+            leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
+            session: None,
+            counts: Counts::new(profile.max_unproved, profile.stop_after),
+            offers: Offers::default(),
+            outbox: Outbox::new(kept),
+            trial: None,
+            traffic: Traffic::new(&profile.identity.public(), now),
+            circuits: Circuits::default(),
+            dialer,
+            renewal: Renewal::default(),
+            listed: Listed::default(),
+            prospects: Prospects::default(),
+            progress: Progress::new(memories),
+            standby: standby::Search::default(),
+            streams: OpenStreams::default(),
+            pause: Pause::default(),
+            profile,
+        }
+    }
+
+    /// Has the processor fetch what a turn will need, since a client has nearly always slept since its last.
+    pub fn prefetch(&self) {
+        prefetch(self);
+        self.circuits.prefetch();
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.profile.identity.public()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    /// Whether every offer so far was refused or has its receipt saved.
+    pub fn is_idle(&self) -> bool {
+        !self.has_round_trips() && self.outbox.is_empty()
+    }
+
+    /// Whether a turn could send payload, so that what her home's other commands have written must be looked at first.
+    pub fn has_round_trips(&self) -> bool {
+        !self.offers.waiting.is_empty() || self.circuits.have_flights()
+    }
+
+    /// She reaches the network over IPv6 only for want of IPv4.
+    pub(super) fn is_ipv6_only(&self) -> bool {
+        self.address.is_some_and(|address| address.is_ipv6())
+    }
+
+    pub(super) fn control(&self) -> Option<LinkId> {
+        self.circuits.control(|endpoint| self.renewal.gives_none(endpoint))
+    }
+
+    /// Why no payload may leave on any circuit.
+    pub(super) fn session_bar(&self, turn: &mut Turn) -> Option<Refusal> {
+        let last = self.counts.last_reason();
+        let stopped = self.counts.spent().map(|unproved| Refusal::Stopped { unproved, last });
+        stopped.or_else(|| self.pause.is_on(turn).then_some(Refusal::Paused(last)))
+    }
+
+    /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.
+    pub(super) fn expects_deaths(&self, now: Stamp) -> bool {
+        self.traffic.lateness.is_quick(now) && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.suspects.any())
+    }
+
+}

@@ -1,0 +1,161 @@
+//! No packet of hers goes to one of the cooperative's hosts, whatever she is told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_protocol::{Contacts, MixedContacts};
+use alibi_records::snapshot::Kind;
+
+use super::history::Trip;
+use super::sim::{ENDPOINT, LANDMARK, RELAYS, Sim, place};
+use crate::Refusal;
+use crate::platform::store::Slot;
+
+type Lie<'a> = &'a dyn Fn(&mut Sim);
+
+fn saw_volunteers_only(sim: &Sim) -> bool {
+    sim.shown_to.iter().all(|&node| node != LANDMARK && node < RELAYS)
+}
+
+#[test]
+fn she_starts_within_seconds_from_the_one_volunteer_that_is_left() {
+    for seed in 0..RELAYS as u64 {
+        let mut sim = Sim::new(seed, |_| {});
+        let left = seed as usize / 3 * 3;
+        sim.dead = (0..RELAYS).filter(|&relay| relay != left && relay != LANDMARK).collect();
+        sim.run(Duration::from_millis(1_300));
+        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "seed {seed}");
+    }
+}
+
+#[test]
+fn with_every_volunteer_gone_she_is_told_so_and_no_landmark_is_tried() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.dead = (0..RELAYS).filter(|&relay| relay != LANDMARK).collect();
+    assert_eq!(sim.try_one().refused, Some(Refusal::NoRelayAnswers));
+    sim.run_s(600);
+    assert!(saw_volunteers_only(&sim));
+    sim.dead.clear();
+    sim.run_s(15);
+    assert!(sim.try_one().is_proved());
+}
+
+#[test]
+fn in_a_network_too_slow_for_circuits_she_sends_little_and_is_back_soon_after() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.queue = Duration::from_secs(1);
+    sim.run_s(10);
+    let before = sim.packet_count;
+    sim.run_s(120);
+    assert!(sim.packet_count - before < 4 * 120, "{} packets", sim.packet_count - before);
+    sim.queue = Duration::ZERO;
+    sim.run_s(5);
+    assert!(sim.core.leases.current().is_some());
+}
+
+#[test]
+fn contacts_of_an_earlier_release_are_sent_nothing_until_a_volunteer_is_known() {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, |_| {});
+        let (found, Contacts { volunteers, landmarks, bureaus }) =
+            (sim.profile.contacts.clone(), (*sim.profile.contacts).clone());
+        let mixed = MixedContacts { relays: [landmarks, volunteers[..seed as usize].to_vec()].concat(), bureaus };
+        sim.disk.insert(Slot::MixedContacts, codec::encode(&mixed));
+        sim.profile.contacts = Arc::new(mixed.into());
+        sim.restart();
+        assert!(sim.try_one().refused == Some(Refusal::NoVolunteerKnown) && sim.shown_to.is_empty());
+        sim.profile.contacts = found;
+        sim.restart();
+        assert!(sim.try_one().is_proved() && saw_volunteers_only(&sim));
+    }
+}
+
+#[test]
+fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
+    let landmark_as_entry = |sim: &mut Sim| sim.bureau.routes = vec![[LANDMARK as u8, 0, 2]];
+    let ping_them_all = |sim: &mut Sim| {
+        sim.bureau.instead =
+            Some(alibi_protocol::advice::Answer::Scout(sim.bureau.listed.iter().map(|it| it.peer()).collect()))
+    };
+    let call_them_volunteers = |sim: &mut Sim| {
+        let mut claimed = sim.bureau.listed.clone();
+        claimed.iter_mut().for_each(|entry| entry.kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None });
+        (sim.bureau.planned, sim.bureau.claimed) = (claimed.clone(), Some(claimed));
+    };
+    let change_an_address = |sim: &mut Sim| {
+        let mut claimed = sim.bureau.listed.clone();
+        claimed[0].address = claimed[LANDMARK].address;
+        (sim.bureau.routes, sim.bureau.claimed) = (vec![[0, 4, 2]], Some(claimed));
+    };
+    let lies: [&[Lie]; 5] = [
+        &[&landmark_as_entry],
+        &[&ping_them_all],
+        &[&landmark_as_entry, &call_them_volunteers],
+        &[&ping_them_all, &call_them_volunteers],
+        &[&change_an_address],
+    ];
+    for (case, lies) in lies.into_iter().enumerate() {
+        let mut sim = Sim::new(1, |_| {});
+        lies.iter().for_each(|lie| lie(&mut sim));
+        sim.offer();
+        sim.run_s(1);
+        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "case {case}");
+    }
+}
+
+#[test]
+fn she_is_back_within_seconds_of_a_bureau_that_was_long_gone() {
+    for seed in 0..20 {
+        let mut sim = super::working(seed);
+        sim.dead.insert(ENDPOINT);
+        sim.load(30, 1.0);
+        let (before, down_s) = (sim.packet_count, 60 + seed);
+        sim.load(down_s, 1.0);
+        let packets_per_s = (sim.packet_count - before) / down_s;
+        sim.dead.clear();
+        sim.restart_endpoint();
+        let back = sim.now;
+        sim.load(40, 2.0);
+        let proved = sim.history().into_values().filter(Trip::is_proved).map(|trip| trip.sent.unwrap().at);
+        let took = proved.filter(|at| *at > back).min().unwrap().at_most_since(back);
+        assert!(took < Duration::from_secs(4) && packets_per_s <= 5, "seed {seed}: {took:?} {packets_per_s}");
+    }
+}
+
+#[test]
+fn no_list_of_contacts_leads_her_to_the_cooperative() {
+    let mut sim = Sim::new(1, |_| {});
+    let mut named = sim.bureau.listed.clone();
+    named[LANDMARK].kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None };
+    sim.bureau.named = Some(named);
+    assert!(sim.try_one().is_proved());
+    sim.run_s(60);
+    assert!(!sim.shown_to.contains(&LANDMARK));
+
+    sim.dead = (0..RELAYS).filter(|&relay| relay != LANDMARK).collect();
+    sim.restart();
+    sim.try_one();
+    assert!(!sim.shown_to.contains(&LANDMARK));
+}
+
+#[test]
+fn a_circuit_that_is_lost_just_before_she_gives_up_is_no_reason_to_ask_a_landmark() {
+    for lost_ms in (4_000..10_000).step_by(100) {
+        for is_bureau in [false, true] {
+            let mut sim = Sim::new(lost_ms, |_| {});
+            sim.bureau.log_down = true;
+            let tag = sim.offer();
+            sim.run(Duration::from_millis(lost_ms));
+            let entries = Vec::from_iter(sim.core.circuits.iter().map(|circuit| circuit.relays[0]));
+            let is_lost = |&node: &usize| {
+                if is_bureau { node == ENDPOINT } else { entries.contains(&sim.bureau.listed[node].key) }
+            };
+            sim.dead = (0..=ENDPOINT).filter(is_lost).collect();
+            sim.run_s(7);
+            let cause = sim.history()[&tag].refused.clone().unwrap();
+            let is_false = cause == Refusal::NoRelayAnswers || cause == Refusal::BureauSilent && !is_bureau;
+            assert!(!is_false, "{cause:?} for a loss of {:?} at {lost_ms} ms", sim.dead);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Leases from more than one instance, and when she leaves one that has her streams and gives none.
+
+use std::time::Duration;
+
+use alibi_base::{Identity, PublicKey};
+use alibi_protocol::Contacts;
+use alibi_protocol::service::{Request, Step};
+use alibi_records::snapshot::Entry;
+
+use super::sim::{ENDPOINT, Sim};
+use super::working;
+use crate::turn::Turn;
+
+/// She has a stream at the first of two instances. The other's answers are made up.
+fn streaming() -> (Sim, [PublicKey; 2]) {
+    let mut sim = Sim::new(1, |_| {});
+    let hers = sim.bureau.listed[ENDPOINT].clone();
+    let other = Entry { key: Identity::from_seed([77; 32]).public(), ..hers.clone() };
+    sim.load(2, 5.0);
+    let keys = [hers.key, other.key];
+    sim.bureau.listed.push(other);
+    sim.core.dialer.cache(Contacts::sample(sim.bureau.listed.iter(), 0));
+    sim.core.list_bureaus();
+    sim.core.streams.leaving(
+        &Request::Stream { id: 1, step: Step::Open { host: "desk".into(), port: 1 } },
+        hers.key,
+        sim.now,
+    );
+    (sim, keys)
+}
+
+/// Tells her each answer in turn: who gave it, and whether it was a lease. Returns the instance in hand.
+fn after(sim: &mut Sim, answers: &[(PublicKey, bool)]) -> PublicKey {
+    let turn = &mut Turn::new(sim.now, &mut sim.shared);
+    for &(from, is_lease) in answers {
+        if is_lease { sim.core.lease_given(from, turn) } else { sim.core.lease_declined(from, turn) }
+    }
+    sim.core.ranked_bureaus(sim.now)[0]
+}
+
+#[test]
+fn she_leaves_her_streams_only_for_an_instance_that_twice_in_a_row_had_the_directory_when_theirs_had_not() {
+    let (mut sim, [hers, other]) = streaming();
+    let [declines, gives, other_gives] = [(hers, false), (hers, true), (other, true)];
+    assert_eq!(after(&mut sim, &[declines, other_gives, other_gives]), hers, "it was not asked again");
+    assert_eq!(after(&mut sim, &[gives, declines, other_gives]), hers, "it gave one in between");
+    assert_eq!(after(&mut sim, &[declines, other_gives]), other);
+}
+
+#[test]
+fn a_renewal_on_an_old_read_does_not_show_that_her_instance_is_cut_off() {
+    let (mut sim, [hers, other]) = streaming();
+    // The read in hand is not this instance's, as when the other has given the last lease.
+    sim.core.leases = crate::engine::lease::Leases::new(0);
+    assert_eq!(after(&mut sim, &[(hers, false), (other, true), (hers, false), (other, true)]), hers);
+    sim.load(2, 5.0);
+    assert!(!sim.core.leases.wants_read(), "no new read was asked for");
+}
+
+#[test]
+fn a_renewal_by_an_instance_that_was_paused_with_her_does_not_make_an_old_lease_count_at_another() {
+    for seed in 1..5 {
+        let mut sim = working(seed);
+        sim.stop_her_clocks_and_her_instances(Duration::from_secs(40));
+        sim.bureau.snapshot = 11;
+        // This has her build a new circuit while the old one is open.
+        let policy = alibi_proof::Policy::new(["US".parse().unwrap()], false);
+        sim.core.set_policy(policy, sim.own_now(), &mut sim.shared);
+        let trip = sim.try_one();
+        assert_eq!((trip.is_proved(), trip.sent.unwrap().snapshot), (true, 11), "{seed}");
+    }
+}

@@ -1,0 +1,463 @@
+//! One client in Berlin, twelve real relays and an endpoint in Paris, on virtual time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Identity, PublicKey, Stamp, codec};
+use alibi_onion::client::Cause;
+use alibi_onion::endpoint::Decision;
+use alibi_onion::relay::{Application, Host, Relay};
+use alibi_onion::survey::Load;
+use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
+use alibi_proof::{Disc, Point, Policy};
+use alibi_protocol::service::Welcome;
+use alibi_protocol::{ClockId, Contacts, Dismissal, Lead};
+use alibi_records::snapshot::{CircuitKey, Entry, Kind};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::bureau::{Bureau, snapshot_key};
+use crate::engine::{Action, Core, DriverState};
+use crate::platform::store::{Kept, Slot};
+use crate::{Event, Offer, Position, Profile};
+
+pub const RELAYS: usize = 12;
+pub const LANDMARK: usize = 1;
+pub const ENDPOINT: usize = RELAYS;
+pub const CLIENT: usize = RELAYS + 1;
+pub const LINK: Duration = Duration::from_millis(3);
+const CHECK_GAP: Duration = Duration::from_millis(20);
+const FSYNC: Duration = Duration::from_millis(5);
+
+pub fn place(text: &str) -> Point {
+    text.parse().unwrap()
+}
+
+fn address(node: usize) -> SocketAddr {
+    (Ipv4Addr::new(10, 0, 0, node as u8), 9000).into()
+}
+
+pub fn berlin(serial: u64) -> Position {
+    Position { serial, fixed: true, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
+}
+
+/// Packets, each with the node that it is for and its tag, and whether their sender is a relay that sheds.
+#[derive(Default)]
+struct Sent(Vec<(usize, Vec<u8>, u64)>, bool);
+
+impl Host for Sent {
+    fn send(&mut self, packet: Outgoing<'_>) {
+        let node = (0..=CLIENT).find(|&node| address(node) == packet.to).unwrap();
+        self.0.push((node, packet.bytes.to_vec(), packet.tag));
+    }
+
+    fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
+        Ok(())
+    }
+
+    fn sheds(&mut self, _: Stamp, _: usize, _: bool) -> bool {
+        self.1
+    }
+
+    fn load(&mut self, _: Stamp) -> Load {
+        Load::default()
+    }
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    bytes: Vec<u8>,
+    tag: u64,
+}
+
+/// What a packet takes longer, given its sender, its receiver and whether it carries payload. `None` drops it.
+pub type Detour = Box<dyn FnMut(usize, usize, bool) -> Option<Duration>>;
+
+pub struct Sim {
+    pub now: Stamp,
+    pub random: StdRng,
+    pub profile: Profile,
+    pub core: Core,
+    pub shared: DriverState,
+    pub disk: Kept,
+    pub disk_works: bool,
+    pub bureau: Bureau,
+    pub events: Vec<(Stamp, Event)>,
+    /// For each payload cell that really left the client: how many events had been told by the end of its turn,
+    /// and its tag. Virtual time cannot order them, since two turns may share a nanosecond.
+    pub payload_cells: Vec<(usize, u64)>,
+    /// The nodes that the client has sent anything to.
+    pub shown_to: BTreeSet<usize>,
+    pub packet_count: u64,
+    pub request_bytes: usize,
+    /// Whether somebody drops every payload cell, and nothing else.
+    pub drops_payload: bool,
+    pub loss: f64,
+    /// Added to every packet.
+    pub queue: Duration,
+    /// The share of packets that her own link loses, and the mean of its jitter, each way.
+    pub last_mile: (f64, Duration),
+    /// Added to payload cells only, as by someone who can tell them from probes.
+    pub diversion: Duration,
+    /// The same, on their way back.
+    pub diversion_back: Duration,
+    pub detour: Detour,
+    /// A relay, and the range of milliseconds that each packet to it takes longer.
+    pub slow: Option<(usize, RangeInclusive<u64>)>,
+    pub dead: BTreeSet<usize>,
+    /// Whether each cell from the endpoint is followed by a false warning of its death.
+    pub false_warnings: bool,
+    pub sheds: bool,
+    /// The time that the endpoint takes to have the directory's clocks check its own, if it reaches them.
+    pub check_time: Option<Duration>,
+    pub far_boot: &'static str,
+    pub directory_boot: &'static str,
+    relays: Vec<Relay>,
+    endpoint: Endpoint<()>,
+    in_flight: BTreeMap<(u64, u64), Packet>,
+    storing: Option<(Stamp, u64)>,
+    wake: Stamp,
+    /// How long the client's clocks have been stopped in all, and when they last went on.
+    stopped: (Duration, Stamp),
+    /// The part of that for which her machine knew that it slept.
+    napped: Duration,
+    /// The same as `stopped`, for the endpoint's.
+    far_stopped: (Duration, Stamp),
+    /// The checks under way, by when each began and how long the endpoint's clocks had then been stopped in all.
+    checks: VecDeque<(Stamp, Duration)>,
+    next_check: Stamp,
+    /// The part of `far_stopped` that the endpoint has found.
+    far_found: Duration,
+    offered: u64,
+}
+
+impl Sim {
+    pub fn new(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let identities: Vec<_> = (0..=ENDPOINT).map(|node| Identity::from_seed([node as u8; 32])).collect();
+        let keys: Vec<_> = identities.iter().map(|identity| NodeKeys::new(identity, &mut random)).collect();
+        let entry = |node: usize| Entry {
+            key: identities[node].public(),
+            address: address(node),
+            circuit_key: CircuitKey(keys[node].circuit_key()),
+            operator: identities[node].public(),
+            capacity: 10_000,
+            kind: match node {
+                ENDPOINT => Kind::Endpoint {
+                    name: "paris".into(),
+                    surveyed: Disc::new(place("48.86,2.35"), 1000),
+                    steady: false,
+                    root: None,
+                },
+                LANDMARK => {
+                    Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false, root: None }
+                }
+                _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
+            },
+        };
+        let mut bureau = Bureau::default();
+        bureau.listed = (0..=ENDPOINT).map(entry).collect();
+        bureau.planned = bureau.listed[..RELAYS].to_vec();
+        bureau.routes = (0..64).map(|n| [n / 16 * 3, n / 4 % 4 * 3 + 1, n % 4 * 3 + 2]).collect();
+        bureau.snapshot = 10;
+        let mut profile = Profile {
+            identity: Identity::from_seed([100; 32]),
+            position: berlin(0),
+            bureaus: crate::Bureaus::one("paris"),
+            contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
+            policy: Policy::new(["CN".parse().unwrap()], false),
+            max_unproved: Some(3),
+            stop_after: None,
+            story: None,
+            local_ip: Some(address(CLIENT).ip().into()),
+        };
+        adjust(&mut profile);
+        let now = Stamp::default() + Duration::from_secs(1000);
+        let mut shared = DriverState::new(vec![snapshot_key().public()], StdRng::from_rng(&mut random));
+        Self {
+            core: Core::new(profile.clone(), &Kept::default(), address(CLIENT).ip().into(), now, &mut shared),
+            relays: keys[..RELAYS]
+                .iter()
+                .map(|keys| Relay::new(keys.clone(), Default::default(), &mut random))
+                .collect(),
+            endpoint: Endpoint::new(keys[ENDPOINT].clone(), Default::default(), &mut random),
+            now,
+            random,
+            profile,
+            shared,
+            disk: Kept::default(),
+            disk_works: true,
+            bureau,
+            events: Vec::new(),
+            payload_cells: Vec::new(),
+            shown_to: BTreeSet::new(),
+            packet_count: 0,
+            request_bytes: 400,
+            drops_payload: false,
+            loss: 0.0,
+            queue: Duration::ZERO,
+            last_mile: Default::default(),
+            diversion: Duration::ZERO,
+            diversion_back: Duration::ZERO,
+            detour: Box::new(|_, _, _| Some(Duration::ZERO)),
+            slow: None,
+            dead: BTreeSet::new(),
+            false_warnings: false,
+            sheds: false,
+            check_time: None,
+            checks: VecDeque::new(),
+            next_check: now,
+            far_found: Duration::ZERO,
+            far_boot: "",
+            directory_boot: "",
+            in_flight: BTreeMap::new(),
+            storing: None,
+            wake: now,
+            stopped: Default::default(),
+            napped: Duration::ZERO,
+            far_stopped: Default::default(),
+            offered: 0,
+        }
+    }
+
+    /// What the client's clocks show.
+    pub fn own_now(&self) -> Stamp {
+        let (stamp, napped_ns) = (self.less(self.stopped.0), self.napped.as_nanos() as u64);
+        Stamp { boot_ns: stamp.boot_ns + napped_ns, asleep_ns: stamp.asleep_ns + napped_ns, ..stamp }
+    }
+
+    fn less(&self, stopped: Duration) -> Stamp {
+        let stopped_ns = stopped.as_nanos() as u64;
+        Stamp { raw_ns: self.now.raw_ns - stopped_ns, boot_ns: self.now.boot_ns - stopped_ns, ..self.now }
+    }
+
+    /// Stops the client and all its clocks while the network runs on. Its packets wait for it.
+    pub fn stop_clocks(&mut self, time: Duration) {
+        (self.stopped, self.wake) = ((self.stopped.0 + time, self.now + time), self.wake + time);
+        self.storing = self.storing.map(|(at, number)| (at + time, number));
+        self.run(time);
+    }
+
+    /// The same for the endpoint.
+    pub fn stop_endpoints_clocks(&mut self, time: Duration) {
+        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
+        self.run(time);
+    }
+
+    /// Suspends her machine.
+    pub fn nap(&mut self, time: Duration) {
+        self.napped += time;
+        self.stop_clocks(time);
+    }
+
+    pub fn stop_both_ends_clocks(&mut self, time: Duration) {
+        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
+        self.stop_clocks(time);
+    }
+
+    /// Has her one circuit stand for an instance that is stopped with her, and all later ones for another that ran.
+    pub fn stop_her_clocks_and_her_instances(&mut self, time: Duration) {
+        let hers = self.endpoint.circuits().map(|(circuit, _)| (circuit, self.bureau.snapshot, self.now)).next();
+        (self.bureau.paused, self.far_boot) = (hers, "another");
+        self.stop_clocks(time);
+    }
+
+    /// Kills the client, and starts it on whatever is on its disk.
+    pub fn restart(&mut self) {
+        self.core =
+            Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.own_now(), &mut self.shared);
+        self.storing = None;
+    }
+
+    /// Sets the endpoint's date so far ahead of its steady clock.
+    pub fn set_endpoints_date(&mut self, ahead: Duration) {
+        let far_now = self.less(self.far_stopped.0);
+        self.endpoint.see_date(Duration::from_nanos(far_now.raw_ns) + ahead, far_now);
+    }
+
+    /// Starts the endpoint again, with a new circuit key that the next snapshot lists.
+    pub fn restart_endpoint(&mut self) {
+        let keys = NodeKeys::new(&Identity::from_seed([ENDPOINT as u8; 32]), &mut self.random);
+        self.bureau.listed[ENDPOINT].circuit_key = CircuitKey(keys.circuit_key());
+        self.bureau.snapshot += 1;
+        self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
+    }
+
+    pub fn offer(&mut self) -> u64 {
+        self.offered += 1;
+        self.core.offer(
+            Offer::message(self.offered, "echo", vec![self.offered as u8; self.request_bytes]),
+            self.own_now(),
+            &mut self.shared,
+        );
+        self.offered
+    }
+
+    /// Offers round trips at random moments, this many a second.
+    pub fn load(&mut self, seconds: u64, rate: f64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.offer();
+            let gap = -self.random.random_range(f64::EPSILON..1.0).ln() / rate;
+            self.run(Duration::from_secs_f64(gap).min(end.at_least_since(self.now)));
+        }
+    }
+
+    pub fn run_s(&mut self, seconds: u64) {
+        self.run(Duration::from_secs(seconds));
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let (end_ns, mut spins) = ((self.now + time).raw_ns, 0);
+        self.turn();
+        loop {
+            let far = self.bureau.answers.iter().map(|(ready, ..)| *ready).chain(self.endpoint.deadline());
+            let far = far.chain(self.check_time.map(|time| self.next_check_step(time)));
+            let far = far.map(|due| (due + self.far_stopped.0).max(self.far_stopped.1));
+            let timers = far.chain([self.wake]).chain(self.storing.map(|(at, _)| at));
+            let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
+            let next_ns = timers.map(|timer| timer.raw_ns).fold(arrival_ns, u64::min);
+            spins = if next_ns <= self.now.raw_ns { spins + 1 } else { 0 };
+            assert!(spins < 1000, "something is always due");
+            self.now = self.now + Duration::from_nanos(next_ns.min(end_ns).saturating_sub(self.now.raw_ns));
+            if next_ns > end_ns {
+                return;
+            }
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        let (now, mut stirred) = (self.now, self.wake.raw_ns <= self.now.raw_ns);
+        let far_now = (now >= self.far_stopped.1).then(|| self.less(self.far_stopped.0));
+        if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
+            let Packet { from, to, mut bytes, tag } = first.remove();
+            let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
+            let mut sent = Sent(Vec::new(), self.sheds);
+            let goes_on = if to == CLIENT { self.stopped.1 } else { self.far_stopped.1 };
+            match to {
+                CLIENT | ENDPOINT if now < goes_on => {
+                    self.packet_count += 1;
+                    self.in_flight.insert((goes_on.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+                }
+                CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
+                ENDPOINT => {
+                    let welcome = self.welcome();
+                    self.endpoint.receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome });
+                }
+                relay => _ = self.relays[relay].receive(now, packet, &mut sent),
+            }
+            stirred |= to == CLIENT;
+            self.post(to, sent);
+        }
+        let mut sent = Sent::default();
+        if let Some(now) = far_now {
+            self.check_time.into_iter().for_each(|time| self.check_clocks(time, now));
+            self.bureau.serve(&mut self.endpoint, now);
+            self.endpoint.transmit(now, &mut |packet| sent.send(packet));
+        }
+        let warning =
+            |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
+        sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
+        self.post(ENDPOINT, sent);
+        if let Some((_, number)) = self.storing.take_if(|(at, _)| *at <= now) {
+            self.disk.insert(Slot::Snapshot, codec::encode(&number));
+            self.core.snapshot_stored(number);
+            stirred = true;
+        }
+        if stirred {
+            self.turn();
+        }
+    }
+
+    fn next_check_step(&self, time: Duration) -> Stamp {
+        let begins = self.next_check + if self.endpoint.awaits_check() { Duration::ZERO } else { CHECK_GAP * 4 };
+        self.checks.front().map_or(begins, |&(begun, _)| begins.min(begun + time))
+    }
+
+    /// As a real endpoint does, by its own clock.
+    fn check_clocks(&mut self, time: Duration, now: Stamp) {
+        if self.next_check_step(time) > now {
+            return;
+        }
+        let Some((begun, stopped)) = self.checks.pop_front_if(|(begun, _)| *begun + time <= now) else {
+            self.next_check = now + CHECK_GAP;
+            return self.checks.push_back((now, self.far_stopped.0));
+        };
+        if stopped > self.far_found + time {
+            self.far_found = stopped;
+            for circuit in Vec::from_iter(self.endpoint.circuits().map(|(circuit, _)| circuit)) {
+                self.endpoint.close(circuit, codec::encode(&Dismissal::Paused));
+            }
+        }
+        self.endpoint.see_check(Some(begun));
+    }
+
+    /// It tells of the endpoint's clock, and of the directory's, which never stops.
+    fn welcome(&self) -> Vec<u8> {
+        let own = format!("{}{:?}", self.far_boot, self.far_found);
+        let leads = [(own.as_str(), Duration::ZERO), (self.directory_boot, self.far_stopped.0)].into_iter().zip(0..);
+        let leads = leads.map(|((boot, lead), node): (_, u8)| Lead {
+            clock: ClockId::new(&PublicKey([node; 32]), boot),
+            least_ms: lead.as_millis() as i64,
+            doubt_ms: 1,
+        });
+        Welcome { record: self.bureau.record, leads: leads.collect(), ..Welcome::default() }.encode()
+    }
+
+    fn turn(&mut self) {
+        if self.now < self.stopped.1 {
+            return;
+        }
+        let mut sent = Sent::default();
+        self.shared.store_failing = !self.disk_works;
+        let now = self.own_now();
+        self.core.advance(now, &mut self.shared);
+        self.wake = self.core.transmit(now, &mut self.shared, &mut |packet| sent.send(packet)) + self.stopped.0;
+        for action in self.shared.actions.drain(..) {
+            match action {
+                Action::Tell(at, event) => {
+                    if let Event::Sent { snapshot, id, .. } = event {
+                        assert!(self.bureau.openings.contains_key(&id.session), "payload left before its opening");
+                        let stored: u64 = codec::decode(&self.disk[&Slot::Snapshot]).unwrap();
+                        assert!(stored >= snapshot, "snapshot {snapshot} was used with {stored} on disk");
+                    }
+                    self.events.push((at, event));
+                }
+                Action::Write(slot, Some(value)) => drop(self.disk.insert(slot, value)),
+                Action::Write(slot, None) => drop(self.disk.remove(&slot)),
+                Action::StoreSnapshot { number, .. } => {
+                    self.storing = self.disk_works.then_some((self.now + FSYNC, number))
+                }
+                Action::Listen(_) | Action::Forget(_) => {}
+            }
+        }
+        self.payload_cells
+            .extend(sent.0.iter().filter(|packet| packet.2 != 0).map(|packet| (self.events.len(), packet.2)));
+        self.shown_to.extend(sent.0.iter().map(|packet| packet.0));
+        self.post(CLIENT, sent);
+    }
+
+    fn post(&mut self, from: usize, sent: Sent) {
+        for (to, bytes, tag) in sent.0 {
+            self.packet_count += 1;
+            let Some(detour) = (self.detour)(from, to, tag != 0) else { continue };
+            let delay =
+                LINK + detour + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
+            let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
+            let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
+            let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };
+            let mut draw = || self.random.random_range(f64::EPSILON..1.0);
+            let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
+            let lost = loss > 0.0 && draw() < loss || self.drops_payload && tag != 0 && from != CLIENT;
+            if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
+                self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+            }
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! One circuit, as the client sees it: its role, its round trips, and whether it is still alive.
+
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
+use alibi_onion::client::{Route, Trip};
+use alibi_onion::{Binding, ClientCircuit, LinkId};
+use alibi_proof::{Policy, Reason, Timings};
+use alibi_protocol::{Hello, Up};
+use alibi_prover::{Calendar, Course, Gate, Moment, Session, Tuning};
+use alibi_records::snapshot::Entry;
+use foldhash::HashMap;
+
+use super::health::Health;
+use crate::Outlook;
+use crate::attempt::{Flight, Memory};
+use crate::chooser::Choice;
+use crate::congestion::allowance::Allowance;
+use crate::congestion::own_link::Service;
+use crate::congestion::slack::Slack;
+use crate::congestion::slowness::Slowness;
+use crate::turn::{Action, Turn, time};
+
+/// The first probes of a new circuit, beside which its hops may be pinged.
+const PINGED_PROBES: u32 = 2;
+const JUST_HEARD: Duration = Duration::from_secs(1);
+/// What busy machines add now and then, on top of her link's jitter.
+const NO_QUEUE_US: u32 = 6_000;
+/// The least and the most that cells may wait to share an echo, which spares packets and spends slack.
+const ECHO_WAITS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(5)];
+
+/// In the order in which circuits are taken for control messages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// The only role in which a round trip starts.
+    Active,
+    /// It has passed its probes, and is kept in case the active one fails.
+    Standby,
+    /// For control messages and the last replies: a bootstrap circuit, or one that will carry no more payload.
+    Spare,
+    /// Being built, or probed for the first time.
+    Trying,
+    /// Closed, with perhaps a last packet to send.
+    Gone,
+}
+
+pub struct Circuit {
+    pub wire: ClientCircuit,
+    pub role: Role,
+    pub relays: Vec<PublicKey>,
+    pub endpoint: PublicKey,
+    /// `None` on a bootstrap circuit.
+    pub proving: Option<Box<Proving>>,
+    pub health: Health,
+    /// Once it has opened.
+    pub calendar: Option<Calendar>,
+    pub built: Stamp,
+    /// The context that the endpoint is known to hold for this circuit.
+    pub carried: Option<Hash>,
+}
+
+/// What a circuit needs in order to prove.
+pub struct Proving {
+    pub course: Course,
+    pub gate: Gate,
+    pub hops: Vec<Entry>,
+    pub flights: HashMap<Trip, Flight>,
+    pub cells_per_s: u32,
+    pub choice: Choice,
+    pub memory: Memory,
+    pub service: Service,
+    pub slowness: Slowness,
+    /// The cells of its latest reply.
+    pub reply_cells: u32,
+    pub least_rtt_us: u32,
+    /// The latest times of a probe or round trip.
+    pub last: Option<Timings>,
+}
+
+impl Proving {
+    fn new(course: Course, hops: &[Entry], choice: Choice) -> Box<Self> {
+        Box::new(Self {
+            memory: Memory { process: course.process(), record: 0 },
+            course,
+            gate: Gate::default(),
+            hops: hops.to_vec(),
+            flights: HashMap::default(),
+            cells_per_s: hops.iter().fold(u32::MAX, |least, relay| least.min(relay.capacity)),
+            choice,
+            service: Service::default(),
+            slowness: Slowness::default(),
+            reply_cells: 1,
+            least_rtt_us: u32::MAX,
+            last: None,
+        })
+    }
+
+    /// Notes a probe's or round trip's times, and returns its slack.
+    pub fn timed(&mut self, timings: Timings, slack: &mut Slack) -> Option<i32> {
+        (self.least_rtt_us, self.last) = (self.least_rtt_us.min(timings.rtt_us), Some(timings));
+        if let Some((stage, ..0)) = self.course.terms().tightest(&timings).filter(|_| timings.stages.len() > 1) {
+            self.choice.late_stage = Some(stage as u8);
+        }
+        self.slowness.note(timings.rtt_us - self.least_rtt_us);
+        slack.measure(self.course.terms(), &timings)
+    }
+
+    /// How long an answer spent in queues, beyond what jitter explains. On a crowded route they are its relays' own, and
+    /// those do their own shedding.
+    pub fn queue(&self, timings: &Timings, slack: &Slack) -> Duration {
+        if self.choice.is_crowded() {
+            return Duration::ZERO;
+        }
+        time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
+    }
+
+
+
+
+    pub fn outlook(&self) -> Outlook {
+        let sealed = self.course.context();
+        let max_rtt_us = |last: Timings| Some(last.rtt_us.saturating_add_signed(self.course.terms().tightest(&last)?.1 as i32));
+        Outlook {
+            bureau: sealed.context().endpoint_name.clone(),
+            relays: sealed.relays().to_vec(),
+            rtt: time(self.least_rtt_us),
+            max_rtt: self.last.and_then(max_rtt_us).map(time),
+            landmarks: sealed.context().landmarks().count(),
+            timing: self.course.timing(),
+            cells_per_s: self.cells_per_s,
+        }
+    }
+}
+
+/// What a circuit that is to carry payload is built from.
+pub struct Draw<'a> {
+    pub session: &'a Session,
+    pub policy: &'a Policy,
+    /// Its relays, and then its endpoint.
+    pub nodes: &'a [Entry],
+    pub choice: Choice,
+    pub tuning: Tuning,
+    pub slack: Slack,
+}
+
+fn hello(identity: &Identity, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
+    move |binding| Hello::new(identity, &binding.0, sender).encode()
+}
+
+impl Circuit {
+    /// A circuit for control messages alone. `None` if a hop's key is no key.
+    pub fn bootstrap(route: &Route, identity: &Identity, turn: &mut Turn) -> Option<Self> {
+        let hello = hello(identity, turn.shared.sender);
+        let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
+        Some(Self::new(wire, route.hops.iter().map(|hop| hop.key).collect(), None, Slack::default(), turn))
+    }
+
+    pub fn for_payload(draw: Draw<'_>, identity: &Identity, turn: &mut Turn) -> Result<Self, Reason> {
+        let (Draw { session, policy, nodes, choice, tuning, slack }, hello) = (draw, hello(identity, turn.shared.sender));
+        let (course, wire) = Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
+        let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);
+        Ok(Self::new(wire, nodes.iter().map(|node| node.key).collect(), Some(proving), slack, turn))
+    }
+
+    fn new(wire: ClientCircuit, mut relays: Vec<PublicKey>, proving: Option<Box<Proving>>, slack: Slack, turn: &mut Turn) -> Self {
+        turn.act(Action::Listen(wire.id()));
+        let endpoint = relays.pop().expect("a circuit has an endpoint");
+        let health = Health::new(slack, relays.len(), proving.is_some(), turn.now);
+        let role = if proving.is_some() { Role::Trying } else { Role::Spare };
+        Self { wire, role, relays, endpoint, proving, health, calendar: None, built: turn.now, carried: None }
+    }
+
+    pub fn id(&self) -> LinkId {
+        self.wire.id()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.wire.rtt()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.role != Role::Gone && self.wire.is_open()
+    }
+
+    /// Whether it carries payload, or may yet. At most one circuit has each of those roles.
+    pub fn is_chosen(&self) -> bool {
+        matches!(self.role, Role::Active | Role::Standby | Role::Trying)
+    }
+
+    pub fn has_flights(&self) -> bool {
+        self.proving.as_ref().is_some_and(|proving| !proving.flights.is_empty())
+    }
+
+    /// Now, by her clocks and by its endpoint's date, once it has opened.
+    pub fn moment(&self, now: Stamp) -> Option<Moment> {
+        self.calendar?.moment(&self.wire, now)
+    }
+
+    /// Lets cells wait for an echo for a quarter of the time that it usually has to spare.
+    pub fn spend_slack(&mut self) {
+        self.wire.set_echo_wait((time(self.health.slack.mean_us()) / 4).clamp(ECHO_WAITS[0], ECHO_WAITS[1]));
+    }
+
+    /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
+    pub fn say(&mut self, message: &Up, deadline: Stamp) {
+        self.wire.send_control(codec::encode(message), deadline).ok();
+    }
+
+    /// Ends its payload for good, resends included.
+    pub fn retire(&mut self) {
+        self.wire.stop_payload();
+        self.health.excuse();
+        if self.role != Role::Gone {
+            self.role = Role::Spare;
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.wire.close();
+        self.role = Role::Gone;
+    }
+
+    /// Takes word that a control message's answer is late. If the endpoint has just been heard, the delay is behind
+    /// it, and a slow log or planner must not hold payload up.
+    pub fn answer_overdue(&mut self, turn: &mut Turn) {
+        if !self.was_just_heard(turn.now) {
+            self.health.unanswered(turn);
+        }
+    }
+
+    pub fn doubt_unless_just_heard(&mut self, turn: &mut Turn) {
+        if !self.was_just_heard(turn.now) {
+            self.health.doubt(turn);
+        }
+    }
+
+    fn was_just_heard(&self, now: Stamp) -> bool {
+        now.at_most_since(self.health.last_heard) <= JUST_HEARD
+    }
+
+    /// Lets it ask after overdue replies, if that is allowed. While it is silent, its probes do the asking.
+    pub fn mind_queries(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+        let wanted = self.wire.has_query() && !self.health.is_silent();
+        if wanted {
+            allowance.overdue(turn.now);
+        }
+        self.wire.hold_queries(!(wanted && allowance.take(turn)));
+    }
+
+    /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
+    pub fn probe(
+        &mut self,
+        any_heard: Option<Stamp>,
+        lateness: Duration,
+        allowance: &mut Allowance,
+        turn: &mut Turn,
+    ) -> Option<usize> {
+        self.is_open().then_some(())?;
+        let timeout = self.wire.timeout() + 2 * self.wire.cue_time() + lateness;
+        if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn) {
+            return Some(hop);
+        }
+        if self.health.is_due(turn) && allowance.take(turn) {
+            let pinged = self.health.probe(timeout, any_heard, turn);
+            self.wire.probe(turn.now).ok();
+            // A ping goes half of the way on average.
+            allowance.spend(pinged as f32 / 2.0);
+            let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
+            let curious = self.proving.as_ref().filter(|_| is_new).map_or(0, |proving| proving.choice.pinged_hops);
+            (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));
+        }
+        None
+    }
+}

@@ -1,0 +1,330 @@
+//! Bootstrap circuits: payload-free, through cached or invited relays, built on identity keys alone.
+//!
+//! The entry is always a volunteer. A landmark may be the middle or the exit, where it does not see her address.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::version::Mismatch;
+use alibi_base::{Peer, PublicKey, Stamp, codec};
+use alibi_onion::client::{Cause, Ending, Route};
+use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
+use alibi_protocol::{Bureau, Contact, Contacts, Dismissal};
+use rand::Rng;
+
+use super::roll_call::RollCall;
+use crate::turn::Turn;
+use crate::Refusal;
+use crate::chooser::Suspects;
+
+/// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
+const RACERS: usize = 3;
+/// The wait before a second circuit races the first, and what each kilometre to the bureau adds to it.
+pub const STAGGER: Duration = Duration::from_millis(120);
+const STAGGER_PER_KM: Duration = Duration::from_micros(30);
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// The wait for an endpoint that does not know her key to read the directory again.
+const READ_WAIT: Duration = Duration::from_millis(500);
+/// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
+const SLOW_WAIT: Duration = Duration::from_secs(30);
+/// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
+/// region or at a suspect's site; for each circuit already tried through it; and at most by chance.
+const SHUNNED_M: f64 = 4e7;
+/// One that only her invitation names may have been banned since, so it comes after those that have failed once.
+const OUTDATED_M: f64 = 1.5 * SHUNNED_M;
+const TRIED_M: f64 = 4e6;
+const CHANCE_M: f64 = 1e6;
+/// One attempt in this many goes to any bureau, in case ours has moved.
+const ELSEWHERE_EVERY: usize = 4;
+
+/// Where a bootstrap circuit should lead.
+pub struct Call<'a> {
+    /// With no town given, relays near the bureau are taken.
+    pub from: Option<Point>,
+    pub policy: &'a Policy,
+    /// The instances that she may send to, the most promising first.
+    pub bureaus: &'a [PublicKey],
+    pub ipv6_only: bool,
+    pub suspects: Option<&'a Suspects>,
+}
+
+pub struct Dialer {
+    invited: Arc<Contacts>,
+    cached: Option<Contacts>,
+    /// The name of every bureau that she has heard of. Contacts leave out one that is down.
+    pub names: BTreeSet<String>,
+    /// The wait before a second circuit races the first.
+    stagger: Duration,
+    next_at: Stamp,
+    last_dialled: Stamp,
+    /// When she began to dial, if no circuit has opened since.
+    calling_since: Option<Stamp>,
+    /// Since a circuit was last open.
+    attempts: usize,
+    penalties: Vec<(PublicKey, f64)>,
+    pub roll_call: RollCall,
+    trouble: Option<Refusal>,
+    /// Whether to ask for new contacts.
+    pub stale: bool,
+    /// Whether contacts were fetched since the client started.
+    pub is_current: bool,
+    /// When they may next be asked for.
+    pub contacts_due: Option<Stamp>,
+    /// Whether no circuit answered at the last turn.
+    pub is_cut_off: bool,
+}
+
+impl Dialer {
+    pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
+        let (next_at, penalties) = (Stamp::default(), Vec::new());
+        let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
+        Self {
+            names: bureaus.map(|bureau| bureau.name.clone()).collect(),
+            invited,
+            cached,
+            stagger,
+            next_at,
+            last_dialled: next_at,
+            calling_since: None,
+            attempts: 0,
+            penalties,
+            roll_call: RollCall::default(),
+            trouble: None,
+            stale: false,
+            is_current: false,
+            contacts_due: None,
+            is_cut_off: false,
+        }
+    }
+
+    pub fn cache(&mut self, contacts: Contacts) {
+        self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
+        self.cached = Some(contacts);
+        (self.stale, self.is_current) = (false, true);
+    }
+
+    /// Whether these name no volunteer that she does not know as one already, at that very address.
+    pub fn knows_volunteers_of(&self, contacts: &Contacts) -> bool {
+        let known = self.cached.iter().chain([&*self.invited]).flat_map(|known| &known.volunteers);
+        contacts.volunteers.iter().all(|named| known.clone().any(|it| it == named))
+    }
+
+    /// Every known instance of every bureau, the latest word on each first.
+    pub fn bureaus(&self) -> impl Iterator<Item = &Bureau> {
+        let cached = self.cached.as_ref().map_or(&[][..], |cached| &cached.bureaus);
+        let is_new = move |bureau: &&Bureau| cached.iter().all(|known| known.peer.key != bureau.peer.key);
+        cached.iter().chain(self.invited.bureaus.iter().filter(is_new))
+    }
+
+    /// Gives another circuit time to open first, unless dialling has begun.
+    pub fn defer(&mut self, until: Stamp) {
+        if self.attempts == 0 {
+            (self.next_at, self.attempts) = (until, 1);
+        }
+    }
+
+    /// Forgets the failures of another network, and lets the next attempt be made at once.
+    pub fn start_afresh(&mut self) {
+        self.penalties.clear();
+        self.roll_call.is_outdated = true;
+        (self.next_at, self.attempts, self.trouble) = Default::default();
+    }
+
+    /// Puts the next attempt off.
+    pub fn delay(&mut self, by: Duration) {
+        self.next_at = self.next_at + by;
+    }
+
+    /// Takes a datagram that is no circuit's.
+    pub fn receive(&mut self, datagram: &[u8], now: Stamp) {
+        if self.roll_call.receive(datagram, now) {
+            self.next_at = Stamp::default();
+        }
+    }
+
+    /// The route to build now, if one is due. `racing` are the relays of those that are being built.
+    pub fn dial<'a>(
+        &mut self,
+        call: &Call,
+        racing: impl Iterator<Item = &'a [PublicKey]>,
+        turn: &mut Turn,
+    ) -> Option<Route> {
+        let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
+        let cached = &self.cached;
+        self.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), turn);
+        let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
+        let is_clear = self.roll_call.is_clear() || turn.reached(self.last_dialled + SLOW_WAIT);
+        if hopeful.count() >= RACERS || !is_clear || !turn.reached(self.next_at) {
+            return None;
+        }
+        let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
+        let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
+        let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
+        (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, LONGEST_WAIT), turn.now);
+        self.attempts += 1;
+        self.calling_since.get_or_insert(turn.now);
+        let bureau = &self.destination(call)?.clone();
+        let endpoint = bureau.peer;
+        let [entry, middle, exit] = self.draw(call, bureau, &mut turn.shared.random)?;
+        [entry, middle, exit].iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
+        Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+    }
+
+    /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
+    fn destination(&self, call: &Call) -> Option<&Bureau> {
+        let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
+        let wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
+        let others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
+        let (mut bureaus, turn) = match self.attempts / ELSEWHERE_EVERY {
+            _ if wanted.is_empty() => (others, self.attempts - 1),
+            _ if others.is_empty() => (wanted, self.attempts - 1),
+            round if self.attempts.is_multiple_of(ELSEWHERE_EVERY) => (others, round - 1),
+            round => (wanted, self.attempts - 1 - round),
+        };
+        let is_listed = |key| self.cached.iter().all(|cached| cached.bureaus.iter().any(|it| it.peer.key == key));
+        let mut taken = foldhash::HashMap::<&str, usize>::default();
+        bureaus.sort_by_cached_key(|bureau| {
+            (!is_listed(bureau.peer.key), *taken.entry(&bureau.name).and_modify(|count| *count += 1).or_default())
+        });
+        bureaus.get(turn.checked_rem(bureaus.len())?).copied()
+    }
+
+    /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
+    fn draw(&self, call: &Call, bureau: &Bureau, random: &mut impl Rng) -> Option<[Peer; LEAST_RELAYS]> {
+        let to = bureau.place.centre;
+        let from = call.from.unwrap_or(to);
+        let regions = Borders::current().regions(call.policy).ok();
+        let mut cost_m = |&(peer, place): &Contact| {
+            let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
+            let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
+            let shunned = forbidden || call.suspects.is_some_and(|suspects| suspects.are_near(place));
+            let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
+            let outdated_m = f64::from(is_outdated(&self.cached, &peer.key)) * OUTDATED_M;
+            (way_m + penalty_m + outdated_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M))
+                as u64
+        };
+        let entry = entries(&self.cached, &self.invited, call.ipv6_only)
+            .filter(|(relay, _)| !self.roll_call.is_absent(&relay.key))
+            .min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
+        // Beyond the entry, relays reach each other in the family that the cooperative uses.
+        let mut relays: Vec<_> = entries(&self.cached, &self.invited, bureau.peer.address.is_ipv6()).collect();
+        relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
+        relays.retain(|(relay, _)| relay.key != entry.0.key && !self.roll_call.is_absent(&relay.key));
+        relays.sort_by_cached_key(cost_m);
+        relays.dedup_by_key(|(relay, _)| relay.key);
+        relays.truncate(LEAST_RELAYS - 1);
+        relays.sort_by_key(|(_, place)| from.approx_distance_m(*place) as u64);
+        Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|(relay, _)| *relay))
+    }
+
+    fn penalise(&mut self, relay: PublicKey, by_m: f64) {
+        match self.penalties.iter_mut().find(|(key, _)| *key == relay) {
+            Some((_, penalty_m)) => *penalty_m += by_m,
+            None => self.penalties.push((relay, by_m)),
+        }
+    }
+
+    /// Takes word that a circuit has opened.
+    pub fn connected(&mut self, turn: &mut Turn) {
+        self.roll_call.end(turn);
+        self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
+        (self.attempts, self.calling_since, self.trouble) = (0, None, None);
+    }
+
+    /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
+    pub fn is_turned_away(&self) -> bool {
+        self.trouble == Some(Refusal::Dismissed(Dismissal::NotEnrolled))
+    }
+
+    /// Takes the end of a bootstrap circuit, and when she began to build it.
+    pub fn failed(&mut self, relays: &[PublicKey], built: Stamp, ending: &Ending) {
+        match *ending {
+            Ending::Hop { hop, cause } => {
+                if let Some(relay) = relays.get(hop) {
+                    self.penalise(*relay, SHUNNED_M);
+                    self.roll_call.doubt(relay);
+                }
+                self.stale = true;
+                self.trouble = self.trouble.take().or(match cause {
+                    Cause::Older => Some(Refusal::RelayVersion(Mismatch::Older)),
+                    Cause::Newer => Some(Refusal::RelayVersion(Mismatch::Newer)),
+                    _ => (hop > 0).then_some(Refusal::BureauSilent),
+                });
+            }
+            _ => {
+                let mut told = dismissal(ending);
+                if let Some(Dismissal::NotYetKnown { read_age_ms }) = told {
+                    let called_for = self.calling_since.map_or(Duration::ZERO, |since| built.at_least_since(since));
+                    match called_for.as_millis() >= read_age_ms.into() {
+                        true => told = Some(Dismissal::NotEnrolled),
+                        false => self.next_at = self.next_at.min(built + READ_WAIT),
+                    }
+                }
+                self.trouble = told.map(Refusal::Dismissed).or(self.trouble.take());
+            }
+        }
+    }
+
+    /// The cause, if she knows no volunteer in her family of addresses.
+    pub fn out_of_reach(&self, ipv6_only: bool) -> Option<Refusal> {
+        let knows = |ipv6| entries(&self.cached, &self.invited, ipv6).next().is_some();
+        (!knows(ipv6_only)).then(|| match ipv6_only {
+            _ if !knows(!ipv6_only) => Refusal::NoVolunteerKnown,
+            true => Refusal::NoIpv6Relay,
+            false => Refusal::NoIpv6Route,
+        })
+    }
+
+    /// Why no circuit is open, once she can tell. Silence leads her to a landmark, so one lost circuit must not pass for it.
+    pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
+        let silence = if self.roll_call.is_answered() { Refusal::BureauSilent } else { Refusal::NoRelayAnswers };
+        let trouble = self.out_of_reach(ipv6_only).or(self.trouble.clone()).unwrap_or(silence);
+        let is_silence = matches!(trouble, Refusal::BureauSilent | Refusal::NoRelayAnswers);
+        (!is_silence || self.roll_call.has_tried(now)).then_some(trouble)
+    }
+}
+
+/// The volunteers that have an address of one family.
+fn entries<'a>(cached: &'a Option<Contacts>, invited: &'a Contacts, ipv6: bool) -> impl Iterator<Item = Contact> + 'a {
+    known(cached, invited, |contacts| &contacts.volunteers).filter(move |(relay, _)| relay.address.is_ipv6() == ipv6)
+}
+
+/// The relays of one kind. If the cached contacts name a relay, theirs is the last word on it.
+fn known<'a>(
+    cached: &'a Option<Contacts>,
+    invited: &'a Contacts,
+    kind: fn(&Contacts) -> &Vec<Contact>,
+) -> impl Iterator<Item = Contact> + 'a {
+    let is_new = move |(relay, _): &&Contact| cached.is_none() || is_outdated(cached, &relay.key);
+    cached.iter().flat_map(kind).chain(kind(invited).iter().filter(is_new)).copied()
+}
+
+/// Whether she has had contacts since her invitation, and they do not name this relay.
+fn is_outdated(cached: &Option<Contacts>, relay: &PublicKey) -> bool {
+    cached.as_ref().is_some_and(|it| it.volunteers.iter().chain(&it.landmarks).all(|(known, _)| known.key != *relay))
+}
+
+pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
+    match ending {
+        Ending::Endpoint { reason } => codec::decode(reason).ok(),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_since_she_first_called_turns_her_key_away() {
+        let (mut dialer, start) = (Dialer::new(Arc::default(), None, STAGGER), Stamp::default());
+        dialer.calling_since = Some(start);
+        let told = [(0, 100), (2_000, 2_100), (4_000, 4_100), (4_500, 2_000)].map(|(built_ms, read_age_ms)| {
+            let ending = Ending::Endpoint { reason: codec::encode(&Dismissal::NotYetKnown { read_age_ms }) };
+            dialer.failed(&[PublicKey([1; 32]); LEAST_RELAYS], start + Duration::from_millis(built_ms), &ending);
+            dialer.is_turned_away()
+        });
+        assert_eq!(told, [false, false, false, true]);
+    }
+}

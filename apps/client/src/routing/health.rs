@@ -1,0 +1,279 @@
+//! Whether a circuit may carry payload now. One that may not is probed until it may, or is given up.
+//!
+//! A new circuit, one that was surprisingly late and one that has fallen silent all take this one way. A new circuit
+//! costs the network several round trips, so trouble that others may share is sat out: a delay that keeps changing is a
+//! queue, and silence on every circuit is the client's own connection. A detour's delay does not change.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_base::planted::{Fault, planted};
+use rand::Rng;
+
+use crate::congestion::slack::Slack;
+use crate::turn::Turn;
+
+/// The probes in time, less the late ones, at which a circuit passes and fails. So one that is late more often than
+/// not seldom passes, whatever its jitter.
+const PASS: i8 = 2;
+const FAIL: i8 = -3;
+/// From this many on, a majority of one decides, unless it is sitting out a queue.
+const MANY_PROBES: u32 = 5;
+/// Two misses this far apart are a queue's, and no last mile's.
+const QUEUED_US: u32 = 20_000;
+/// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
+const FIRST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
+/// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
+const WITNESSED: u8 = 2;
+const LEAST_SILENCE: Duration = Duration::from_millis(300);
+const SILENT_TIMEOUTS: u32 = 2;
+/// An endpoint gets longer, since all its clients would come back at once if it was only slow.
+const ENDPOINT_SILENCE: Duration = Duration::from_millis(800);
+/// While nothing at all is heard, it is dead after this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(6);
+/// An exit could follow every probe's answer with a warning, and so hold her payload up for ever without blame.
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(5);
+
+pub struct Health {
+    pub slack: Slack,
+    relays: usize,
+    score: i8,
+    /// Whether it has ever passed.
+    passed: bool,
+    /// The slack of the latest time that was late.
+    last_miss_us: Option<i32>,
+    /// When it was last fit, and the probes since.
+    doubted: Stamp,
+    pub probes: u32,
+    /// When the next probe leaves. If one is `awaited`, it is overdue then.
+    probe_at: Stamp,
+    awaited: bool,
+    give_up_at: Stamp,
+    silence: Option<Silence>,
+    heeds_warnings_at: Stamp,
+    pub last_heard: Stamp,
+}
+
+struct Silence {
+    since: Stamp,
+    lost: u32,
+    witnessed: u8,
+    warned: bool,
+    /// How many relays, from the entry on, have been pinged, and how many of those pings are overdue.
+    pinged: usize,
+    overdue: usize,
+    /// How many relays, from the entry on, are known to pass cells.
+    answered: usize,
+}
+
+/// A circuit whose probes stay late.
+pub struct TooLate {
+    pub by_us: u32,
+    pub far: bool,
+    pub queued: bool,
+}
+
+impl Health {
+    /// Only a circuit that is to carry payload is `on_trial`.
+    pub fn new(slack: Slack, relays: usize, on_trial: bool, now: Stamp) -> Self {
+        Self {
+            slack,
+            relays,
+            score: if on_trial { 0 } else { PASS },
+            passed: false,
+            last_miss_us: None,
+            doubted: now,
+            probes: 0,
+            probe_at: now,
+            awaited: false,
+            give_up_at: now,
+            silence: None,
+            heeds_warnings_at: now,
+            last_heard: now,
+        }
+    }
+
+    pub fn is_fit(&self) -> bool {
+        self.score >= PASS && self.silence.is_none()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    pub fn silent_since(&self) -> Option<Stamp> {
+        self.silence.as_ref().map(|silence| silence.since)
+    }
+
+    /// Since when it has been unfit, if it is.
+    pub fn doubted_since(&self) -> Option<Stamp> {
+        (!self.is_fit()).then_some(self.doubted)
+    }
+
+    /// No payload leaves until a probe is in time.
+    pub fn doubt(&mut self, turn: &mut Turn) {
+        self.begin(turn);
+        self.score = self.score.min(PASS - 1);
+    }
+
+    /// Takes word that something went unanswered. No payload leaves until the endpoint is heard again.
+    pub fn unanswered(&mut self, turn: &mut Turn) {
+        self.begin(turn);
+        let silence = self.fall_silent(turn.now);
+        silence.lost = silence.lost.max(1);
+    }
+
+    /// Takes the exit's word that the endpoint may be dead.
+    pub fn warned(&mut self, turn: &mut Turn) {
+        if self.heeds_warnings_at <= turn.now {
+            self.heeds_warnings_at = turn.now + BETWEEN_WARNINGS;
+            self.unanswered(turn);
+            // The warning came through every relay, so none needs a ping, and her own link works.
+            let relays = self.relays;
+            let silence = self.fall_silent(turn.now);
+            (silence.warned, silence.witnessed, silence.answered) = (true, WITNESSED, relays);
+        }
+    }
+
+    /// Whether it is silent, and all of its endpoint's clients may have been told so.
+    pub fn is_warned(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.warned)
+    }
+
+    /// Ends its trials: from now on it only has to answer.
+    pub fn excuse(&mut self) {
+        self.score = PASS;
+    }
+
+    fn begin(&mut self, turn: &mut Turn) {
+        if self.is_fit() {
+            let patience = Duration::from_secs_f32(turn.shared.random.random_range(QUEUE_PATIENCE_S));
+            (self.doubted, self.give_up_at, self.probe_at) =
+                (turn.now, turn.now + patience, turn.after(Duration::ZERO));
+            (self.probes, self.awaited, self.last_miss_us) = (0, false, None);
+        }
+    }
+
+    fn fall_silent(&mut self, now: Stamp) -> &mut Silence {
+        self.silence.get_or_insert(Silence {
+            since: now,
+            lost: 0,
+            witnessed: 0,
+            warned: false,
+            pinged: 0,
+            overdue: 0,
+            answered: 0,
+        })
+    }
+
+    pub fn heard_endpoint(&mut self, now: Stamp) {
+        (self.last_heard, self.silence) = (now, None);
+    }
+
+    pub fn heard_relay(&mut self, hop: usize) {
+        self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
+    }
+
+    /// The first relay that has left a ping unanswered.
+    pub fn suspect(&self) -> Option<usize> {
+        self.silence.as_ref().filter(|silence| silence.answered < silence.overdue).map(|silence| silence.answered)
+    }
+
+    /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
+    pub fn timed(&mut self, slack_us: i32, turn: &mut Turn) -> bool {
+        let surprise = self.slack.is_surprise(slack_us);
+        if !surprise {
+            self.slack.learn(slack_us);
+        }
+        // The planted bug sends on through a detour, which probes would stop as well as the count does.
+        if surprise && !planted(Fault::PayloadAfterCount) {
+            self.doubt(turn);
+            self.last_miss_us = Some(slack_us);
+        }
+        surprise
+    }
+
+    /// Takes the time that a probe had to spare, or `None` if it came back without one.
+    pub fn probed(&mut self, slack_us: Option<i32>, turn: &mut Turn) -> Result<(), TooLate> {
+        (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
+        if self.score >= PASS {
+            return Ok(());
+        }
+        let far = slack_us.is_some_and(|slack_us| self.slack.is_surprise(slack_us));
+        let queued =
+            slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us < 0 && us.abs_diff(before) > QUEUED_US);
+        self.score += match slack_us {
+            Some(slack_us) if self.slack.is_convincing(slack_us) && self.passed => PASS - self.score,
+            Some(slack_us) if self.slack.is_convincing(slack_us) && self.score >= 0 => PASS,
+            Some(0..) => 1,
+            Some(slack_us) => {
+                let before_us = self.last_miss_us.replace(slack_us);
+                let steady = before_us.is_some_and(|us| self.slack.agree(us, slack_us));
+                match (far, steady) {
+                    // Two probes of a queue agree by chance now and then, and so do three.
+                    (true, true) if self.passed && self.score == PASS - 1 => -1,
+                    (true, true) => -2,
+                    (true, false) if self.passed => {
+                        self.probe_at = turn.back_off(FIRST_GAP, self.probes.saturating_sub(1), LONGEST_GAP);
+                        // Only agreement in a row shows a detour.
+                        PASS - 1 - self.score
+                    }
+                    _ => -1,
+                }
+            }
+            None => -1,
+        };
+        slack_us.filter(|_| !far || !self.passed).into_iter().for_each(|slack_us| self.slack.learn(slack_us));
+        if !(self.passed && far) && self.probes >= MANY_PROBES && self.score != 0 {
+            self.score = if self.score > 0 { PASS } else { FAIL };
+        }
+        self.passed |= self.score >= PASS;
+        if self.score <= FAIL || if self.passed { far && self.give_up_at <= turn.now } else { queued } {
+            return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far, queued });
+        }
+        Ok(())
+    }
+
+    pub fn is_due(&self, turn: &mut Turn) -> bool {
+        !self.is_fit() && turn.reached(self.probe_at)
+    }
+
+    /// Counts a probe that is overdue, and names the first hop that does not answer once the circuit is taken for dead.
+    /// Answers are overdue after `timeout`, and anything was last heard at `any_heard`.
+    pub fn dead_hop(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Option<usize> {
+        if self.awaited && self.is_due(turn) {
+            self.awaited = false;
+            let silence = self.fall_silent(turn.now);
+            (silence.lost, silence.overdue) = (silence.lost + 1, silence.pinged);
+            silence.witnessed = silence.witnessed.saturating_add(u8::from(any_heard > Some(silence.since)));
+        }
+        let silence = self.silence.as_ref().filter(|silence| silence.lost > WITNESSED.into())?;
+        let is_traced = silence.warned || silence.overdue == self.relays;
+        let longest = match silence.answered {
+            _ if silence.witnessed < WITNESSED || any_heard.is_none() || !is_traced => LONGEST_SILENCE,
+            answered if answered == self.relays => ENDPOINT_SILENCE,
+            _ => LEAST_SILENCE,
+        };
+        turn.reached(silence.since + longest.max(SILENT_TIMEOUTS * timeout)).then_some(silence.answered)
+    }
+
+    /// Takes word that a probe leaves, and returns how many relays to ping beside it, from the entry on.
+    pub fn probe(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> usize {
+        let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
+        let unheard = self.silent_since().is_some_and(|since| any_heard <= Some(since));
+        let doublings = lost.saturating_sub(WITNESSED.into());
+        let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
+        (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
+        // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
+        // every other client may be asking too, and the entry is the first to show a queue.
+        let pinged = match unheard {
+            _ if self.is_warned() => 0,
+            true => 1,
+            false => self.relays * usize::from(lost > 1),
+        };
+        self.silence.iter_mut().for_each(|silence| silence.pinged = silence.pinged.max(pinged));
+        pinged
+    }
+}

@@ -1,0 +1,111 @@
+//! A single call on any bureau: to redeem an invitation, or to see whether a key is let in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Identity, Stamp, codec};
+use alibi_onion::client::Event;
+use alibi_onion::{LinkId, Outgoing};
+use alibi_proof::Policy;
+use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
+
+use super::circuit::{Circuit, Role};
+use super::dial::{Call, Dialer};
+use crate::turn::{DriverState, Turn};
+use crate::Refusal;
+
+const STAGGER: Duration = Duration::from_millis(300);
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Knock {
+    identity: Identity,
+    redemption: Option<Redemption>,
+    dialer: Dialer,
+    ipv6_only: bool,
+    circuits: Vec<Circuit>,
+    ask_at: Stamp,
+    until: Stamp,
+    pub outcome: Option<Result<(), Refusal>>,
+}
+
+impl Knock {
+    pub fn new(
+        identity: Identity,
+        contacts: Arc<Contacts>,
+        redemption: Option<Redemption>,
+        ipv6_only: bool,
+        until: Stamp,
+    ) -> Self {
+        let (dialer, circuits) = (Dialer::new(contacts, None, STAGGER), Vec::new());
+        Self {
+            identity,
+            redemption,
+            ipv6_only,
+            circuits,
+            ask_at: Stamp::default(),
+            until,
+            outcome: dialer.out_of_reach(ipv6_only).map(Err),
+            dialer,
+        }
+    }
+
+
+    pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
+        if let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
+            circuit.wire.receive(now, datagram);
+        } else {
+            self.dialer.receive(datagram, now);
+        }
+    }
+
+    /// Hands out the packets to send, and returns when to call it again.
+    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+        let (turn, not_enrolled) = (&mut Turn::new(now, shared), Refusal::Dismissed(Dismissal::NotEnrolled));
+        for circuit in &mut self.circuits {
+            circuit.wire.tick(now);
+            while let Some(event) = circuit.wire.next_event() {
+                match event {
+                    Event::Ready { .. } if self.redemption.is_none() => self.outcome = Some(Ok(())),
+                    Event::Control(bytes) => {
+                        if let Ok(Down::Redeemed { accepted }) = codec::decode(&bytes) {
+                            self.outcome.get_or_insert(accepted.then_some(()).ok_or(not_enrolled.clone()));
+                        }
+                    }
+                    Event::Closed(ending) => {
+                        self.dialer.failed(&circuit.relays, circuit.built, &ending);
+                        circuit.role = Role::Gone;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let (racing, open) = (self.circuits.len(), self.circuits.iter_mut().find(|circuit| circuit.is_open()));
+        if self.dialer.is_turned_away() {
+            self.outcome.get_or_insert(Err(not_enrolled));
+        } else if turn.reached(self.until) {
+            self.outcome.get_or_insert(Err(if open.is_some() {
+                Refusal::NoLease
+            } else {
+                self.dialer.trouble(self.ipv6_only, now).unwrap_or(Refusal::NoCircuit)
+            }));
+        } else if let Some(circuit) = open {
+            if let Some(redemption) = self.redemption.filter(|_| turn.reached(self.ask_at)) {
+                circuit.say(&Up::Redeem(redemption), now);
+                self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
+            }
+        } else {
+            let call = Call { from: None, policy: &Policy::default(), bureaus: &[], ipv6_only: self.ipv6_only, suspects: None };
+            let under_way = self.circuits.iter().map(|circuit| &circuit.relays[..]);
+            let route = self.dialer.dial(&call, under_way, turn);
+            self.circuits.extend(route.and_then(|route| Circuit::bootstrap(&route, &self.identity, turn)));
+        }
+        if self.outcome.is_some() {
+            self.circuits.iter_mut().for_each(Circuit::close);
+        }
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        self.dialer.roll_call.transmit(now, out);
+        self.circuits.retain(|circuit| circuit.role != Role::Gone);
+        let wake = if self.circuits.len() < racing { now } else { turn.wake };
+        self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(wake, Stamp::min)
+    }
+}

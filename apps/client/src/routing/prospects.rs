@@ -1,0 +1,374 @@
+//! The instances of the bureaus that she allows, and which of them to try next.
+//!
+//! Each has one score: the slack that a circuit to it should have, less a little for each that has failed. The slack is
+//! a guess from the map until a planner has named it. Slack past [`AMPLE_US`] counts for nothing, so clients that
+//! could prove to several bureaus spread over them.
+
+use std::time::Duration;
+
+use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_proof::{Borders, Disc, Point, Policy, Terms};
+use alibi_protocol::Bureau;
+use alibi_protocol::advice::{Cause, Plan, Refusal};
+use alibi_protocol::service::{Request, ServiceList, Step, UPLOAD_PORT};
+use alibi_records::receipts::Session;
+
+/// Slack that even a mobile link's jitter seldom uses up.
+const AMPLE_US: f32 = 25_000.0;
+/// Each client likes each instance up to this much better, for no reason.
+const WHIM_US: f32 = 2_000.0;
+/// Another must be this much better than the one in hand, since moving costs a plan.
+const LOYALTY_US: f32 = 2_000.0;
+/// What each failed circuit after the first costs, and the Proved round trips that make up for one.
+const FAILURE_US: f32 = 3_000.0;
+const PROVED_PER_FAILURE: f32 = 10.0;
+/// What a round trip on the Internet usually takes: for each kilometre between its ends, and for each end.
+const USUAL_US_PER_KM: f32 = 18.0;
+const USUAL_END_US: f32 = 4_000.0;
+/// How long one that was refused or silent is passed over, unless every other is too.
+const PASSED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Prospects {
+    all: Vec<Prospect>,
+    /// The one in hand has been compared with the rest, and stays until a circuit to it fails.
+    settled: bool,
+    /// Until when the latest instance that she left for its silence is passed over.
+    moved_until: Stamp,
+}
+
+struct Prospect {
+    bureau: Bureau,
+    whim_us: f32,
+    slack_us: f32,
+    planned: bool,
+    failures: f32,
+    /// Circuits in a row on which only the endpoint was silent.
+    silences: u8,
+    passed_until: Stamp,
+    refusal: Option<Refusal>,
+    /// What it said in its last welcome.
+    services: Option<ServiceList>,
+}
+
+/// What limits the choice just now.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    pub now: Stamp,
+    pub current: Option<PublicKey>,
+    /// The request that is to leave next.
+    pub request: Option<&'a Request>,
+    /// Streams are open, and they live at the current instance.
+    pub has_streams: bool,
+    /// A message has left for the current instance and has no reply yet. No other may be asked for that.
+    pub awaits_reply: bool,
+}
+
+impl Prospect {
+    fn score_us(&self) -> f32 {
+        self.slack_us.min(AMPLE_US) + self.whim_us - FAILURE_US * (self.failures - 1.0).max(0.0)
+    }
+}
+
+impl Prospects {
+    /// Takes the instances that are known now, and keeps what it has learned of them.
+    pub fn list<'a>(
+        &mut self,
+        known: impl Iterator<Item = &'a Bureau>,
+        client: &PublicKey,
+        from: Option<Point>,
+        policy: &Policy,
+    ) {
+        let (known, mut earlier): (Vec<_>, _) = (known.collect(), std::mem::take(&mut self.all));
+        let has_choice = known.iter().any(|bureau| bureau.place != known[0].place);
+        for bureau in known {
+            let whim = Hash::of_parts(&[&client.0, &bureau.peer.key.0]).0;
+            let new = || Prospect {
+                bureau: bureau.clone(),
+                whim_us: WHIM_US * (1.0 - f32::from(u16::from_be_bytes([whim[0], whim[1]])) / 65_536.0),
+                slack_us: if has_choice { likely_slack_us(from, bureau.place, policy) } else { 0.0 },
+                planned: false,
+                failures: 0.0,
+                silences: 0,
+                passed_until: Stamp::default(),
+                refusal: None,
+                services: None,
+            };
+            self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
+        }
+        self.favour_own_instances(client);
+    }
+
+    /// Of a bureau's instances, she likes best the one in her slot. Her shard is picked the same way, so each instance
+    /// sends to few shards, and its batches stay large however many there are of both.
+    fn favour_own_instances(&mut self, client: &PublicKey) {
+        self.all.sort_by_cached_key(|it| (it.bureau.name.clone(), it.bureau.peer.key));
+        for instances in self.all.chunk_by_mut(|one, other| one.bureau.name == other.bureau.name) {
+            let own = Session::slot(client, instances.len());
+            for other in 0..instances.len() {
+                if instances[other].whim_us > instances[own].whim_us {
+                    (instances[own].whim_us, instances[other].whim_us) =
+                        (instances[other].whim_us, instances[own].whim_us);
+                }
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    fn get(&self, key: PublicKey) -> Option<&Prospect> {
+        self.all.iter().find(|prospect| prospect.bureau.peer.key == key)
+    }
+
+    fn get_mut(&mut self, key: PublicKey) -> Option<&mut Prospect> {
+        self.all.iter_mut().find(|prospect| prospect.bureau.peer.key == key)
+    }
+
+    pub fn name(&self, key: PublicKey) -> Option<&str> {
+        self.get(key).map(|prospect| &*prospect.bureau.name)
+    }
+
+    /// Whether the current one lacks the service that is wanted.
+    pub fn lacks_service(&self, errand: Errand) -> bool {
+        let current = errand.current.and_then(|key| self.get(key));
+        current.is_some_and(|current| !self.may_serve(current, errand))
+    }
+
+    /// No service is worth her open streams. One that she has not met may have any, and is tried. If it then has to be
+    /// passed over, it is waited for only if it is listed, no other instance has spoken for its bureau, and the request
+    /// is her own: programs ask for names that nobody has, and others wait behind them.
+    fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
+        let Some(request) = errand.request.filter(|_| !errand.has_streams) else { return true };
+        if let Some(services) = &it.services {
+            return services.may_serve(request);
+        }
+        let is_spoken_for = self.all.iter().any(|kin| kin.bureau.name == it.bureau.name && kin.services.is_some());
+        let is_unlisted = it.refusal.as_ref().is_some_and(|refusal| refusal.cause == Cause::UnknownEndpoint);
+        let is_programs =
+            matches!(request, Request::Stream { step: Step::Open { port, .. }, .. } if *port != UPLOAD_PORT);
+        it.passed_until <= errand.now || !(is_spoken_for || is_unlisted || is_programs)
+    }
+
+    /// Those that the errand allows. If none has the service, any will do to say so.
+    fn eligible(&self, errand: Errand) -> impl Iterator<Item = &Prospect> {
+        let bound_to = errand.current.filter(|_| errand.has_streams).and_then(|key| self.name(key));
+        let named = self.all.iter().filter(move |it| bound_to.is_none_or(|name| it.bureau.name == name));
+        let serves = move |it: &&Prospect| self.may_serve(it, errand);
+        let none_serves = !named.clone().any(|it| serves(&it));
+        named.filter(move |it| none_serves || serves(it))
+    }
+
+    /// The most promising first.
+    pub fn ranked(&self, errand: Errand) -> Vec<&Bureau> {
+        let stays = self.settled || errand.has_streams || errand.awaits_reply;
+        let rank = |it: &Prospect| {
+            let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
+            let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
+            (is_passed, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
+        };
+        let mut ranked: Vec<_> = self.eligible(errand).collect();
+        ranked.sort_by_key(|it| rank(it));
+        ranked.into_iter().map(|it| &it.bureau).collect()
+    }
+
+    /// A plan for one instance holds for the others in its place.
+    pub fn planned(&mut self, key: PublicKey, plan: &Plan) {
+        let Some((place, again)) = self.get(key).map(|it| (it.bureau.place, it.planned)) else { return };
+        let slack_us = plan.routes.iter().map(|route| route.slack_us).max().unwrap_or(0) as f32;
+        for it in self.all.iter_mut().filter(|it| it.bureau.place == place) {
+            (it.slack_us, it.planned, it.refusal) = (slack_us, true, None);
+        }
+        self.settled = again;
+    }
+
+    /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
+    pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
+        let is_unlisted = refusal.cause == Cause::UnknownEndpoint;
+        let is_general =
+            matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner | Cause::OverShare);
+        let current = errand.current.and_then(|key| self.get(key)).map(|it| it.bureau.clone());
+        let Some(current) = current.filter(|_| is_unlisted || !is_general && !errand.has_streams) else {
+            return Some(refusal);
+        };
+        // A planner names the other bureaus that would work, so unless its list is full, the rest would not.
+        let is_whole_list =
+            refusal.bureaus.len() < Refusal::MOST_BUREAUS && !is_unlisted && refusal.cause != Cause::Busy;
+        for it in &mut self.all {
+            let is_named = refusal.bureaus.contains(&it.bureau.name);
+            if it.bureau == current || it.bureau.place == current.place && !is_unlisted {
+                (it.passed_until, it.refusal) = (errand.now + PASSED_FOR, Some(refusal.clone()));
+                it.slack_us =
+                    if is_unlisted || refusal.cause == Cause::Busy { it.slack_us } else { it.slack_us.min(0.0) };
+            } else if is_named && !it.planned {
+                it.slack_us = it.slack_us.max(AMPLE_US / 2.0);
+            } else if is_whole_list && !it.planned {
+                it.passed_until = errand.now + PASSED_FOR;
+            }
+        }
+        self.settled = false;
+        if self.eligible(errand).any(|it| it.passed_until <= errand.now) {
+            return None;
+        }
+        let refusals = self.eligible(errand).filter_map(|it| Some((it.refusal.as_ref()?, it.score_us())));
+        let nearest_miss = refusals.max_by_key(|(refusal, score_us)| (!refusal.cause.is_lasting(), *score_us as i64));
+        let mut told = nearest_miss.map_or(refusal, |(refusal, _)| refusal.clone());
+        told.bureaus.retain(|name| self.all.iter().all(|it| it.bureau.name != *name));
+        for it in self.all.iter_mut().filter(|it| it.refusal.as_ref().is_none_or(|it| !it.cause.is_lasting())) {
+            it.passed_until = Stamp::default();
+        }
+        Some(told)
+    }
+
+    /// Takes word that a circuit has opened, with what the endpoint says that it serves.
+    pub fn welcomed(&mut self, key: PublicKey, services: ServiceList) {
+        self.get_mut(key).into_iter().for_each(|it| (it.services, it.silences) = (Some(services.clone()), 0));
+    }
+
+    /// Takes word that every relay of a circuit answered and the endpoint did not. The exit could feign that, and
+    /// moving would end her streams, so then it takes a second circuit. Returns whether it is passed over.
+    pub fn silent(&mut self, key: PublicKey, errand: Errand) -> bool {
+        let Some(it) = self.get_mut(key) else { return false };
+        it.silences = it.silences.saturating_add(1);
+        let is_passed = it.silences > u8::from(errand.has_streams);
+        if is_passed {
+            it.passed_until = errand.now + PASSED_FOR;
+        }
+        // If none is left, whichever was passed over longest ago gets its turn.
+        let others = self.eligible(errand).filter(|it| it.bureau.peer.key != key);
+        let next = others.min_by_key(|it| it.passed_until).map(|it| it.bureau.peer.key).filter(|_| is_passed);
+        next.and_then(|next| self.get_mut(next)).map(|next| next.passed_until = Stamp::default()).is_some()
+    }
+
+    /// Takes word that its silences so far show nothing against it.
+    pub fn excuse(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.silences = 0);
+    }
+
+    /// Stops passing one over, until it is silent once more. Returns whether it is still allowed.
+    pub fn try_again(&mut self, key: PublicKey) -> bool {
+        self.get_mut(key).map(|it| (it.passed_until, it.silences) = (Stamp::default(), 1)).is_some()
+    }
+
+    /// Takes word that she leaves a silent instance. Returns whether she has not just left another.
+    pub fn is_first_move(&mut self, now: Stamp) -> bool {
+        std::mem::replace(&mut self.moved_until, now + PASSED_FOR) <= now
+    }
+
+    pub fn failed(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.failures += 1.0);
+        self.settled = false;
+    }
+
+    pub fn proved(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.failures = (it.failures - 1.0 / PROVED_PER_FAILURE).max(0.0));
+    }
+}
+
+/// The slack of an ordinary circuit with no landmark. It is below zero where only a fast one or a landmark will do.
+/// Never-twice needs landmarks, so only a planner can tell what it leaves.
+fn likely_slack_us(from: Option<Point>, to: Disc, policy: &Policy) -> f32 {
+    let way_km = from.map_or(0.0, |from| from.approx_distance_m(to.centre) / 1e3) as f32;
+    let terms = Terms::new(Borders::current(), &Policy { never_twice: false, ..policy.clone() }, &[to]);
+    let limit_us = terms.ok().and_then(|terms| terms.stages()[0].max_rtt_us()).unwrap_or(0);
+    limit_us as f32 - USUAL_US_PER_KM * way_km - 2.0 * USUAL_END_US
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use alibi_base::Peer;
+
+    use super::*;
+
+    /// She is at the first of these instances, which serves only `wiki`. Returns them, and a request for something else.
+    fn at_the_first(bureaus: &[&str]) -> (Prospects, Vec<PublicKey>, Request) {
+        let place = Disc::new("48.85,2.35".parse().unwrap(), 0);
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
+        let known =
+            Vec::from_iter((1..).zip(bureaus).map(|(n, &name)| Bureau { name: name.into(), peer: peer(n), place }));
+        let mut prospects = Prospects::default();
+        prospects.list(known.iter(), &PublicKey([0; 32]), None, &Policy::new([], true));
+        prospects.welcomed(known[0].peer.key, ServiceList::new([(&"wiki".into(), true)].into_iter()));
+        let request = Request::Message { service: "other".into(), body: Vec::new() };
+        (prospects, known.iter().map(|it| it.peer.key).collect(), request)
+    }
+
+    fn errand(current: PublicKey, request: &Request) -> Errand<'_> {
+        let (current, request) = (Some(current), Some(request));
+        Errand { now: Stamp::default(), current, request, has_streams: false, awaits_reply: false }
+    }
+
+    #[test]
+    fn an_unknown_service_is_sought_at_another_instance_unless_she_has_streams_or_it_is_silent() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let (here, there) = (errand(keys[0], &request), errand(keys[1], &request));
+        assert_eq!(prospects.ranked(Errand { has_streams: true, ..here })[0].peer.key, keys[0]);
+        assert_eq!(prospects.ranked(here)[0].peer.key, keys[1]);
+        assert!(prospects.silent(keys[1], there));
+        assert_eq!([here, there].map(|errand| prospects.ranked(errand)[0].peer.key), [keys[0]; 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_instance_that_was_silent_once_is_still_asked_for_a_service_that_only_it_may_have() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        prospects.silent(keys[1], errand(keys[1], &request));
+        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1], "a known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_service_that_only_another_instance_has_is_sought_while_she_has_streams() {
+        let (prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let errand = Errand { has_streams: true, ..errand(keys[0], &request) };
+        assert_eq!(prospects.ranked(errand)[0].peer.key, keys[1], "a known issue");
+    }
+
+    #[test]
+    fn a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection() {
+        let (mut prospects, keys, message) = at_the_first(&["paris", "berlin"]);
+        let connection = Request::Stream { id: 1, step: Step::Open { host: "www.example.org".into(), port: 80 } };
+        assert!(prospects.silent(keys[1], errand(keys[1], &connection)));
+        let best = [&connection, &message].map(|request| prospects.ranked(errand(keys[1], request))[0].peer.key);
+        assert_eq!(best, *keys);
+    }
+
+    #[test]
+    fn an_unknown_service_is_sought_at_another_bureau_until_that_is_found_unlisted() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "berlin"]);
+        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1]);
+        let there = errand(keys[1], &request);
+        assert_eq!(prospects.refused(there, Cause::UnknownEndpoint.into()), None);
+        assert_eq!(prospects.ranked(there)[0].peer.key, keys[0]);
+        assert_eq!(prospects.ranked(Errand { now: there.now + PASSED_FOR, ..there })[0].peer.key, keys[1]);
+    }
+
+    #[test]
+    fn each_instance_gets_its_share_of_clients_on_few_shards_and_a_dead_ones_spread() {
+        const INSTANCES: u8 = 10;
+        let (place, shards) = (Disc::new("48.85,2.35".parse().unwrap(), 0), Vec::from_iter(0..16));
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
+        let known =
+            Vec::from_iter((0..INSTANCES).map(|number| Bureau { name: "paris".into(), peer: peer(number), place }));
+        let errand =
+            Errand { now: Stamp::default(), current: None, request: None, has_streams: false, awaits_reply: false };
+        let mut clients = BTreeMap::<PublicKey, Vec<(u16, PublicKey)>>::new();
+        for number in 0..2000u32 {
+            let (client, mut prospects) = (PublicKey(Hash::of_parts(&[&number.to_le_bytes()]).0), Prospects::default());
+            prospects.list(known.iter(), &client, None, &Policy::new([], true));
+            let (ranked, shard) = (prospects.ranked(errand), Session::start(client, [0; 16], &shards, None).shard);
+            clients.entry(ranked[0].peer.key).or_default().push((shard, ranked[1].peer.key));
+        }
+        let mut pairs = 0;
+        for own in clients.values() {
+            let (shards, fallbacks): (BTreeSet<_>, BTreeSet<_>) = own.iter().copied().unzip();
+            assert!((150..250).contains(&own.len()) && fallbacks.len() == usize::from(INSTANCES - 1));
+            pairs += shards.len();
+        }
+        println!("{pairs} pairs of an instance and a shard");
+        assert!(pairs < usize::from(INSTANCES) + shards.len());
+    }
+}

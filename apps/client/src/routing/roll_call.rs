@@ -1,0 +1,133 @@
+//! Finding out whether a bootstrap circuit is worth trying, and through which volunteers.
+//!
+//! One that fails costs seconds and some fifty packets, and a challenge costs two. After a day away most of her
+//! volunteers are gone, and only those that answer are tried. In an overloaded network they answer late, and clients
+//! that went on dialling would keep it overloaded. A challenge shows her address, so none is sent while circuits open.
+
+use std::time::Duration;
+
+use alibi_base::{Peer, PublicKey, Stamp};
+use alibi_onion::survey::{Answer, Challenge};
+use alibi_onion::{LinkId, Outgoing, Purpose};
+use rand::Rng;
+
+use crate::turn::{Action, Turn};
+
+/// How long circuits may try before the first call. The wait between calls doubles from it.
+const FIRST_WAIT: Duration = Duration::from_millis(900);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// How many are called first. If none answers, the next call is to all the rest, and each later one is to two.
+const FIRST_CALLED: usize = 12;
+/// If one link takes longer than this, there and back, a circuit's four will not open in time.
+const PROMPT: Duration = Duration::from_millis(600);
+/// From the first call until all have been called, and a circuit through one that answered has had time to open.
+const FAIR_TRY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct RollCall {
+    /// The one that was called longest ago comes first.
+    roll: Vec<Called>,
+    calls: u32,
+    first_at: Option<Stamp>,
+    next_at: Option<Stamp>,
+    /// Whether a prompt answer has come since the call before the latest.
+    prompt: [bool; 2],
+    /// It was called from another network, and begins anew.
+    pub is_outdated: bool,
+}
+
+struct Called {
+    relay: Peer,
+    is_last_resort: bool,
+    nonce: u64,
+    due: bool,
+    /// When its latest challenge left, until that is answered.
+    sent: Option<Stamp>,
+    answered: bool,
+}
+
+impl RollCall {
+    /// Call it while no circuit is open. Each volunteer comes with whether it is a last resort.
+    pub fn advance(&mut self, volunteers: impl Iterator<Item = (Peer, bool)>, turn: &mut Turn) {
+        if self.is_outdated {
+            self.end(turn);
+        }
+        let next_at = *self.next_at.get_or_insert_with(|| turn.after(FIRST_WAIT));
+        if !turn.reached(next_at) {
+            return;
+        }
+        if self.calls == 0 {
+            self.first_at = Some(turn.now);
+            self.roll = volunteers.map(|(relay, is_last_resort)| Called::new(relay, is_last_resort, turn)).collect();
+        }
+        let strangers = match self.calls {
+            0 => FIRST_CALLED,
+            1 if !self.is_answered() => self.roll.iter().filter(|it| it.sent.is_none()).count().max(FIRST_CALLED),
+            _ => 2 - usize::from(self.is_answered()),
+        };
+        let is_desperate = self.calls > 0 && !self.is_answered();
+        for (answered, count) in [(false, strangers), (true, 1)] {
+            let is_wanted =
+                |it: &&mut Called| it.answered == answered && (answered || is_desperate || !it.is_last_resort);
+            self.roll.iter_mut().filter(is_wanted).take(count).for_each(|it| it.due = true);
+        }
+        self.roll.sort_by_key(|called| called.due);
+        self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
+        (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
+    }
+
+    /// Forgets who has answered.
+    pub fn end(&mut self, turn: &mut Turn) {
+        std::mem::take(self).roll.iter().for_each(|called| turn.act(Action::Forget(LinkId(called.nonce))));
+    }
+
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        for called in self.roll.iter_mut().filter(|called| called.due) {
+            let bytes = Challenge { node: called.relay.key, nonce: called.nonce }.encode();
+            out(Outgoing { to: called.relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
+            (called.due, called.sent) = (false, Some(now));
+        }
+    }
+
+    /// Returns whether it is the first answer that any relay has given.
+    pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
+        let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
+        if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
+            self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + PROMPT);
+            called.answered = true;
+        }
+        was_silent && self.is_answered()
+    }
+
+    /// Has a relay answer again, since a circuit has failed at it.
+    pub fn doubt(&mut self, relay: &PublicKey) {
+        self.roll.iter_mut().filter(|called| called.relay.key == *relay).for_each(|called| called.answered = false);
+    }
+
+    /// Whether nothing suggests that the network is too slow for a circuit.
+    pub fn is_clear(&self) -> bool {
+        self.calls == 0 || self.prompt.contains(&true)
+    }
+
+    /// Whether it has gone on for long enough that silence means anything.
+    pub fn has_tried(&self, now: Stamp) -> bool {
+        self.first_at.is_some_and(|at| at + FAIR_TRY <= now)
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.roll.iter().any(|called| called.answered)
+    }
+
+    /// Whether it is on the roll, and has not answered.
+    pub fn is_absent(&self, relay: &PublicKey) -> bool {
+        self.roll.iter().any(|called| called.relay.key == *relay && !called.answered)
+    }
+}
+
+impl Called {
+    fn new(relay: Peer, is_last_resort: bool, turn: &mut Turn) -> Self {
+        let nonce = turn.shared.random.random();
+        turn.act(Action::Listen(LinkId(nonce)));
+        Self { relay, is_last_resort, nonce, due: false, sent: None, answered: false }
+    }
+}
