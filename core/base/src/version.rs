@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// The version of all that a relay reads: cells, challenges and registration. It is at most 15.
-pub const CELLS: u8 = 2;
+pub const CELLS: u8 = 3;
 /// The version of what a client and its endpoint say inside a circuit. Relays never see it.
-pub const MESSAGES: u8 = 3;
+pub const MESSAGES: u8 = 4;
 
 /// What a node tells a caller about itself, when their versions differ. No release may change its encoding.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -12,6 +12,8 @@ pub const NUMBER_BYTES: usize = 4;
 pub const TAG_BYTES: usize = 16;
 
 pub type Secret = [u8; 32];
+/// A random value in a create, from which keys are derived. A create has no room for longer ones.
+pub type Seed = [u8; 16];
 
 /// One party's side of a link or of an onion layer.
 pub struct Channel {

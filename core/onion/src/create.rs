@@ -1,8 +1,10 @@
 //! The create cell, which nests one handshake for each hop, and the cheap checks that a node makes on one.
 //!
 //! ```text
-//! kind, link id | depth | by identity | stop | check | Noise message: orders, the next hop's create | padding
+//! kind, link id | depth | by identity | stop | check | Noise message: orders, the next check and message | padding
 //! ```
+//!
+//! A relay writes the rest of the next hop's create by itself, so that seven hops fit one cell.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
@@ -15,25 +17,29 @@ use aws_lc_rs::hmac;
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::channel::{Channel, Secret};
+use crate::channel::{Channel, Seed};
 use crate::client::{Cause, Hop};
-use crate::frame::Date;
-use crate::link::Link;
+use crate::frame::Left;
+use crate::link::{Link, Onward};
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;
 use crate::packet::{Cell, HEADER_BYTES, Kind, get, parse_any_create, put, write_header};
-use crate::stamping::{STAMPERS, StampKey};
+use crate::stamping::StampKey;
 use crate::{CELL_BYTES, Direction, LinkId, NodeKeys, Outgoing, Purpose};
 
 const DEPTH: usize = HEADER_BYTES;
 const BY_IDENTITY: usize = DEPTH + 1;
 /// The depth at which the create turns back, to show how far it gets. The check leaves it out.
 pub const STOP: usize = BY_IDENTITY + 1;
+/// The stop of a create that goes all the way. It does not show how long the way is.
+pub const NO_STOP: u8 = u8::MAX;
 const CHECK: Range<usize> = STOP + 1..STOP + 1 + size_of::<Check>();
 
 /// The room for [`RelayOrders`], before the next hop's create.
-pub const ORDERS_BYTES: usize = 104;
-const RELAY_BYTES: usize = CHECK.end + noise::OVERHEAD_BYTES + ORDERS_BYTES;
+pub const ORDERS_BYTES: usize = 73;
+/// The most that [`EndpointOrders`] take beside the hello.
+const ENDPOINT_ORDERS_BYTES: usize = 36;
+const RELAY_BYTES: usize = size_of::<Check>() + noise::OVERHEAD_BYTES + ORDERS_BYTES;
 const REJECT_BYTES: usize = HEADER_BYTES + 1;
 
 /// A circuit on which no cell has followed the create is forgotten after this long.
@@ -45,9 +51,11 @@ pub type Check = [u8; 16];
 /// What the client tells a relay.
 #[derive(Serialize, Deserialize)]
 pub struct RelayOrders {
-    pub link_secret: Secret,
-    pub next_secret: Secret,
+    pub link_secret: Seed,
+    pub next_secret: Seed,
     pub next: SocketAddr,
+    pub next_by_identity: bool,
+    pub is_exit: bool,
     pub carries_payload: bool,
     pub tolerant: bool,
     /// Asks a steady landmark to stamp the cells.
@@ -57,22 +65,19 @@ pub struct RelayOrders {
 /// What the client tells the endpoint.
 #[derive(Serialize, Deserialize)]
 pub struct EndpointOrders<'a> {
-    pub link_secret: Secret,
-    pub nonce: Secret,
+    pub link_secret: Seed,
+    pub nonce: Seed,
     pub carries_payload: bool,
-    pub time_legs: bool,
+    /// A bit for each relay whose stamp every cell must bear.
+    pub stamping: u8,
     #[serde(with = "serde_bytes")]
     pub hello: &'a [u8],
-    /// The keys of the hops whose stamps every cell must bear.
-    pub stamp_keys: [Option<StampKey>; STAMPERS],
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
     pub words: Vec<u8>,
-    pub date: Date,
-    /// The circuit's dates less the endpoint's steady clock.
-    pub date_lead_us: i64,
+    pub left: Left,
 }
 
 /// The endpoint's answer: a welcome, or the reason for a refusal.
@@ -88,11 +93,33 @@ pub fn payload(depth: usize) -> Vec<u8> {
     vec![0; length(depth) - CHECK.end - noise::OVERHEAD_BYTES]
 }
 
-/// Makes one hop's create. It fails if the hop's key is no key.
-pub fn seal(rng: &mut StdRng, hop: &Hop, depth: usize, id: LinkId, payload: &[u8]) -> Option<(Cell, Initiator)> {
+/// The longest hello to an endpoint at this depth.
+pub const fn hello_room(depth: usize) -> usize {
+    length(depth) - CHECK.end - noise::OVERHEAD_BYTES - ENDPOINT_ORDERS_BYTES
+}
+
+/// The part of a create that the hop before it is given.
+pub fn nested(cell: &Cell, depth: usize) -> &[u8] {
+    &cell[CHECK.start..length(depth)]
+}
+
+/// The create that a relay passes on. Its client chooses the address and most bytes, but it looks like nothing else.
+pub fn unnest(onward: &Onward, depth: usize, by_identity: bool, nested: &[u8]) -> Cell {
+    let mut cell = blank(onward.id, depth, by_identity);
+    cell[CHECK.start..length(depth)].copy_from_slice(nested);
+    cell
+}
+
+fn blank(id: LinkId, depth: usize, by_identity: bool) -> Cell {
     let mut cell = [0; CELL_BYTES];
     write_header(&mut cell, Kind::Create, id);
-    (cell[DEPTH], cell[BY_IDENTITY]) = (depth as u8, hop.circuit_key.is_none().into());
+    (cell[DEPTH], cell[BY_IDENTITY], cell[STOP]) = (depth as u8, by_identity.into(), NO_STOP);
+    cell
+}
+
+/// Makes one hop's create. It fails if the hop's key is no key.
+pub fn seal(rng: &mut StdRng, hop: &Hop, depth: usize, id: LinkId, payload: &[u8]) -> Option<(Cell, Initiator)> {
+    let mut cell = blank(id, depth, hop.circuit_key.is_none());
     let key = hop.circuit_key.or_else(|| hop.key.x25519())?;
     let (head, message) = cell.split_at_mut(CHECK.end);
     let initiator = Initiator::start(rng, &key, &head[..STOP], payload, message)?;
@@ -182,7 +209,7 @@ impl Gate {
     }
 
     /// The link back to a create's sender.
-    pub fn link(&mut self, create: &Create<'_>, secret: &Secret) -> Link {
+    pub fn link(&mut self, create: &Create<'_>, secret: &Seed) -> Link {
         Link::new(create.id, create.from, secret, self.rng.random(), Direction::Backward)
     }
 
@@ -216,4 +243,38 @@ impl Gate {
 
 pub fn parse_reject(datagram: &[u8]) -> Option<Cause> {
     get(datagram.get(HEADER_BYTES..).filter(|_| datagram.len() == REJECT_BYTES)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::codec::encode;
+    use alibi_proof::MOST_RELAYS;
+
+    use super::*;
+    use crate::layer::CREATED;
+    use crate::{MAX_GREETING_BYTES, MAX_HELLO_BYTES};
+
+    #[test]
+    fn the_longest_orders_and_greeting_fit() {
+        let (link_secret, next) = ([u8::MAX; 16], (std::net::Ipv6Addr::from_bits(u128::MAX), u16::MAX).into());
+        let (next_secret, stamp_key) = (link_secret, Some(link_secret));
+        let (next_by_identity, is_exit, carries_payload, tolerant) = (true, true, true, true);
+        let orders = RelayOrders {
+            link_secret,
+            next_secret,
+            next,
+            next_by_identity,
+            is_exit,
+            carries_payload,
+            tolerant,
+            stamp_key,
+        };
+        assert_eq!(encode(&orders).len(), ORDERS_BYTES);
+
+        let hello = &vec![0; hello_room(MOST_RELAYS)];
+        let orders = EndpointOrders { link_secret, nonce: link_secret, carries_payload, stamping: u8::MAX, hello };
+        assert!(hello.len() >= MAX_HELLO_BYTES && encode(&orders).len() == payload(MOST_RELAYS).len());
+        let greeting = Greeting::Ok(Welcome { words: vec![0; MAX_GREETING_BYTES], left: Left::from_us(0) });
+        assert!(encode(&greeting).len() <= CREATED.room(MOST_RELAYS));
+    }
 }

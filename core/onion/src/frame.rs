@@ -1,17 +1,22 @@
 //! What the client and the endpoint say inside the innermost layer: a run of frames, then zeros.
-
-use std::time::Duration;
+//!
+//! Each of the endpoint's cells has [`Left`] before its frames.
 
 use serde::{Deserialize, Serialize};
 
 use crate::client::Trip;
 use crate::message::{Chunk, Chunks};
 use crate::packet::Cell;
+use crate::question::{Answer, Question};
+use crate::shape::Shape;
 use crate::stamping::Stamps;
-use crate::{CELL_BYTES, RELAYS, layer};
+use crate::{CELL_BYTES, layer};
 
-/// The questions that may await their answers at once, some of them for a check of the clocks.
-pub const MOST_QUESTIONS: usize = 256;
+/// The most that a reply's cell holds beside its chunk's bytes and its stamps: [`Left`], the frame's kind, the trip, the
+/// hold, the count of stamps, and the chunk's index, count and length.
+pub const REPLY_OVERHEAD_BYTES: usize = size_of::<Left>() + 1 + 5 + 4 + 1 + 4;
+/// The longest list of holds in one frame.
+pub const MOST_HOLDS: usize = 36;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame<'a> {
@@ -34,15 +39,11 @@ pub enum Frame<'a> {
         held: Held,
         chunk: Chunk<'a>,
     },
-    /// Pairs with each of the request's later cells, in order.
+    /// Pairs with some of the request's later cells, in order from the `first`.
     Holds {
         trip: Trip,
+        first: u8,
         held: Vec<Held>,
-    },
-    /// The worst exchange on the exit leg; `None` if a cell came without its token.
-    Trailer {
-        trip: Trip,
-        exit_rtt_us: Option<u32>,
     },
     /// Asks for a status, which moves no payload.
     Query {
@@ -62,49 +63,22 @@ pub enum Frame<'a> {
     Close {
         reason: Vec<u8>,
     },
-    /// Begins each of the endpoint's cells: when it left. On one circuit its dates follow its steady clock.
-    Date(Date, Unchecked),
-    /// Asks when this cell arrived. It moves no payload, and waits for no token.
-    When {
-        number: u32,
-        /// Has the answer wait until third clocks have checked the endpoint's, up to that arrival.
-        checked: bool,
-    },
-    Then {
-        number: u32,
-        held: Held,
-    },
+    /// For an endpoint that is the first anchor.
+    Question(Question),
+    Answer(Answer),
 }
 
-/// Microseconds since 1970, by an endpoint's clock.
+/// The endpoint's raw clock in microseconds, before a cell left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Date([u8; 7]);
+pub struct Left([u8; 7]);
 
-impl Date {
+impl Left {
     pub fn from_us(us: u64) -> Self {
         Self(*us.to_le_bytes().first_chunk().expect("it has eight"))
     }
 
-    pub fn us(self) -> i64 {
-        self.0.iter().rev().fold(0, |us, &byte| us << 8 | i64::from(byte))
-    }
-}
-
-/// At least the time before a cell left for which no third clock has yet checked the endpoint's.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unchecked(u8);
-
-impl Unchecked {
-    const STEP_US: u32 = 4_000;
-    pub const LONGEST: Duration = Duration::from_micros(Self::STEP_US as u64 * u8::MAX as u64);
-
-    pub fn new(us: u64) -> Self {
-        Self(us.div_ceil(Self::STEP_US.into()).try_into().unwrap_or(u8::MAX))
-    }
-
-    /// `None` if it is too long to tell.
-    pub fn us(self) -> Option<u32> {
-        (self.0 < u8::MAX).then(|| u32::from(self.0) * Self::STEP_US)
+    pub fn us(self) -> u64 {
+        self.0.iter().rev().fold(0, |us, &byte| us << 8 | u64::from(byte))
     }
 }
 
@@ -138,12 +112,16 @@ pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
 /// A cell that is being filled with frames.
 pub struct Draft {
     pub cell: Cell,
+    pub depth: usize,
     used: usize,
 }
 
 impl Draft {
-    pub fn new() -> Self {
-        Self { cell: [0; CELL_BYTES], used: 0 }
+    /// Begins a cell with the client's floor, or the endpoint's [`Left`].
+    pub fn new(shape: Shape, first: &impl Serialize) -> Self {
+        let mut draft = Self { cell: [0; CELL_BYTES], depth: shape.relays(), used: 0 };
+        draft.used = postcard::to_slice(first, draft.free()).expect("a cell is longer").len();
+        draft
     }
 
     pub fn room(&mut self) -> usize {
@@ -161,13 +139,13 @@ impl Draft {
         written.is_ok()
     }
 
-    /// Adds a frame to a cell that holds at most a floor or a date, where any frame fits.
+    /// Adds a frame to a cell that has just been begun, where any frame fits.
     pub fn push(&mut self, frame: &Frame<'_>) {
         assert!(self.try_push(frame), "a frame is longer than a cell");
     }
 
     fn free(&mut self) -> &mut [u8] {
-        &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..]
+        &mut layer::CELL.plaintext(&mut self.cell, self.depth)[self.used..]
     }
 }
 
@@ -175,27 +153,36 @@ impl Draft {
 mod tests {
     use super::*;
     use crate::CHUNK_BYTES;
+    use crate::question::{Arrived, MOST_ARRIVALS};
+    use crate::timing::LONGEST_HOLD_US;
 
     #[test]
-    fn the_longest_frames_fit() {
-        let (trip, chunk) = (Trip::MAX, Chunk { index: 63, count: 64, bytes: &[1; CHUNK_BYTES] });
-        let held = Held { hold_us: u32::MAX, stamps: [u32::MAX; _] };
-        for frame in [
-            Frame::Request { trip, gap_us: u16::MAX, chunk },
-            Frame::Reply { trip, held, chunk },
-            Frame::Holds { trip, held: vec![held; 63] },
-            Frame::Close { reason: vec![1; crate::MAX_GREETING_BYTES] },
-        ] {
-            let mut draft = Draft::new();
-            draft.push(&Frame::Floor(trip));
-            draft.push(&frame);
-            assert!(!draft.try_push(&Frame::Reply { trip, held, chunk }));
-            let text = layer::CELL.plaintext(&mut draft.cell, RELAYS);
-            assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
+    fn the_longest_frames_fit_every_circuit() {
+        for shape in Shape::all() {
+            let (trip, left) = (Trip::MAX, Left::from_us(1 << 55));
+            let chunk = Chunk { index: 68, count: 69, bytes: &[1; CHUNK_BYTES][..shape.chunk_bytes()] };
+            let held = Held { hold_us: LONGEST_HOLD_US, stamps: shape.landmarks().map(|_| [u8::MAX; 4]).collect() };
+            let arrivals = vec![Arrived { number: u32::MAX, at_us: u32::MAX }; MOST_ARRIVALS];
+            Draft::new(shape, &Frame::Floor(trip)).push(&Frame::Request { trip, gap_us: u16::MAX, chunk });
+            for frame in [
+                Frame::Reply { trip, held, chunk },
+                Frame::Holds { trip, first: u8::MAX, held: vec![held; MOST_HOLDS] },
+                Frame::Answer(Answer { left_us: u64::MAX, arrivals }),
+                Frame::Close { reason: vec![1; crate::MAX_GREETING_BYTES] },
+            ] {
+                let mut draft = Draft::new(shape, &left);
+                draft.push(&frame);
+                assert!(!draft.try_push(&Frame::Reply { trip, held, chunk }));
+                let text = layer::CELL.plaintext(&mut draft.cell, shape.relays());
+                let (read, rest) = postcard::take_from_bytes::<Left>(text).unwrap();
+                assert_eq!((read.us(), frames(rest).collect::<Vec<_>>()), (1 << 55, vec![frame]));
+            }
         }
-        let (mut draft, date) = (Draft::new(), Date::from_us(1 << 55));
-        draft.push(&Frame::Date(date, Unchecked::new(u64::MAX)));
-        draft.push(&Frame::Reply { trip, held, chunk });
-        assert_eq!(date.us(), 1 << 55);
+    }
+
+    #[test]
+    fn only_long_circuits_carry_less_than_a_whole_chunk() {
+        let bytes = |relays, stamping| Shape::new(relays, stamping).unwrap().chunk_bytes();
+        assert_eq!([bytes(3, 0b110), bytes(4, 0b1010), bytes(4, 0b1110), bytes(6, 0b11_1110)], [1024, 1024, 1020, 962]);
     }
 }

@@ -3,14 +3,14 @@
 use alibi_base::{Hash, Identity, PublicKey};
 use rand::{CryptoRng, Rng};
 
-use crate::channel::Secret;
+use crate::channel::{Secret, Seed};
 use crate::noise;
 
 /// A value that only one circuit to one endpoint has. A hello that signs it is of no use on any other.
 pub type Binding = Hash;
 
 /// The nonce travels beside the hello, where only that endpoint can read it.
-pub(crate) fn binding(endpoint: &PublicKey, nonce: &Secret) -> Binding {
+pub(crate) fn binding(endpoint: &PublicKey, nonce: &Seed) -> Binding {
     Hash::of("alibi circuit binding 1", &(endpoint, nonce))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Layers nest in place: each hop's span holds a note and then the next hop's span. The hop at `depth` 0
 //! is the entry. A relay blanks everything outside what it passes on, so a mark put there goes no further.
-//! Only the middle's forward stamp goes on past the exit, to the endpoint.
+//! Only the places of forward stamps go on, to the endpoint.
 
 use std::ops::Range;
 
@@ -12,6 +12,7 @@ use crate::channel::{self, Channel, NUMBER_BYTES, TAG_BYTES};
 use crate::client::Cause;
 use crate::link::{CELL_BODY, CREATED_BODY};
 use crate::packet::{Cell, get, put};
+use crate::question::Question;
 use crate::stamping::Reading;
 use crate::{Direction, noise};
 
@@ -33,6 +34,10 @@ pub enum Note {
     Stamped(Reading),
     /// The exit has been warned that the endpoint may be dead.
     Warned,
+    /// For a landmark that is the first anchor.
+    Question(Question),
+    /// Its [answer](crate::question::Answer) follows.
+    Answer,
 }
 
 /// The layers of one kind of cell.
@@ -40,7 +45,7 @@ pub struct Nest {
     body: Range<usize>,
     /// What stands before each sealed span.
     prefix_bytes: usize,
-    /// The room for a note that has another layer after it.
+    /// The room for a note that has another layer after it. The entry never stamps, so its note has one byte.
     note_bytes: usize,
 }
 
@@ -52,8 +57,14 @@ pub const CREATED: Nest = Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHE
 impl Nest {
     /// A hop's prefix and span, with all that is inside it.
     pub const fn extent(&self, depth: usize) -> Range<usize> {
-        self.body.start + depth * (self.prefix_bytes + NUMBER_BYTES + self.note_bytes)
-            ..self.body.end - depth * TAG_BYTES
+        let notes_bytes = if depth == 0 { 0 } else { 1 + (depth - 1) * self.note_bytes };
+        self.body.start + depth * (self.prefix_bytes + NUMBER_BYTES) + notes_bytes..self.body.end - depth * TAG_BYTES
+    }
+
+    /// The length of a hop's plaintext.
+    pub const fn room(&self, depth: usize) -> usize {
+        let extent = self.extent(depth);
+        extent.end - extent.start - self.prefix_bytes - NUMBER_BYTES - TAG_BYTES
     }
 
     pub fn prefix<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8] {
@@ -90,9 +101,9 @@ impl Nest {
         cell[kept.end..self.body.end].fill(0);
     }
 
-    /// Adds a relay's layer around the next hop's.
+    /// Adds a relay's layer around the next hop's. The note is a [`Note`], or one with what follows it.
     #[must_use]
-    pub fn wrap(&self, cell: &mut Cell, depth: usize, layer: &mut Channel, note: Note) -> Option<()> {
+    pub fn wrap(&self, cell: &mut Cell, depth: usize, layer: &mut Channel, note: impl Serialize) -> Option<()> {
         self.blank_outside(cell, self.extent(depth + 1));
         put(self.plaintext(cell, depth), &note);
         layer.seal(&[], self.span(cell, depth))

@@ -1,6 +1,6 @@
 //! Cells and circuits: onion encryption over UDP in which every payload cell is timed.
 //!
-//! A *circuit* runs from a [`ClientCircuit`] through three [`Relay`]s to an [`Endpoint`]. It carries timed round
+//! A *circuit* runs from a [`ClientCircuit`] through three to six [`Relay`]s to an [`Endpoint`]. It carries timed round
 //! trips, probes, and unreliable control messages. `docs/wire.md` has the formats and the timing argument.
 //!
 //! Nothing here does I/O or reads a clock, and nothing here judges a timing. Callers owe it one rule:
@@ -17,13 +17,14 @@ mod frame;
 pub mod fuzz;
 mod keys;
 mod layer;
-mod leg;
 mod link;
 mod message;
 mod noise;
 mod pace;
 mod packet;
+mod question;
 pub mod relay;
+mod shape;
 mod stamping;
 pub mod survey;
 mod timing;
@@ -38,18 +39,16 @@ pub use pace::Pacer;
 pub use packet::{CELL_BYTES, Direction, Incoming, LinkId, Outgoing, Purpose};
 pub use relay::Relay;
 
-/// The relays in a circuit.
-pub const RELAYS: usize = 3;
 /// The room for each stamp after the layers of a forward cell.
 pub const STAMP_BYTES: usize = channel::TAG_BYTES;
 /// The longest request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 64 * CHUNK_BYTES;
-/// The payload that one cell carries.
+/// The most payload that one cell carries. Long circuits carry [a little less](client::Route::chunk_bytes).
 pub const CHUNK_BYTES: usize = 1024;
 /// The longest control message.
 pub const MAX_CONTROL_BYTES: usize = 32 * 1024;
-/// The longest hello.
-pub const MAX_HELLO_BYTES: usize = 448;
+/// The longest hello that fits every circuit. Short ones have [more room](client::Route::hello_room).
+pub const MAX_HELLO_BYTES: usize = 256;
 /// The longest welcome or reason for a refusal.
 pub const MAX_GREETING_BYTES: usize = 512;
 /// A round trip or probe may start only while the oldest unfinished one is fewer than this many before it.
@@ -68,6 +67,8 @@ pub enum SendError {
     TooLong { bytes: usize, limit: usize },
     #[error("too much is already waiting on the circuit")]
     Full,
+    #[error("a circuit has three to six relays, and its entry does not stamp")]
+    BadRoute,
 }
 
 impl SendError {

@@ -6,53 +6,27 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use alibi_base::Private;
+use alibi_base::{Hash, Private};
 use aws_lc_rs::hkdf;
 use serde::{Deserialize, Serialize};
 
-use crate::channel::{Channel, NUMBER_BYTES, Secret, TAG_BYTES};
+use crate::channel::{Channel, NUMBER_BYTES, Secret, Seed, TAG_BYTES};
 use crate::packet::{Cell, HEADER_BYTES, Kind, get, put, write_header};
 use crate::{CELL_BYTES, Direction, LinkId, Outgoing, Purpose};
 
 pub type Salt = [u8; 16];
-/// An unpredictable value.
-pub type Nonce = [u8; 8];
 
 const SALT: Range<usize> = HEADER_BYTES..HEADER_BYTES + size_of::<Salt>();
-const SIGNAL: Range<usize> = HEADER_BYTES + NUMBER_BYTES..HEADER_BYTES + NUMBER_BYTES + 1 + 2 * size_of::<Nonce>();
+const SIGNAL: Range<usize> = HEADER_BYTES + NUMBER_BYTES..HEADER_BYTES + NUMBER_BYTES + 1;
 pub const CELL_BODY: Range<usize> = SIGNAL.end..CELL_BYTES - TAG_BYTES;
 pub const CREATED_BODY: Range<usize> = SALT.end + NUMBER_BYTES..CELL_BYTES - TAG_BYTES;
 
-/// What a cell says to the neighbour itself. The first three come with onion layers.
+/// What a cell says to the neighbour itself.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal {
-    Plain,
-    /// The cell is to be timed on the outer legs. A relay that has it from an end acknowledges it at once.
-    Timed {
-        echo: Nonce,
-    },
-    /// A timed cell from a relay to an end, with the time from the relay's doorbell to this token.
-    Bound {
-        token: Nonce,
-        waited_us: u32,
-    },
-    Ack {
-        echo: Nonce,
-    },
-    Doorbell {
-        bell: Nonce,
-    },
-    Token {
-        bell: Nonce,
-        token: Nonce,
-    },
+    /// The cell has onion layers.
+    Layers,
     Destroy,
-}
-
-impl Signal {
-    pub fn has_layers(self) -> bool {
-        matches!(self, Self::Plain | Self::Timed { .. } | Self::Bound { .. })
-    }
 }
 
 /// One neighbour's side of a link.
@@ -65,7 +39,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(id: LinkId, peer: SocketAddr, secret: &Secret, salt: Salt, sends: Direction) -> Self {
+    pub fn new(id: LinkId, peer: SocketAddr, secret: &Seed, salt: Salt, sends: Direction) -> Self {
         let mut key = Secret::default();
         let extracted = hkdf::Salt::new(hkdf::HKDF_SHA256, &salt).extract(secret);
         let expanded = extracted.expand(&[b"alibi link 1"], hkdf::HKDF_SHA256);
@@ -79,15 +53,8 @@ impl Link {
             Direction::Forward => (Kind::Forward, Purpose::Forward),
             Direction::Backward => (Kind::Backward, Purpose::Backward),
         };
-        let purpose = match signal {
-            Signal::Plain | Signal::Timed { .. } | Signal::Bound { .. } => travel,
-            Signal::Ack { .. } => Purpose::Ack,
-            Signal::Doorbell { .. } => Purpose::Doorbell,
-            Signal::Token { .. } => Purpose::Token,
-            Signal::Destroy => Purpose::Setup,
-        };
+        let purpose = if signal == Signal::Layers { travel } else { Purpose::Setup };
         write_header(cell, kind, self.id);
-        cell[SIGNAL].fill(0);
         put(&mut cell[SIGNAL], &signal);
         let (clear, span) = cell.split_at_mut(HEADER_BYTES);
         if self.channel.seal(clear, span).is_some() {
@@ -130,12 +97,15 @@ impl Link {
 pub struct Onward {
     pub id: LinkId,
     pub peer: SocketAddr,
-    secret: Secret,
+    secret: Seed,
     pub link: Option<Link>,
 }
 
 impl Onward {
-    pub fn new(id: LinkId, peer: SocketAddr, secret: Secret) -> Self {
+    /// The id follows from the secret, which saves a create its bytes.
+    pub fn new(peer: SocketAddr, secret: Seed) -> Self {
+        let id =
+            LinkId(u64::from_be_bytes(*Hash::of("alibi link id 1", &secret).0.first_chunk().expect("it is longer")));
         Self { id, peer, secret, link: None }
     }
 

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, MAX_MESSAGE_BYTES};
-
-const MAX_CHUNKS: u8 = (MAX_MESSAGE_BYTES / CHUNK_BYTES) as u8;
+use crate::MAX_MESSAGE_BYTES;
+use crate::shape::Shape;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk<'a> {
@@ -15,35 +14,46 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    pub fn of(message: &'a [u8], index: u8) -> Self {
-        let bytes = message.chunks(CHUNK_BYTES).nth(index.into()).unwrap_or_default();
-        Self { index, count: chunk_count(message), bytes }
+    pub fn of(message: &'a [u8], index: u8, shape: Shape) -> Self {
+        let bytes = message.chunks(shape.chunk_bytes()).nth(index.into()).unwrap_or_default();
+        Self { index, count: chunk_count(message, shape), bytes }
     }
 
-    fn is_well_formed(&self) -> bool {
-        let least = if self.index.checked_add(1) == Some(self.count) { 0 } else { CHUNK_BYTES };
-        self.index < self.count && self.count <= MAX_CHUNKS && (least..=CHUNK_BYTES).contains(&self.bytes.len())
+    fn is_well_formed(&self, shape: Shape) -> bool {
+        let (whole, index, count) = (shape.chunk_bytes(), usize::from(self.index), usize::from(self.count));
+        let least = if index + 1 == count { 0 } else { whole };
+        index < count
+            && count <= MAX_MESSAGE_BYTES.div_ceil(whole)
+            && (least..=whole.min(MAX_MESSAGE_BYTES - index * whole)).contains(&self.bytes.len())
     }
 }
 
 /// An empty message takes one chunk too.
-pub fn chunk_count(message: &[u8]) -> u8 {
-    message.len().div_ceil(CHUNK_BYTES).max(1) as u8
+pub fn chunk_count(message: &[u8], shape: Shape) -> u8 {
+    message.len().div_ceil(shape.chunk_bytes()).max(1) as u8
 }
 
 /// A set of one message's chunks.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chunks(u64);
+pub struct Chunks(u128);
 
 impl Chunks {
-    pub const EVERY: Self = Self(u64::MAX);
+    pub const EVERY: Self = Self(u128::MAX);
 
-    pub fn all_of(message: &[u8]) -> Self {
-        Self(u64::MAX >> (MAX_CHUNKS - chunk_count(message)))
+    pub fn all_of(message: &[u8], shape: Shape) -> Self {
+        Self((1 << chunk_count(message, shape)) - 1)
     }
 
     pub fn is_empty(self) -> bool {
         self.0 == 0
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        self.0 &= !(1 << index);
     }
 
     pub fn without(self, others: Self) -> Self {
@@ -75,9 +85,9 @@ pub struct Assembly {
 impl Assembly {
     /// Whether the chunk was new, and fits those before it.
     #[must_use]
-    pub fn add(&mut self, chunk: Chunk<'_>) -> bool {
+    pub fn add(&mut self, chunk: Chunk<'_>, shape: Shape) -> bool {
         let agrees = self.received.is_empty() || chunk.count == self.count;
-        if !chunk.is_well_formed() || !agrees || self.received.0 & (1 << chunk.index) != 0 {
+        if !chunk.is_well_formed(shape) || !agrees || self.received.0 & (1 << chunk.index) != 0 {
             return false;
         }
         (self.count, self.received.0) = (chunk.count, self.received.0 | 1 << chunk.index);
@@ -118,16 +128,18 @@ mod tests {
     use rand::seq::SliceRandom;
 
     use super::*;
+    use crate::CHUNK_BYTES;
 
     #[test]
     fn chunks_in_any_order_make_the_message_and_take_little_more_room_than_their_own() {
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
-        for length in [0, 1, CHUNK_BYTES, 3 * CHUNK_BYTES + 7, MAX_MESSAGE_BYTES].repeat(20) {
+        let lengths = [0, 1, CHUNK_BYTES, 3 * CHUNK_BYTES + 7, MAX_MESSAGE_BYTES];
+        for (shape, length) in Shape::all().flat_map(|shape| lengths.map(|length| (shape, length))) {
             let message = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
-            let (mut order, mut assembly) = (Vec::from_iter(0..chunk_count(&message)), Assembly::default());
+            let (mut order, mut assembly) = (Vec::from_iter(0..chunk_count(&message, shape)), Assembly::default());
             order.shuffle(&mut random);
             for (before, index) in order.into_iter().enumerate() {
-                assert!(!assembly.is_whole() && assembly.add(Chunk::of(&message, index)));
+                assert!(!assembly.is_whole() && assembly.add(Chunk::of(&message, index, shape), shape));
                 assert!(assembly.buffered_bytes() <= 2 * (before + 1) * CHUNK_BYTES);
             }
             assert!(assembly.is_whole() && assembly.take() == message);

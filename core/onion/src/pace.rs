@@ -40,6 +40,12 @@ impl Pacer {
         self.since + self.debt.saturating_sub(self.longest_lead.min(self.gap * (self.burst - 1)))
     }
 
+    /// How many events may come together after a pause.
+    pub(crate) fn burst(&self) -> usize {
+        let in_lead = self.longest_lead.as_nanos().checked_div(self.gap.as_nanos()).unwrap_or(u128::MAX);
+        in_lead.clamp(1, self.burst.into()) as usize
+    }
+
     #[must_use]
     pub fn take(&mut self, now: Stamp) -> bool {
         self.take_several(now, 1)

@@ -73,9 +73,6 @@ pub enum Purpose {
     Forward,
     /// A cell toward the client.
     Backward,
-    Ack,
-    Doorbell,
-    Token,
     Survey,
 }
 

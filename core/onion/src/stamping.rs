@@ -4,30 +4,36 @@
 //! the endpoint, together with the cell's number, which the client makes the same in every layer. A backward stamp is
 //! the note in the landmark's own layer.
 
-use alibi_base::Stamp;
+use alibi_base::{Hash, Stamp};
+use alibi_proof::MOST_RELAYS;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use ring::hmac;
+use tinyvec::ArrayVec;
 
-use crate::RELAYS;
-use crate::channel::{NUMBER_BYTES, TAG_BYTES};
+use crate::channel::{NUMBER_BYTES, Seed, TAG_BYTES};
 use crate::layer::CELL;
 use crate::packet::Cell;
+use crate::question::Questions;
+use crate::shape::Shape;
+use crate::timing::raw_us;
 
-/// The hops that can stamp: all relays but the entry, which is a volunteer's.
-pub const STAMPERS: usize = RELAYS - 1;
-
-/// What the client gives one landmark and the endpoint, for one circuit.
+/// What the client gives one landmark, for one hop of one circuit.
 pub type StampKey = [u8; 16];
-/// A landmark's clock in microseconds. It wraps after 71 minutes, which the client's own clock would show.
+/// A landmark's clock in microseconds. It wraps after 71 minutes, and no round trip of over 30 s has a time.
 pub type Reading = [u8; 4];
-/// When one cell passed the middle and the exit. Zero for a hop that does not stamp.
-pub type Stamps = [u32; STAMPERS];
+/// When one cell passed each landmark, from the client on. The entry is a volunteer's.
+pub type Stamps = ArrayVec<[Reading; MOST_RELAYS - 1]>;
+
+/// The endpoint derives each landmark's key from the circuit's nonce, which no relay can read.
+pub fn key(nonce: &Seed, depth: usize) -> StampKey {
+    *Hash::of("alibi stamp key 1", &(nonce, depth as u8)).0.first_chunk().expect("a hash is longer")
+}
 
 /// One landmark's key on one circuit.
-pub struct Seal(hmac::Key);
+struct Seal(hmac::Key);
 
 impl Seal {
-    pub fn new(key: &StampKey) -> Self {
+    fn new(key: &StampKey) -> Self {
         Self(hmac::Key::new(hmac::HMAC_SHA256, key))
     }
 
@@ -46,16 +52,17 @@ impl Seal {
 pub struct Stamper {
     seal: Seal,
     built: Stamp,
+    pub questions: Questions,
 }
 
 impl Stamper {
     pub fn new(key: &StampKey, now: Stamp) -> Self {
-        Self { seal: Seal::new(key), built: now }
+        Self { seal: Seal::new(key), built: now, questions: Questions::default() }
     }
 
     /// `None` once the host has been suspended, since its raw clock stood still meanwhile.
     pub fn read(&self, now: Stamp) -> Option<Reading> {
-        (!now.slept_since(self.built)).then_some(((now.raw_ns / 1000) as u32).to_be_bytes())
+        (!now.slept_since(self.built)).then_some((raw_us(now) as u32).to_be_bytes())
     }
 
     /// Stamps a forward cell whose layer at `depth` has just opened.
@@ -64,15 +71,27 @@ impl Stamper {
     }
 }
 
-/// The stamps on a cell whose innermost layer has opened, unless one is missing or was made for another cell.
-pub fn check(seals: &[Option<Seal>; STAMPERS], cell: &mut Cell) -> Option<Stamps> {
-    let (number, mut stamps) = (CELL.number(cell, RELAYS), Stamps::default());
-    for (index, seal) in seals.iter().enumerate() {
-        let Some(seal) = seal else { continue };
-        let found = CELL.tag(cell, index + 1);
-        let reading = *found.first_chunk()?;
-        verify_slices_are_equal(found, &seal.stamp(number, reading)).ok()?;
-        stamps[index] = u32::from_be_bytes(reading);
+/// The endpoint's side of one circuit: each landmark's depth and key.
+pub struct Checker {
+    depth: usize,
+    seals: Box<[(usize, Seal)]>,
+}
+
+impl Checker {
+    pub fn new(shape: Shape, nonce: &Seed) -> Self {
+        let seals = shape.landmarks().map(|depth| (depth, Seal::new(&key(nonce, depth)))).collect();
+        Self { depth: shape.relays(), seals }
     }
-    Some(stamps)
+
+    /// The stamps on a cell whose innermost layer has opened, unless one is missing or was made for another cell.
+    pub fn check(&self, cell: &mut Cell) -> Option<Stamps> {
+        let (number, mut stamps) = (CELL.number(cell, self.depth), Stamps::default());
+        for (depth, seal) in &self.seals {
+            let found = CELL.tag(cell, *depth);
+            let reading = *found.first_chunk()?;
+            verify_slices_are_equal(found, &seal.stamp(number, reading)).ok()?;
+            stamps.push(reading);
+        }
+        Some(stamps)
+    }
 }

@@ -2,60 +2,65 @@
 
 use alibi_base::Stamp;
 
-use crate::stamping::STAMPERS;
+use crate::stamping::Reading;
 
 const MILLION: u128 = 1_000_000;
 /// How much faster or slower than true time a raw clock may run.
 const DRIFT_PPM: u128 = 200;
 
-/// At least the true time between two stamps of one machine. Across a suspend it is too long to prove anything.
+/// The longest hold that a cell can state, so that it takes four bytes. To state less than the truth only lengthens a time.
+pub const LONGEST_HOLD_US: u32 = (1 << 28) - 1;
+
+/// The reading of an anchor's clock that goes on the wire.
+pub fn raw_us(now: Stamp) -> u64 {
+    now.raw_ns / 1000
+}
+
+/// At least the true time between two stamps of one machine.
 pub fn elapsed_us(now: Stamp, since: Stamp) -> u32 {
-    if now.slept_since(since) { u32::MAX } else { round_up_us(elapsed_ns(now, since)) }
+    round_up_us(elapsed_ns(now, since))
 }
 
 /// At most the time that the endpoint's clock ran between a cell's arrival and its answer's leaving.
 pub fn hold_us(leaving: Stamp, arrived: Stamp) -> u32 {
-    leaving.at_least_since(arrived).as_micros().try_into().unwrap_or(u32::MAX)
+    leaving.at_least_since(arrived).as_micros().min(LONGEST_HOLD_US.into()) as u32
 }
 
-/// At least the time that a pair of cells spent outside the endpoint. `None` if the figures are impossible.
-pub fn pair_rtt_us(received: Stamp, sent: Stamp, hold_us: u32) -> Option<u32> {
-    elapsed_ns(received, sent).checked_sub(at_least_ns(hold_us)).map(round_up_us)
+/// The true time from a forward cell's reaching an anchor to a backward cell's leaving it. That is the *hold* of the stage
+/// before the anchor, and the *span* of the one after.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    least_ns: u128,
+    most_ns: u128,
 }
 
-/// At least the time that a pair spent in each stage, with zeros after the last. `None` if the figures are impossible.
-///
-/// `between_us` has, for each landmark that stamps, the difference of its two stamps. That is the *hold* of the stage
-/// before it, and the *span* of the one after. Each stamp was cut to whole microseconds, so it may be one out either way.
-pub fn stage_rtt_us(
-    received: Stamp,
-    sent: Stamp,
-    between_us: impl Iterator<Item = u32>,
-    hold_us: u32,
-) -> Option<[u32; STAMPERS + 1]> {
-    let (mut stages, mut span_ns) = ([0; STAMPERS + 1], elapsed_ns(received, sent));
-    let landmarks = between_us.map(|us| (at_least_ns(us.saturating_sub(1)), at_most_ns((u128::from(us) + 1) * 1000)));
-    for (stage, (hold_ns, next_span_ns)) in stages.iter_mut().zip(landmarks.chain([(at_least_ns(hold_us), 0)])) {
-        (*stage, span_ns) = (round_up_us(span_ns.checked_sub(hold_ns)?), next_span_ns);
+impl Turn {
+    /// Each stamp was cut to whole microseconds, so their difference may be one out either way.
+    pub fn stamped(out: Reading, back: Reading) -> Self {
+        let us = u32::from_be_bytes(back).wrapping_sub(u32::from_be_bytes(out));
+        Self { least_ns: at_least_ns(us.saturating_sub(1)), most_ns: at_most_ns((u128::from(us) + 1) * 1000) }
     }
-    Some(stages)
+
+    /// The endpoint states only the least, since no stage comes after it.
+    pub fn held(hold_us: u32) -> Self {
+        Self { least_ns: at_least_ns(hold_us), most_ns: u128::MAX }
+    }
 }
 
-/// At least the time that two cells spent outside the client, if a far clock read `span_us` from the first one's leaving to
-/// the second one's arrival. Her hold is by the raw clock alone, as the span is: it is long, and a slew would swamp the rest.
-pub fn far_rtt_us(span_us: i64, sent: Stamp, received: Stamp) -> u32 {
-    let hold_us = (sent.raw_ns.saturating_sub(received.raw_ns) / 1000).try_into().unwrap_or(u32::MAX);
-    round_up_us(at_most_ns(u128::try_from(span_us).unwrap_or(0) * 1000).saturating_sub(at_least_ns(hold_us)))
+/// At least the time that a pair spent between the client and an anchor, by her clock. `None` if that is impossible.
+pub fn own_stage_us(received: Stamp, sent: Stamp, anchor: Turn) -> Option<u32> {
+    elapsed_ns(received, sent).checked_sub(anchor.least_ns).map(round_up_us)
 }
 
-/// A clock that nothing slews or steps, and that counts a suspend.
-pub fn steady_us(now: Stamp) -> i64 {
-    ((now.raw_ns / 1000) + (now.asleep_ns / 1000)) as i64
+/// At least the time that a pair spent between two anchors. `None` if that is impossible.
+pub fn later_stage_us(near: Turn, far: Turn) -> Option<u32> {
+    near.most_ns.checked_sub(far.least_ns).map(round_up_us)
 }
 
-/// The most that two machines' steady clocks have moved apart.
-pub fn drift_apart_us(now: Stamp, since: Stamp) -> i64 {
-    (steady_us(now) - steady_us(since)).max(0) * 2 * DRIFT_PPM as i64 / MILLION as i64
+/// At least the time between two readings of one anchor, with nothing subtracted. `None` if the second came first.
+pub fn echo_us(left_us: u32, arrived_us: u32) -> Option<u32> {
+    let us = u128::try_from(arrived_us.wrapping_sub(left_us).cast_signed()).ok()?;
+    Some(round_up_us(at_most_ns((us + 1) * 1000)))
 }
 
 fn elapsed_ns(now: Stamp, since: Stamp) -> u128 {
@@ -95,7 +100,7 @@ mod tests {
             let (client_ppm, endpoint_ppm) = (*[-200, 0, 200].choose(&mut rng).unwrap(), rng.random_range(-200..=200));
             let hold = hold_us(read(hold_ms * 1_000_000, endpoint_ppm), Stamp::default());
             let received = read(hold_ms * 1_000_000 + rtt_us * 1000, client_ppm);
-            let measured = u64::from(pair_rtt_us(received, Stamp::default(), hold).unwrap());
+            let measured = u64::from(own_stage_us(received, Stamp::default(), Turn::held(hold)).unwrap());
             assert!((rtt_us..rtt_us + hold_ms + 130).contains(&measured), "{measured} for {rtt_us}");
         }
     }
@@ -113,16 +118,33 @@ mod tests {
                 [waypoint, 7 - waypoint].map(|step| (offset_ns + at(step) * (1_000_000 + ppm) / 1_000_000) as u64)
             };
             let stamp = |ns| Stamp { raw_ns: ns, boot_ns: ns, asleep_ns: 0 };
-            let between = |[out, back]: [u64; 2]| ((back / 1000) as u32).wrapping_sub((out / 1000) as u32);
-            let ([sent, received], landmarks) = (read(0).map(stamp), [read(1), read(2)].map(between));
+            let reading = |ns: u64| ((ns / 1000) as u32).to_be_bytes();
+            let turn = |[out, back]: [u64; 2]| Turn::stamped(reading(out), reading(back));
+            let ([sent, received], [first, second]) = (read(0).map(stamp), [read(1), read(2)].map(turn));
             let [arrived, leaving] = read(3).map(stamp);
-            let stages = stage_rtt_us(received, sent, landmarks.into_iter(), hold_us(leaving, arrived)).unwrap();
-            for (stage, measured_us) in stages.into_iter().enumerate() {
+            let last = Turn::held(hold_us(leaving, arrived));
+            let stages =
+                [own_stage_us(received, sent, first), later_stage_us(first, second), later_stage_us(second, last)];
+            for (stage, measured_us) in stages.into_iter().map(Option::unwrap).enumerate() {
                 let true_ns = steps_ns[stage] + steps_ns[6 - stage];
                 // Each clock's reading is itself cut to a nanosecond.
                 let over_ns = (u64::from(measured_us) * 1000 + 2).checked_sub(true_ns).expect("it is no shorter");
                 assert!(over_ns < 6_000 + steps_ns.iter().sum::<u64>() / 1_200, "{over_ns} ns too long");
             }
+        }
+    }
+
+    #[test]
+    fn no_drift_offset_or_wrap_shortens_an_echo() {
+        let mut rng = StdRng::seed_from_u64(4);
+        for _ in 0..100_000 {
+            let (true_ns, ppm) = (rng.random_range(0..300_000_000), *[-200, 0, 200].choose(&mut rng).unwrap());
+            let left_ns = (1_000_i128 << 32) - rng.random_range(0..600_000_000);
+            let [left, arrived] =
+                [left_ns, left_ns + true_ns * (1_000_000 + ppm) / 1_000_000].map(|ns| (ns / 1000) as u32);
+            let over_ns = i128::from(echo_us(left, arrived).unwrap()) * 1000 + 1 - true_ns;
+            assert!((0..3_100 + true_ns / 2_400).contains(&over_ns), "{over_ns} ns too long");
+            assert!(left == arrived || echo_us(arrived, left).is_none());
         }
     }
 }

@@ -7,7 +7,7 @@ use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
 use serde::{Deserialize, Serialize};
 
-use crate::{Contacts, Redemption, VouchedContacts};
+use crate::{Contacts, Moment, Redemption, VouchedContacts};
 
 /// From the client.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -88,8 +88,8 @@ pub struct Lease {
     pub head: SignedHead,
     /// At most this long had passed since the endpoint began its quorum-confirmed read, when it answered.
     pub read_age_ms: u32,
-    /// The endpoint's steady clock as that read began, which is its raw clock and its time asleep.
-    pub read_begun_ms: u64,
+    /// When that read began. Under `echo`, the lease's age is counted from this.
+    pub read_begun: Moment,
     /// The log shards on which a session may start.
     pub open_shards: Vec<u16>,
     /// This endpoint's entry and the landmarks' asked for, where listed; `None` if `proven_under` is still the root.

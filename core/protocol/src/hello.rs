@@ -78,8 +78,8 @@ pub enum Dismissal {
     /// The roster lacks the key, by a read of the directory that began at most this long ago. It may have been enrolled since.
     #[error("the bureau does not know this key, but has not read the directory since you called; try again")]
     NotYetKnown { read_age_ms: u16 },
-    #[error("the bureau's machine was paused; try again")]
-    Paused,
+    #[error("the operator has not stated that the bureau's machine is steady, so it carries no payload")]
+    Unsteady,
 }
 
 #[cfg(test)]

@@ -3,18 +3,18 @@
 //! Cells, timing and resends are the onion crate's. Control messages may be lost, so whoever asks asks again.
 
 pub mod advice;
-mod clocks;
 mod contacts;
 mod control;
 mod hello;
 mod invitation;
+mod moment;
 pub mod service;
 pub mod signpost;
 mod vouched;
 
-pub use clocks::{ClockId, Lead, Leads};
 pub use contacts::{Bureau, Contact, Contacts, MixedContacts, VouchedContacts};
 pub use control::{Claims, Down, Lease, LeaseRequest, Up, notice_wait};
 pub use hello::{Dismissal, Hello, Redemption};
 pub use invitation::Invitation;
+pub use moment::Moment;
 pub use vouched::Vouched;

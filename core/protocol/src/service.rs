@@ -154,27 +154,21 @@ pub struct Welcome {
     /// Numbers this process's record of the sender's messages, which lasts at least as long as the circuit. A message
     /// may be sent again only to the record that it first went to, since no other can know it for a repeat.
     pub record: u64,
-    pub leads: crate::Leads,
+    /// The endpoint's wall clock, in seconds since 1970. No proof rests on it.
+    pub date_s: u64,
     pub services: ServiceList,
 }
 
 impl Welcome {
-    /// What a circuit's greeting holds.
-    const MOST_BYTES: usize = 512;
-
-    /// The services are left unsaid if they do not fit beside the clocks.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&self.record.to_be_bytes()[..], &self.leads.encode()].concat();
-        if bytes.len() + self.services.0.len() <= Self::MOST_BYTES {
-            bytes.extend(&self.services.0);
-        }
-        bytes
+        [&self.record.to_be_bytes()[..], &self.date_s.to_be_bytes(), &self.services.0].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
-        let (record, rest) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
-        let (leads, services) = crate::Leads::decode(rest).unwrap_or_default();
-        Self { record: u64::from_be_bytes(*record), leads, services: ServiceList(services.to_vec()) }
+        let number = |bytes| <[u8]>::split_first_chunk(bytes).map(|(first, rest)| (u64::from_be_bytes(*first), rest));
+        let (record, rest) = number(bytes).unwrap_or_default();
+        let (date_s, services) = number(rest).unwrap_or_default();
+        Self { record, date_s, services: ServiceList(services.to_vec()) }
     }
 }
 

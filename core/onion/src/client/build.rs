@@ -6,19 +6,21 @@ use alibi_base::Stamp;
 use rand::prelude::*;
 
 use super::{Cause, Ending, Route};
-use crate::channel::{Channel, Secret};
-use crate::create::{self, EndpointOrders, Greeting, ORDERS_BYTES, RelayOrders, STOP, Welcome};
+use crate::channel::{Channel, Seed};
+use crate::create::{self, EndpointOrders, Greeting, NO_STOP, ORDERS_BYTES, RelayOrders, STOP, Welcome};
 use crate::layer::{CREATED, Note};
 use crate::link::Onward;
 use crate::noise::Initiator;
 use crate::packet::{Cell, get, put};
-use crate::{Binding, LinkId, MAX_HELLO_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
+use crate::shape::Shape;
+use crate::{Binding, Outgoing, Purpose, SendError, keys, stamping};
 
-/// What each attempt allows, beside the way, for four handshakes on ever busier machines.
+/// What each attempt allows, beside the way, for the handshakes on ever busier machines.
 const SLACKS_MS: [u64; 3] = [60, 140, 300];
 
 pub struct Builder {
     create: Cell,
+    relays: usize,
     /// The handshakes that are not finished, the nearest hop's last.
     initiators: Vec<Initiator>,
     patience: Duration,
@@ -36,40 +38,54 @@ impl Builder {
         now: Stamp,
         rng: &mut StdRng,
         route: &Route,
+        shape: Shape,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<(Self, Onward), SendError> {
-        let (ids, secrets, nonce): ([u64; RELAYS + 1], [Secret; RELAYS + 1], Secret) = rng.random();
-        let hello = hello(&keys::binding(&route.hops[RELAYS].key, &nonce));
-        SendError::check_length(&hello, MAX_HELLO_BYTES)?;
-        let (carries_payload, &Route { time_legs, tolerant, .. }) = (route.carries_payload(), route);
-        let stamp_keys = route.stamping.map(|stamps| stamps.then(|| rng.random()));
+        let (relays, nonce): (_, Seed) = (shape.relays(), rng.random());
+        let secrets: Vec<Seed> = route.hops.iter().map(|_| rng.random()).collect();
+        let hello = hello(&keys::binding(&route.endpoint().key, &nonce));
+        SendError::check_length(&hello, route.hello_room())?;
+        let carries_payload = route.carries_payload();
 
-        let (mut create, mut initiators) = ([0; _], Vec::with_capacity(RELAYS + 1));
+        let (mut create, mut initiators) = ([0; _], Vec::with_capacity(relays + 1));
         for (depth, hop) in route.hops.iter().enumerate().rev() {
             let (mut payload, link_secret) = (create::payload(depth), secrets[depth]);
-            if depth == RELAYS {
-                let orders =
-                    EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello, stamp_keys };
+            if let Some(next) = route.hops.get(depth + 1) {
+                let orders = RelayOrders {
+                    link_secret,
+                    next_secret: secrets[depth + 1],
+                    next: next.address,
+                    next_by_identity: next.circuit_key.is_none(),
+                    is_exit: depth + 1 == relays,
+                    carries_payload,
+                    tolerant: route.tolerant,
+                    stamp_key: shape.stamps_at(depth).then(|| stamping::key(&nonce, depth)),
+                };
                 put(&mut payload, &orders);
+                payload[ORDERS_BYTES..].copy_from_slice(create::nested(&create, depth + 1));
             } else {
-                let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);
-                let stamp_key = depth.checked_sub(1).and_then(|index| stamp_keys[index]);
-                put(
-                    &mut payload,
-                    &RelayOrders { link_secret, next_secret, next, carries_payload, tolerant, stamp_key },
-                );
-                payload[ORDERS_BYTES..].copy_from_slice(&create[..create::length(depth + 1)]);
+                let stamping = shape.stamping();
+                put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload, stamping, hello: &hello });
             }
-            let (cell, initiator) =
-                create::seal(rng, hop, depth, LinkId(ids[depth]), &payload).ok_or(SendError::NotOpen)?;
+            let id = Onward::new(hop.address, link_secret).id;
+            let (cell, initiator) = create::seal(rng, hop, depth, id, &payload).ok_or(SendError::NotOpen)?;
             create = cell;
             initiators.push(initiator);
         }
         let patience = route.expected_rtt * 5 / 4;
         let slacks_ms = &SLACKS_MS[..SLACKS_MS.len() - usize::from(route.brisk)];
-        let builder =
-            Self { create, initiators, patience, slacks_ms, ready: true, due: now, started: now, last_left: now };
-        Ok((builder, Onward::new(LinkId(ids[0]), route.hops[0].address, secrets[0])))
+        let builder = Self {
+            create,
+            relays,
+            initiators,
+            patience,
+            slacks_ms,
+            ready: true,
+            due: now,
+            started: now,
+            last_left: now,
+        };
+        Ok((builder, Onward::new(route.hops[0].address, secrets[0])))
     }
 
     /// The RTT that an answer at this time suggests. It may be to any attempt.
@@ -90,7 +106,7 @@ impl Builder {
     /// Gives up after the last attempt, and names the first hop that never answered.
     pub fn tick(&mut self, now: Stamp, layers: &[Channel]) -> Result<(), Ending> {
         if now >= self.due && self.slacks_ms.is_empty() {
-            return Err(Ending::Hop { hop: layers.len().min(RELAYS), cause: Cause::Silent });
+            return Err(Ending::Hop { hop: layers.len().min(self.relays), cause: Cause::Silent });
         }
         self.ready |= now >= self.due;
         Ok(())
@@ -101,9 +117,9 @@ impl Builder {
         if !std::mem::take(&mut self.ready) {
             return;
         }
-        let nearest = if self.slacks_ms.len() > 1 { RELAYS } else { layers.len().min(RELAYS) };
-        for stop in (nearest..=RELAYS).rev() {
-            self.create[STOP] = stop as u8;
+        let nearest = if self.slacks_ms.len() > 1 { self.relays } else { layers.len().min(self.relays) };
+        for stop in [NO_STOP].into_iter().chain((nearest..self.relays).rev().map(|depth| depth as u8)) {
+            self.create[STOP] = stop;
             out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));
         }
         self.due = now + self.patience + Duration::from_millis(self.slacks_ms[0]);
@@ -112,14 +128,14 @@ impl Builder {
 
     /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.
     pub fn read(&mut self, cell: &mut Cell, layers: &mut Vec<Channel>) -> Option<Result<Welcome, Ending>> {
-        for depth in 0..RELAYS {
+        for depth in 0..self.relays {
             let layer = self.layer(cell, layers, depth)?;
             match CREATED.unwrap(cell, depth, layer)? {
                 Note::Pass => {}
                 note => return ending(depth, note).map(Err),
             }
         }
-        let text = self.layer(cell, layers, RELAYS)?.open(&[], CREATED.span(cell, RELAYS))?;
+        let text = self.layer(cell, layers, self.relays)?.open(&[], CREATED.span(cell, self.relays))?;
         Some(get::<Greeting>(text)?.map_err(|reason| Ending::Endpoint { reason }))
     }
 
@@ -137,6 +153,6 @@ pub fn ending(depth: usize, note: Note) -> Option<Ending> {
     match note {
         Note::Refused(cause) => Some(Ending::Hop { hop: depth, cause }),
         Note::Rejected(cause) => Some(Ending::Hop { hop: depth + 1, cause }),
-        Note::Pass | Note::Ping(_) | Note::Reached | Note::Crowded | Note::Stamped(_) | Note::Warned => None,
+        _ => None,
     }
 }

@@ -6,8 +6,6 @@ use alibi_base::Stamp;
 use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
-use super::Crossings;
-
 /// A round trip's or probe's number on its circuit.
 pub type Trip = u32;
 
@@ -29,25 +27,25 @@ pub enum Event {
         trip: Trip,
         flaw: Flaw,
     },
-    /// The whole reply is here. Its timings follow at once, or with the trailer if legs are timed.
+    /// The whole reply is here. Its timings follow at once, or under `echo` with the first anchor's answer.
     Replied {
         trip: Trip,
         reply: Vec<u8>,
     },
-    /// The last event of every round trip. A flaw here is the first that it had. The timings are by her clock alone, and
-    /// prove nothing before [`Dates::bear_out`](super::Dates::bear_out) has raised them.
+    /// The last event of every round trip. A flaw here is the first that it had.
     Finished {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
-        crossings: Box<Crossings>,
+        /// The endpoint's raw clock before the last of the reply's cells left, or 0 if none came.
+        left_us: u64,
     },
     /// The only event of every probe.
     Probed {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
-        crossings: Box<Crossings>,
     },
-    /// A round trip is overdue, and so is the answer to the query about it. The circuit may be dead.
+    /// A round trip is overdue, and so is the answer to the query about it. Or the first anchor has left two questions
+    /// unanswered. The circuit may be dead.
     Unanswered,
     /// A relay answered a ping. Its word is all that this rests on, so it is advice and never proof.
     Pong {
@@ -80,13 +78,13 @@ pub enum Flaw {
     Lost,
     #[error("no whole reply came in time")]
     TimedOut,
-    #[error("a cell on an outer leg came without its token")]
-    NoToken,
-    #[error("a cell on an outer leg was not acknowledged")]
-    NoAck,
-    #[error("the endpoint's trailer did not come")]
-    NoTrailer,
-    #[error("a hold was longer than the time around it, so a clock is wrong")]
+    #[error("the first anchor did not say when the reply's echo came")]
+    NoEcho,
+    #[error("the machine was suspended meanwhile")]
+    Slept,
+    #[error("it took over 30 s")]
+    Overlong,
+    #[error("an interval was negative, so a clock is wrong")]
     Impossible,
     #[error("payload was stopped before the round trip was done")]
     Stopped,
@@ -126,4 +124,6 @@ pub enum Cause {
     Older,
     #[error("reads only a newer version of cells")]
     Newer,
+    #[error("is not stated to be a steady landmark")]
+    Unsteady,
 }

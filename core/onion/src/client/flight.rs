@@ -1,23 +1,25 @@
 //! One round trip or probe, from the client's side: its cells, their timings, and what it still lacks.
 //!
 //! [`Timings`] are made in one place, when every cell has been counted in: each request cell was sent once and has a
-//! hold, each reply cell was paired, and, if legs are timed, each has its ack or token and the trailer has come.
+//! hold, each reply cell was paired, and, under `echo`, a question that was made after it has reached the first anchor.
 //! A flaw is never cleared, and is set before anything is sent or asked for a second time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use alibi_proof::{StageTimes, Timings};
+use alibi_proof::{LONGEST_PAIR_US, Timing, Timings};
 
-use super::dates::{Crossing, Crossings, Dates, Departure};
+use super::echo::Echo;
+use super::pairs::{Arrival, Departure, Pairs};
 use super::{Event, Flaw, Trip};
 use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
-use crate::stamping::{STAMPERS, Stamps};
-use crate::timing::{pair_rtt_us, stage_rtt_us};
+use crate::question::Answer;
+use crate::shape::Shape;
+use crate::timing::{Turn, own_stage_us};
 
-/// How much later than usual an ack, a hold or a trailer may be. The reply has come, so nobody waits meanwhile.
+/// How much later than usual a list of holds or an echo may be. The reply has come, so nobody waits meanwhile.
 const GRACE: Duration = Duration::from_millis(200);
 /// What busy machines may add to an RTT that has never varied.
 const STALL: Duration = Duration::from_millis(15);
@@ -30,8 +32,7 @@ const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 /// What a circuit's flights share.
 pub struct CircuitState {
     pub events: VecDeque<Event>,
-    pub time_legs: bool,
-    pub stamping: [bool; STAMPERS],
+    pub shape: Shape,
     pub payload_stopped: bool,
     pub payload_held: bool,
     pub queries_held: bool,
@@ -40,21 +41,17 @@ pub struct CircuitState {
     pub usual_jitter: Duration,
     /// It follows a longer hold at once.
     pub usual_hold: Option<Duration>,
-    pub dates: Dates,
+    /// `None` under `own`.
+    pub echo: Option<Box<Echo>>,
 }
 
 impl CircuitState {
-    /// The hop whose landmark ends the first stage.
-    pub fn first_stamper(&self) -> Option<usize> {
-        self.stamping.iter().position(|stamps| *stamps)
-    }
-
     pub fn grace(&self) -> Duration {
         self.usual_rtt + GRACE
     }
 
     /// How much later than usual a cell may be before it is asked after, or counts as lost.
-    fn lateness(&self) -> Duration {
+    pub fn lateness(&self) -> Duration {
         4 * self.usual_jitter + self.usual_rtt / 8 + STALL
     }
 
@@ -66,9 +63,9 @@ impl CircuitState {
         self.timeout() + self.usual_hold.unwrap_or(FIRST_HOLD) * 5 / 4
     }
 
-    /// How long after a later cell one may still come. On timed legs it may wait for its token.
+    /// How long after a later cell one may still come.
     fn overtaking(&self) -> Duration {
-        if self.time_legs { self.grace() } else { 2 * self.lateness() }
+        2 * self.lateness()
     }
 
     fn learn(&mut self, rtt_us: u32, hold_us: Option<u32>) {
@@ -80,16 +77,6 @@ impl CircuitState {
             self.usual_hold = Some(smooth(self.usual_hold.unwrap_or(hold), hold).max(hold));
         }
     }
-}
-
-/// A cell from the endpoint, whose every layer has opened.
-#[derive(Clone, Copy)]
-pub struct Arrival {
-    pub now: Stamp,
-    pub stamps: Stamps,
-    /// The entry leg's RTT, if it came with a token.
-    pub leg_us: Option<u32>,
-    pub crossing: Crossing,
 }
 
 pub enum Cargo {
@@ -108,7 +95,7 @@ enum Awaiting {
     Status,
     /// Reply cells that the endpoint says have left; then they are lost.
     Stragglers,
-    /// Acks, holds or the trailer, after the whole reply; then it finishes without.
+    /// Holds or echoes, after the whole reply; then it finishes without.
     Timings,
 }
 
@@ -123,20 +110,15 @@ pub struct Flight {
     pub trip: Trip,
     pub cargo: Cargo,
     unsent: Chunks,
-    /// When each request cell first left.
-    sent: Vec<Departure>,
-    crossings: Crossings,
+    cells: usize,
+    pairs: Pairs,
     reply: Assembly,
     /// When the reply became whole.
     replied: Option<Stamp>,
-    /// Whether the request's cells after the first have been paired.
-    has_holds: bool,
-    unacked: u32,
-    rtt_us: u32,
-    /// Each stage has its own worst pair.
-    stage_rtt_us: [u32; STAMPERS + 1],
-    entry_rtt_us: u32,
-    exit_rtt_us: Option<u32>,
+    /// The endpoint's clock before the last of the reply's cells left.
+    left_us: u64,
+    /// The request's cells that have yet to be paired.
+    unpaired: Chunks,
     flaw: Option<Flaw>,
     ask: Option<Ask>,
     doublings: u32,
@@ -149,21 +131,17 @@ pub struct Flight {
 }
 
 impl Flight {
-    pub fn new(trip: Trip, cargo: Cargo, expires: Stamp) -> Self {
+    pub fn new(trip: Trip, cargo: Cargo, expires: Stamp, shape: Shape) -> Self {
         Self {
             trip,
-            unsent: Chunks::all_of(cargo.request()),
-            sent: Vec::new(),
-            crossings: Crossings::default(),
+            unsent: Chunks::all_of(cargo.request(), shape),
+            cells: chunk_count(cargo.request(), shape).into(),
+            pairs: Pairs::default(),
             reply: Assembly::default(),
             replied: None,
-            has_holds: chunk_count(cargo.request()) == 1,
+            left_us: 0,
+            unpaired: Chunks::all_of(cargo.request(), shape),
             cargo,
-            unacked: 0,
-            rtt_us: 0,
-            stage_rtt_us: [0; _],
-            entry_rtt_us: 0,
-            exit_rtt_us: None,
             flaw: None,
             ask: None,
             doublings: 0,
@@ -187,6 +165,14 @@ impl Flight {
         !self.unsent.is_empty()
     }
 
+    pub fn unsent_cells(&self) -> usize {
+        self.unsent.len()
+    }
+
+    pub fn needed_question(&self) -> Option<u32> {
+        self.pairs.needed_question()
+    }
+
     pub fn untimed_since(&self) -> Option<Stamp> {
         self.replied.filter(|_| !self.is_probe())
     }
@@ -207,24 +193,20 @@ impl Flight {
         if self.may_ask(shared) { Stamp::default() } else { self.due.min(self.expires) }
     }
 
-    /// The next request cell's frame and tag. The caller sends it after `now`.
-    pub fn next_cell(&mut self, now: Stamp, gap_us: u16, shared: &mut CircuitState) -> Option<(Frame<'_>, u64)> {
-        let (trip, index) = (self.trip, self.unsent.pop_first()?);
-        let resend = usize::from(index) < self.sent.len();
-        if self.sent.is_empty() {
-            self.crossings = shared.dates.begin(now);
-        }
+    /// The next request cell's frame and tag. The caller makes the cell after its cue came, and sends it after `at`.
+    pub fn next_cell(&mut self, cell: Departure, gap_us: u16, shared: &mut CircuitState) -> Option<(Frame<'_>, u64)> {
+        let (now, trip, index) = (cell.at, self.trip, self.unsent.pop_first()?);
+        let resend = usize::from(index) < self.pairs.sent.len();
         if !resend {
-            self.sent.push(shared.dates.depart(now));
+            self.pairs.sent.push(cell);
         }
         assert!(!resend || self.flaw.is_some(), "a resend without a flaw");
-        self.unacked += 1;
         if !self.has_unsent() && !self.is_probe() {
             self.wait(Awaiting::Reply, now + shared.patience());
         }
         let Cargo::Payload { request, tag } = &self.cargo else { return Some((Frame::Probe { trip }, 0)) };
         shared.events.push_back(Event::PayloadSent { trip, at: now, resend });
-        Some((Frame::Request { trip, gap_us, chunk: Chunk::of(request, index) }, *tag))
+        Some((Frame::Request { trip, gap_us, chunk: Chunk::of(request, index, shared.shape) }, *tag))
     }
 
     pub fn next_ask(&mut self, shared: &CircuitState) -> Option<Frame<'static>> {
@@ -235,24 +217,24 @@ impl Flight {
         })
     }
 
-    pub fn acked(&mut self, leg_us: u32, shared: &mut CircuitState) {
-        self.unacked = self.unacked.saturating_sub(1);
-        self.entry_rtt_us = self.entry_rtt_us.max(leg_us);
+    /// Takes an answer from the first anchor.
+    pub fn answered(&mut self, answer: &Answer, shared: &mut CircuitState) {
+        self.pairs.echo(answer).unwrap_or_else(|flaw| self.spoil(flaw, shared));
         self.settle(shared);
     }
 
-    /// Takes a frame from the endpoint.
-    pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, shared: &mut CircuitState) {
+    /// Takes a frame from the endpoint, whose payload cells are `gap` apart.
+    pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, gap: Duration, shared: &mut CircuitState) {
         match frame {
-            Frame::Reply { held, chunk, .. } => self.reply_cell(cell, held, chunk, shared),
-            Frame::Holds { held, .. } if self.is_sent() && held.len() + 1 == self.sent.len() => {
-                for (later, held) in held.into_iter().enumerate() {
-                    self.pair(cell, later + 1, held, shared);
-                }
-                self.has_holds = true;
+            Frame::Reply { held, chunk, .. } if self.is_sent() && self.reply.add(chunk, shared.shape) => {
+                self.reply_cell(cell, held, chunk, shared);
+                self.await_echo(cell, gap, shared);
             }
-            Frame::Trailer { exit_rtt_us: None, .. } => self.spoil(Flaw::NoToken, shared),
-            Frame::Trailer { exit_rtt_us, .. } => self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us),
+            Frame::Holds { first, held, .. } if self.is_sent() && usize::from(first) + held.len() <= self.cells => {
+                (first.into()..).zip(held).for_each(|(index, held)| self.pair(cell, index, held, shared));
+                // It has no payload, but only an echo shows that its stamps have not wrapped.
+                self.await_echo(cell, gap, shared);
+            }
             Frame::Status { received, replied, .. } if self.awaiting == Awaiting::Status => {
                 self.status(cell.now, received, replied, shared);
             }
@@ -262,23 +244,17 @@ impl Flight {
     }
 
     fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut CircuitState) {
-        let Arrival { now, leg_us, .. } = cell;
-        if !self.is_sent() || !self.reply.add(chunk) {
-            return;
-        }
+        let now = cell.now;
         // Any reply shows that the endpoint has the whole request.
         (self.unsent, self.ask) = (Chunks::default(), None);
-        if let Some(rtt_us) = self.pair(cell, 0, held, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
+        self.pair(cell, 0, held, shared);
+        if chunk.index == 0
+            && self.flaw.is_none()
+            && let Some(rtt_us @ ..LONGEST_PAIR_US) = own_stage_us(now, self.pairs.sent[0].at, Turn::held(held.hold_us))
+        {
             shared.learn(rtt_us, (!self.is_probe()).then_some(held.hold_us));
         }
-        self.crossings.add_reply(cell.crossing);
-        shared.dates.answered(self.sent[0].arrived(cell.crossing, held, shared.first_stamper()), cell.crossing);
-        self.replied = self.reply.is_whole().then_some(now);
-        match leg_us {
-            Some(leg_us) => self.entry_rtt_us = self.entry_rtt_us.max(leg_us),
-            None if shared.time_legs => self.spoil(Flaw::NoToken, shared),
-            None => {}
-        }
+        (self.replied, self.left_us) = (self.reply.is_whole().then_some(now), self.left_us.max(cell.left_us));
         match (self.reply.is_whole(), chunk.index + 1 == chunk.count) {
             (true, _) => self.wait(Awaiting::Timings, now + shared.grace()),
             (false, true) => self.wait(Awaiting::Stragglers, now + shared.overtaking()),
@@ -290,30 +266,27 @@ impl Flight {
     }
 
     /// Times a request cell against an endpoint's cell.
-    fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) -> Option<u32> {
-        self.crossings.add_request(self.sent[request_cell].arrived(cell.crossing, held, shared.first_stamper()));
-        let (sent, stampers) = (self.sent[request_cell].at, (0..STAMPERS).filter(|&hop| shared.stamping[hop]));
-        let between_us = stampers.map(|hop| cell.stamps[hop].wrapping_sub(held.stamps[hop]));
-        let stages = stage_rtt_us(cell.now, sent, between_us, held.hold_us);
-        let Some((rtt_us, stages)) = pair_rtt_us(cell.now, sent, held.hold_us).zip(stages) else {
-            self.spoil(Flaw::Impossible, shared);
-            return None;
-        };
-        let stages = super::planted::weaken(stages, &mut self.stage_rtt_us, rtt_us >= self.rtt_us, held.hold_us);
-        self.rtt_us = self.rtt_us.max(rtt_us);
-        self.stage_rtt_us = std::array::from_fn(|stage| self.stage_rtt_us[stage].max(stages[stage]));
-        Some(rtt_us)
+    fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) {
+        self.unpaired.remove(request_cell);
+        self.pairs.request(request_cell, cell, held).unwrap_or_else(|flaw| self.spoil(flaw, shared));
+    }
+
+    fn await_echo(&mut self, cell: Arrival, gap: Duration, shared: &mut CircuitState) {
+        if let Some(echo) = shared.echo.as_mut().filter(|_| self.flaw.is_none()) {
+            self.pairs.await_echo(cell, echo.next_number());
+            echo.follow(cell.now, gap, self.reply.is_whole());
+        }
     }
 
     fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut CircuitState) {
-        let missing = Chunks::all_of(self.cargo.request()).without(received);
+        let missing = Chunks::all_of(self.cargo.request(), shared.shape).without(received);
         let overdue = std::mem::take(&mut self.overdue);
         // Queries that are answered in time meet loss, and no queue. Backing off would only use up the round trip's time.
         if !overdue && (replied || !missing.is_empty()) {
             self.doublings = 0;
         }
         if replied {
-            // A status waits for no token, so it can overtake the reply.
+            // A status can overtake the reply.
             self.wait(Awaiting::Stragglers, now + shared.overtaking());
         } else if missing.is_empty() {
             self.wait(Awaiting::Reply, now + shared.patience() * (1 << self.doublings));
@@ -331,7 +304,7 @@ impl Flight {
             return;
         }
         match self.awaiting {
-            Awaiting::Timings => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
+            Awaiting::Timings => self.fail(self.lack().unwrap_or(Flaw::TimedOut), shared),
             _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {
@@ -373,13 +346,12 @@ impl Flight {
             shared.events.push_back(Event::Spoiled { trip: self.trip, flaw });
         }
         self.flaw.get_or_insert(flaw);
+        self.pairs.abandon();
     }
 
     /// What is missing, beside reply cells, before every cell has its timing.
-    fn lack(&self, shared: &CircuitState) -> Option<Flaw> {
-        let legs = [(self.unacked > 0, Flaw::NoAck), (self.exit_rtt_us.is_none(), Flaw::NoTrailer)];
-        let legs = legs.into_iter().find_map(|(lacks, flaw)| (shared.time_legs && lacks).then_some(flaw));
-        (!self.has_holds).then_some(Flaw::Lost).or(legs)
+    fn lack(&self) -> Option<Flaw> {
+        (!self.unpaired.is_empty()).then_some(Flaw::Lost).or(self.needed_question().map(|_| Flaw::NoEcho))
     }
 
     fn settle(&mut self, shared: &mut CircuitState) {
@@ -388,28 +360,24 @@ impl Flight {
         }
         if let Some(flaw) = self.flaw {
             self.fail(flaw, shared);
-        } else if self.lack(shared).is_none() {
-            let leg = |us: Option<u32>| us.filter(|_| shared.time_legs);
-            let (entry_rtt_us, exit_rtt_us) = (leg(Some(self.entry_rtt_us)), leg(self.exit_rtt_us));
-            let stampers = shared.stamping.iter().filter(|stamps| **stamps).count();
-            let stages = StageTimes::new(&self.stage_rtt_us[..=stampers]);
-            self.finish(Ok(Timings { rtt_us: self.rtt_us, entry_rtt_us, exit_rtt_us, stages }), shared);
+        } else if self.lack().is_none() {
+            let timing = if shared.echo.is_some() { Timing::Echo } else { Timing::Own };
+            self.finish(Ok(self.pairs.timings(shared.shape, timing)), shared);
         }
     }
 
     fn finish(&mut self, outcome: Result<Timings, Flaw>, shared: &mut CircuitState) {
         let trip = self.trip;
         if !std::mem::replace(&mut self.finished, true) {
-            let crossings = shared.dates.end(std::mem::take(&mut self.crossings));
             shared.events.push_back(match self.cargo {
-                Cargo::Probe => Event::Probed { trip, outcome, crossings },
-                Cargo::Payload { .. } => Event::Finished { trip, outcome, crossings },
+                Cargo::Probe => Event::Probed { trip, outcome },
+                Cargo::Payload { .. } => Event::Finished { trip, outcome, left_us: self.left_us },
             });
         }
     }
 
     fn is_sent(&self) -> bool {
-        self.sent.len() == usize::from(chunk_count(self.cargo.request()))
+        self.pairs.sent.len() == self.cells
     }
 
     fn wait(&mut self, awaiting: Awaiting, due: Stamp) {

@@ -1,9 +1,10 @@
 //! The client's end of one circuit.
 
 mod build;
-mod dates;
+mod echo;
 mod event;
 mod flight;
+mod pairs;
 mod planted;
 mod route;
 mod transmit;
@@ -12,21 +13,24 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::{Stamp, prefetch};
+use alibi_proof::{MOST_RELAYS, Timing};
 use rand::prelude::*;
 
 use self::build::Builder;
-pub use self::dates::{Crossing, Crossings, Dates, LATER_CELLS};
+use self::echo::Echo;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
-use self::flight::{Arrival, Cargo, CircuitState, Flight};
+use self::flight::{Cargo, CircuitState, Flight};
+use self::pairs::Arrival;
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
-use crate::frame::{Frame, frames};
+use crate::frame::{Frame, Left, frames};
 use crate::layer::{CELL, Note};
-use crate::leg::{Heard, Leg};
+use crate::link::Signal;
 use crate::pace::Pacer;
-use crate::packet::{Cell, Kind, parse_header};
+use crate::packet::{Cell, Kind, get, parse_header};
+use crate::question::Answer;
 use crate::stamping::Stamps;
-use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, RELAYS, SendError, WINDOW, control, create};
+use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, SendError, WINDOW, control, create};
 
 /// How long a new circuit's first cell waits for something to carry. The endpoint sends nothing before it.
 const CONFIRM_DELAY: Duration = Duration::from_millis(20);
@@ -41,7 +45,8 @@ const LONGEST_GAP: Duration = Duration::from_micros(u16::MAX as u64);
 ///
 /// Drive it so: after any call, drain [`next_event`](Self::next_event); then [`transmit`](Self::transmit); drain
 /// again; sleep until [`deadline`](Self::deadline), and [`tick`](Self::tick). Only `transmit` hands out packets,
-/// so a client can always act on an event before the next cell leaves.
+/// so a client can always act on an event before the next cell leaves. Under `echo`, all the time from a cell's arrival
+/// to the next `transmit` counts as time on the way.
 pub struct ClientCircuit {
     state: State,
     onion: Onion,
@@ -50,15 +55,15 @@ pub struct ClientCircuit {
     /// In order of their numbers.
     flights: VecDeque<Flight>,
     next_trip: Trip,
-    leg: Leg,
     pacer: Pacer,
-    pings: [Ping; RELAYS],
+    pings: [Ping; MOST_RELAYS],
     outbound: control::Outbound,
     inbound: control::Inbound,
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
     prompt: bool,
+    far_reading: Option<(u64, Stamp)>,
 }
 
 enum State {
@@ -77,35 +82,33 @@ struct Ping {
 }
 
 impl ClientCircuit {
-    /// Fails only if the hello is too long, or a hop's key is no key (`NotOpen`).
+    /// Fails only if the route is bad, the hello is too long, or a hop's key is no key (`NotOpen`).
     pub fn new(
         now: Stamp,
         rng: &mut impl CryptoRng,
         route: &Route,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<Self, SendError> {
-        let mut rng = StdRng::from_rng(rng);
-        let (builder, entry) = Builder::new(now, &mut rng, route, hello)?;
+        let (mut rng, shape) = (StdRng::from_rng(rng), route.shape().ok_or(SendError::BadRoute)?);
+        let (builder, entry) = Builder::new(now, &mut rng, route, shape, hello)?;
         let shared = CircuitState {
             events: VecDeque::new(),
-            time_legs: route.time_legs,
-            stamping: route.stamping,
+            shape,
             payload_stopped: !route.carries_payload(),
             payload_held: false,
             queries_held: false,
             usual_rtt: route.expected_rtt,
             usual_jitter: Duration::ZERO,
             usual_hold: None,
-            dates: Dates::new(route),
+            echo: (route.timing == Timing::Echo).then(|| Box::new(Echo::new(route.expected_rtt))),
         };
         Ok(Self {
             state: State::Building(Box::new(builder)),
-            onion: Onion { entry, layers: Vec::with_capacity(RELAYS + 1) },
+            onion: Onion { entry, layers: Vec::with_capacity(route.hops.len()) },
             rng,
             shared,
             flights: VecDeque::new(),
             next_trip: 0,
-            leg: Leg::default(),
             pacer: Pacer::for_cells(),
             pings: Default::default(),
             outbound: control::Outbound::new(),
@@ -113,6 +116,7 @@ impl ClientCircuit {
             confirm_by: None,
             last_sent: now,
             prompt: false,
+            far_reading: None,
         })
     }
 
@@ -150,6 +154,16 @@ impl ClientCircuit {
         self.shared.timeout()
     }
 
+    /// About how long a request waits for its cue before it leaves. That is no time under `own`.
+    pub fn cue_time(&self) -> Duration {
+        self.shared.echo.as_ref().map_or(Duration::ZERO, |echo| echo.usual_rtt)
+    }
+
+    /// The latest reading of the endpoint's raw clock in microseconds, and when it came.
+    pub fn far_reading(&self) -> Option<(u64, Stamp)> {
+        self.far_reading
+    }
+
     /// Whether any hop has answered the create as soon as was expected, since this was last asked.
     pub fn take_prompt(&mut self) -> bool {
         std::mem::take(&mut self.prompt)
@@ -172,10 +186,7 @@ impl ClientCircuit {
 
     /// Starts a round trip of padding, which is timed like payload and never resent or asked after.
     pub fn probe(&mut self, now: Stamp) -> Result<Trip, SendError> {
-        if self.shared.time_legs {
-            self.compare_clocks(now);
-        }
-        self.launch(Cargo::Probe, now + self.shared.grace() * PROBE_GRACES)
+        self.launch(Cargo::Probe, now + (self.shared.grace() + self.cue_time()) * PROBE_GRACES)
     }
 
     fn launch(&mut self, cargo: Cargo, expires: Stamp) -> Result<Trip, SendError> {
@@ -184,7 +195,7 @@ impl ClientCircuit {
             return Err(SendError::NotOpen);
         }
         self.next_trip = trip.checked_add(1).filter(|_| trip - self.floor() < WINDOW).ok_or(SendError::Full)?;
-        self.flights.push_back(Flight::new(trip, cargo, expires));
+        self.flights.push_back(Flight::new(trip, cargo, expires, self.shared.shape));
         Ok(trip)
     }
 
@@ -199,30 +210,14 @@ impl ClientCircuit {
         self.flights.front().map_or(self.next_trip, |flight| flight.trip)
     }
 
-    /// Pings relay 0, 1 or 2, once the circuit is open. A lost ping gives no event.
+    /// Pings a relay, once the circuit is open. A lost ping gives no event.
     pub fn ping(&mut self, hop: usize) {
-        self.pings[hop].wanted = true;
+        self.pings[..self.shared.shape.relays()][hop].wanted = true;
     }
 
     /// Queues a message for the next cells, or for its deadline if none leaves sooner. It may precede `Ready`.
     pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
-    }
-
-    pub fn dates(&self) -> &Dates {
-        &self.shared.dates
-    }
-
-    /// Has a cell leave by then whose arrival the endpoint will date. A request that leaves sooner may serve.
-    pub fn compare_clocks(&mut self, by: Stamp) {
-        let due = &mut self.shared.dates.due;
-        *due = Some(due.map_or(by, |due| due.min(by)));
-    }
-
-    /// The same, and its answer waits until third clocks have [checked](Dates::is_checked) the endpoint's.
-    pub fn check_clocks(&mut self, by: Stamp) {
-        self.compare_clocks(by);
-        self.shared.dates.wants_check = true;
     }
 
     /// Since when the round trips that have their replies have lacked some of their timings.
@@ -257,6 +252,12 @@ impl ClientCircuit {
         self.pacer.gap = gap.min(LONGEST_GAP);
     }
 
+    /// Under `echo`, sets how old a cue may be, and how long a cell in mid-reply may wait to share a question. A longer wait
+    /// saves packets, and may add as much to the first stage.
+    pub fn set_echo_wait(&mut self, wait: Duration) {
+        self.shared.echo.iter_mut().for_each(|echo| echo.wait = wait);
+    }
+
     pub fn close(&mut self) {
         self.end(Ending::Local);
     }
@@ -272,18 +273,27 @@ impl ClientCircuit {
             State::Building(builder) => Some(builder.deadline()),
             State::Closing => Some(at_once),
             State::Closed => None,
-            State::Open if self.leg.is_rung() || self.pings.iter().any(|ping| ping.wanted) => Some(at_once),
+            State::Open if self.pings.iter().any(|ping| ping.wanted) => Some(at_once),
             State::Open => {
-                let flights =
-                    self.flights.iter().map(|flight| match (flight.may_send(&self.shared), flight.is_probe()) {
+                let echo = self.shared.echo.as_ref();
+                let flights = self.flights.iter().map(|flight| {
+                    match (echo.is_none() && flight.may_send(&self.shared), flight.is_probe()) {
                         (true, true) => at_once,
                         (true, false) => flight.deadline(&self.shared).min(self.pacer.ready_at()),
                         (false, _) => flight.deadline(&self.shared),
-                    });
-                let others = [self.outbound.deadline(), self.confirm_by, self.shared.dates.due, Some(self.idle_at())];
+                    }
+                });
+                let echo =
+                    echo.and_then(|echo| echo.deadline(&self.pacer, self.unsent_cells(), self.shared.lateness()));
+                let others = [self.outbound.deadline(), self.confirm_by, echo, Some(self.idle_at())];
                 flights.chain(others.into_iter().flatten()).min()
             }
         }
+    }
+
+    /// The request cells that wait only for their turn.
+    fn unsent_cells(&self) -> usize {
+        self.flights.iter().filter(|flight| flight.may_send(&self.shared)).map(Flight::unsent_cells).sum()
     }
 
     fn idle_at(&self) -> Stamp {
@@ -297,6 +307,10 @@ impl ClientCircuit {
             self.end(Ending::Idle);
         } else {
             self.each_flight(|flight, shared| flight.tick(now, shared));
+            let lateness = self.shared.lateness();
+            if self.shared.echo.as_mut().is_some_and(|echo| echo.tick(now, lateness)) && !self.flights.is_empty() {
+                self.shared.events.push_back(Event::Unanswered);
+            }
         }
     }
 
@@ -320,9 +334,9 @@ impl ClientCircuit {
         self.prompt |= builder.is_prompt(now, answer.is_none());
         match answer? {
             Ok(welcome) => {
-                self.shared.dates.welcomed(now, &welcome);
-                // Waiting for tokens crosses each outer leg twice more.
-                self.shared.usual_rtt = builder.rtt(now) * (1 + u32::from(self.shared.time_legs));
+                let rtt = builder.rtt(now);
+                (self.shared.usual_rtt, self.far_reading) = (rtt, Some((welcome.left.us(), now)));
+                self.shared.echo.iter_mut().for_each(|echo| echo.usual_rtt = rtt);
                 (self.state, self.confirm_by, self.last_sent) = (State::Open, Some(now + CONFIRM_DELAY), now);
                 self.shared.events.push_back(Event::Ready { welcome: welcome.words });
             }
@@ -332,46 +346,47 @@ impl ClientCircuit {
     }
 
     fn cell(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
-        let leg_us = match self.leg.hear(now, self.onion.entry.link.as_mut()?.open(cell)?) {
-            Heard::Layers { leg_us } => leg_us,
-            Heard::Ack { trip, leg_us } => {
-                return self.with_flight(trip, |flight, shared| flight.acked(leg_us, shared));
-            }
-            Heard::Destroy | Heard::Nothing => return Some(()),
-        };
+        if self.onion.entry.link.as_mut()?.open(cell)? != Signal::Layers {
+            return Some(());
+        }
         // The endpoint's layer opens only after each relay's, so no relay can have been left out.
-        let mut stamps = Stamps::default();
-        for depth in 0..RELAYS {
-            let stamper = depth.checked_sub(1).filter(|&index| self.shared.stamping[index]);
+        let (shape, mut stamps) = (self.shared.shape, Stamps::default());
+        for depth in 0..shape.relays() {
             match CELL.unwrap(cell, depth, &mut self.onion.layers[depth])? {
-                Note::Pass if stamper.is_none() => {}
-                Note::Stamped(reading) => stamps[stamper?] = u32::from_be_bytes(reading),
+                Note::Pass if !shape.stamps_at(depth) => {}
+                Note::Stamped(reading) if shape.stamps_at(depth) => stamps.push(reading),
+                Note::Answer if depth == shape.first_anchor() => {
+                    let (_, answer): (Note, _) = get(CELL.plaintext(cell, depth))?;
+                    return self.answered(now, &answer);
+                }
                 note => return self.note(now, depth, note),
             }
         }
-        let (mut back, stamper) = (None, self.shared.first_stamper());
-        for frame in frames(self.onion.layers[RELAYS].open(&[], CELL.span(cell, RELAYS))?) {
+        let text = self.onion.layers[shape.relays()].open(&[], CELL.span(cell, shape.relays()))?;
+        let (left, text) = postcard::take_from_bytes::<Left>(text).ok()?;
+        let (cell, gap) = (Arrival { now, stamps, left_us: left.us() }, self.pacer.gap);
+        self.far_reading = self.far_reading.max(Some((cell.left_us, now)));
+        for frame in frames(text) {
             match frame {
-                Frame::Reply { trip, .. }
-                | Frame::Holds { trip, .. }
-                | Frame::Trailer { trip, .. }
-                | Frame::Status { trip, .. } => {
-                    let cell = Arrival { now, stamps, leg_us, crossing: back? };
-                    self.with_flight(trip, |flight, shared| flight.receive(cell, frame, shared));
+                Frame::Reply { trip, .. } | Frame::Holds { trip, .. } | Frame::Status { trip, .. } => {
+                    self.with_flight(trip, |flight, shared| flight.receive(cell, frame, gap, shared));
                 }
+                Frame::Answer(answer) if stamps.is_empty() => _ = self.answered(now, &answer),
                 Frame::Control(fragment) => self.shared.events.extend(self.inbound.add(fragment).map(Event::Control)),
                 Frame::Close { reason } => {
                     self.end(Ending::Endpoint { reason });
                     break;
                 }
-                Frame::Date(left, unchecked) => {
-                    let stamp_us = stamper.map_or(0, |hop| stamps[hop]);
-                    back = Some(self.shared.dates.came(now, left.us(), unchecked, stamp_us));
-                }
-                Frame::Then { number, held } => _ = self.shared.dates.told_date(number, back?, held, stamper),
                 _ => {}
             }
         }
+        Some(())
+    }
+
+    /// Takes an answer that came in the first anchor's own layer.
+    fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
+        self.shared.echo.as_mut()?.hear(now, answer);
+        self.each_flight(|flight, shared| flight.answered(answer, shared));
         Some(())
     }
 
@@ -383,7 +398,7 @@ impl ClientCircuit {
         if note == Note::Crowded {
             self.shared.events.push_back(Event::Crowded { hop });
         }
-        if note == Note::Warned && hop == RELAYS - 1 {
+        if note == Note::Warned && hop + 1 == self.shared.shape.relays() {
             self.shared.events.push_back(Event::Warned);
         }
         build::ending(hop, note).map(|ending| self.end(ending))

@@ -1,22 +1,16 @@
 //! Deliberate bugs in the timing of stages. Without the `planted` feature, all of this compiles to nothing.
 
 use alibi_base::planted::{Fault, planted};
+use alibi_proof::MOST_RELAYS;
 
-use crate::stamping::STAMPERS;
-
-type Stages = [u32; STAMPERS + 1];
-
-/// Whether the first stage goes by her clock alone. The landmark's would otherwise make up for the bug.
-#[inline]
-pub fn weakens_first_stage() -> bool {
-    planted(Fault::WorstPairByRtt) || planted(Fault::NoDrift)
-}
+type Stages = [u32; MOST_RELAYS];
 
 /// What a weakened client would make of one pair's stage times. `worst` is what the earlier pairs have shown.
 #[inline]
-pub fn weaken(mut stages: Stages, worst: &mut Stages, is_slowest: bool, hold_us: u32) -> Stages {
+pub fn weaken(mut stages: Stages, worst: &mut Stages, hold_us: u32) -> Stages {
     if planted(Fault::WorstPairByRtt) {
-        *(if is_slowest { &mut *worst } else { &mut stages }) = Stages::default();
+        let whole = |stages: &Stages| stages.iter().copied().map(u64::from).sum::<u64>();
+        *(if whole(&stages) >= whole(worst) { &mut *worst } else { &mut stages }) = Stages::default();
     }
     // With an earlier cell's backward stamp, whatever this one lost on its way to the landmark goes to the first stage.
     if planted(Fault::StampUnbound) && worst[1] != 0 {

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
+use alibi_proof::{MOST_RELAYS, Timing};
 
-use crate::RELAYS;
-use crate::stamping::STAMPERS;
+use crate::shape::Shape;
+use crate::{CHUNK_BYTES, MAX_HELLO_BYTES, create};
 
 /// One node of a circuit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,14 +28,11 @@ impl From<Peer> for Hop {
 /// A circuit's nodes, and how it will be used.
 #[derive(Debug, Clone)]
 pub struct Route {
-    /// Entry, middle, exit and endpoint. Events name a hop by its index here.
-    pub hops: [Hop; RELAYS + 1],
-    /// Whether each end times its own leg, for never-twice.
-    pub time_legs: bool,
-    /// Whether the middle and the exit are steady landmarks, which then stamp the cells.
-    pub stamping: [bool; STAMPERS],
-    /// Whether the endpoint is steady, so that its timing of the exit leg needs no bearing out.
-    pub steady_endpoint: bool,
+    /// Three to six relays, and then the endpoint. Events name a hop by its index here.
+    pub hops: Vec<Hop>,
+    /// Whether each relay is a landmark, which then stamps the cells. The entry is none.
+    pub stamping: [bool; MOST_RELAYS],
+    pub timing: Timing,
     /// Whether to tell the relays that longer queues than usual will do.
     pub tolerant: bool,
     /// A guess of the RTT, until it is measured. It sets only how soon a create is repeated.
@@ -44,17 +42,39 @@ pub struct Route {
 }
 
 impl Route {
-    /// A route with no leg timing, and an RTT as long as any on Earth.
-    pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
+    /// A route with no landmark and an RTT as long as any on Earth, whose times rest on no clock of the client's.
+    pub fn new(hops: impl Into<Vec<Hop>>) -> Self {
         Self {
-            hops,
-            time_legs: false,
+            hops: hops.into(),
             stamping: [false; _],
-            steady_endpoint: false,
+            timing: Timing::Echo,
             tolerant: false,
             expected_rtt: Duration::from_millis(500),
             brisk: false,
         }
+    }
+
+    /// That is also the endpoint's index.
+    pub fn relays(&self) -> usize {
+        self.hops.len().saturating_sub(1)
+    }
+
+    pub fn endpoint(&self) -> &Hop {
+        &self.hops[self.relays()]
+    }
+
+    pub(crate) fn shape(&self) -> Option<Shape> {
+        Shape::new(self.relays(), self.stamping.iter().rev().fold(0, |bits, &stamps| bits << 1 | u8::from(stamps)))
+    }
+
+    /// The payload that one cell carries. It is [`CHUNK_BYTES`] with three relays, or four of which two are landmarks.
+    pub fn chunk_bytes(&self) -> usize {
+        self.shape().map_or(CHUNK_BYTES, Shape::chunk_bytes)
+    }
+
+    /// The longest hello.
+    pub fn hello_room(&self) -> usize {
+        self.shape().map_or(MAX_HELLO_BYTES, |shape| create::hello_room(shape.relays()))
     }
 
     pub fn carries_payload(&self) -> bool {

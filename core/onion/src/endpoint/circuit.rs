@@ -4,38 +4,30 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use rand::rngs::StdRng;
 
-use super::job::{Job, held};
+use super::job::Job;
 use super::notices::Notices;
 use super::{Event, Handle};
 use crate::channel::Channel;
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
-use crate::frame::{Date, Draft, Frame, MOST_QUESTIONS, Unchecked, frames};
+use crate::frame::{Draft, Frame, Left, frames};
 use crate::layer::{CELL, CREATED};
-use crate::leg::{Heard, Leg};
 use crate::link::{Link, Signal};
 use crate::message::{Chunk, Chunks};
 use crate::pace::Pacer;
 use crate::packet::{Cell, put};
-use crate::stamping::{self, STAMPERS, Seal, Stamps};
-use crate::timing::steady_us;
-use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
+use crate::question::Questions;
+use crate::shape::Shape;
+use crate::stamping::{Checker, Stamps};
+use crate::timing::raw_us;
+use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, SendError, WINDOW, control, noise};
 
 /// What is fixed by the create.
 pub struct Mode {
     pub carries_payload: bool,
-    pub time_legs: bool,
-    pub seals: [Option<Seal>; STAMPERS],
-    /// The date less the steady clock, as the circuit began.
-    pub date_lead_us: i64,
-}
-
-impl Mode {
-    pub fn date(&self, now: Stamp) -> Date {
-        Date::from_us((steady_us(now) + self.date_lead_us) as u64)
-    }
+    pub shape: Shape,
+    pub stamps: Checker,
 }
 
 /// A cell as it came.
@@ -46,12 +38,6 @@ pub struct Arrival<'a, T> {
     /// Whether the endpoint can afford to buffer more.
     pub has_room: bool,
     pub events: &'a mut VecDeque<Event<T>>,
-}
-
-struct Question {
-    number: u32,
-    arrived: (Stamp, Stamps),
-    awaits_check: bool,
 }
 
 pub struct Circuit {
@@ -65,9 +51,8 @@ pub struct Circuit {
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
     notices: Notices,
-    /// The questions of when a cell arrived, until their answers leave.
-    questions: VecDeque<Question>,
-    leg: Leg,
+    questions: Questions,
+    owes_answer: bool,
     pacer: Pacer,
     pub outbound: control::Outbound,
     inbound: control::Inbound,
@@ -86,8 +71,8 @@ impl Circuit {
             jobs: BTreeMap::new(),
             job_bytes: 0,
             notices: Notices::default(),
-            questions: VecDeque::new(),
-            leg: Leg::default(),
+            questions: Questions::default(),
+            owes_answer: false,
             pacer: Pacer::for_cells(),
             outbound: control::Outbound::new(),
             inbound: control::Inbound::default(),
@@ -117,55 +102,44 @@ impl Circuit {
     /// Answers the circuit's create.
     pub fn greet(&mut self, check: Check, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
         let (_, reply, greeting) = self.greeting.as_deref().filter(|(ours, ..)| *ours == check)?;
-        let mut cell = [0; CELL_BYTES];
-        put(CREATED.plaintext(&mut cell, RELAYS), greeting);
-        self.layer.seal(&[], CREATED.span(&mut cell, RELAYS))?;
-        CREATED.prefix(&mut cell, RELAYS).copy_from_slice(reply);
+        let (mut cell, depth) = ([0; CELL_BYTES], self.mode.shape.relays());
+        put(CREATED.plaintext(&mut cell, depth), greeting);
+        self.layer.seal(&[], CREATED.span(&mut cell, depth))?;
+        CREATED.prefix(&mut cell, depth).copy_from_slice(reply);
         self.link.send_created(&mut cell, out);
         Some(())
     }
 
     pub fn receive<T>(&mut self, cell: &mut Cell, arrival: &mut Arrival<'_, T>) -> Option<()> {
-        match self.leg.hear(arrival.now, self.link.open(cell)?) {
-            Heard::Layers { leg_us } => {
-                self.layer.open(&[], CELL.span(cell, RELAYS))?;
-                // A cell that lacks a stamp is as good as lost.
-                let stamps = stamping::check(&self.mode.seals, cell)?;
-                (self.heard, self.greeting) = (arrival.now, None);
-                for frame in frames(CELL.plaintext(cell, RELAYS)) {
-                    self.frame(frame, stamps, leg_us, arrival);
-                }
-            }
-            Heard::Ack { trip, leg_us } => {
-                let job = self.jobs.get_mut(&trip)?;
-                self.notices.push(Frame::Trailer { trip, exit_rtt_us: job.acked(leg_us)? });
-            }
-            Heard::Destroy => self.destroyed = true,
-            Heard::Nothing => {}
+        if self.link.open(cell)? == Signal::Destroy {
+            self.destroyed = true;
+            return Some(());
+        }
+        let depth = self.mode.shape.relays();
+        self.layer.open(&[], CELL.span(cell, depth))?;
+        // A cell that lacks a stamp is as good as lost.
+        let stamps = self.mode.stamps.check(cell)?;
+        (self.heard, self.greeting) = (arrival.now, None);
+        for frame in frames(CELL.plaintext(cell, depth)) {
+            self.frame(frame, stamps, arrival);
         }
         Some(())
     }
 
-    fn frame<T>(
-        &mut self,
-        frame: Frame<'_>,
-        stamps: Stamps,
-        leg_us: Option<u32>,
-        arrival: &mut Arrival<'_, T>,
-    ) -> Option<()> {
-        let (now, circuit) = (arrival.now, arrival.handle);
+    fn frame<T>(&mut self, frame: Frame<'_>, stamps: Stamps, arrival: &mut Arrival<'_, T>) -> Option<()> {
+        let (now, circuit, shape) = (arrival.now, arrival.handle, self.mode.shape);
         match frame {
             Frame::Floor(floor) => self.raise_floor(floor),
             Frame::Request { trip, gap_us, chunk } if self.mode.carries_payload && arrival.has_room => {
                 self.pacer.gap = Duration::from_micros(gap_us.into());
                 self.start(trip, false, arrival.tag)?;
-                let request = self.change(trip, |job| job.add((now, stamps), chunk, leg_us))??;
+                let request = self.change(trip, |job| job.add((now, stamps), chunk))??;
                 arrival.events.push_back(Event::Request { circuit, trip, request });
             }
             Frame::Probe { trip } if arrival.has_room => {
                 self.start(trip, true, 0)?;
                 self.change(trip, |job| {
-                    job.add((now, stamps), Chunk::of(&[], 0), leg_us).map(|empty| job.answer(empty))
+                    job.add((now, stamps), Chunk::of(&[], 0, shape)).map(|empty| job.answer(empty))
                 });
             }
             Frame::Query { trip } if trip >= self.floor => {
@@ -173,9 +147,9 @@ impl Circuit {
                 self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
-            Frame::When { number, checked } => {
-                self.questions.truncate(MOST_QUESTIONS - 1);
-                self.questions.push_front(Question { number, arrived: (now, stamps), awaits_check: checked });
+            Frame::Question(question) => {
+                self.questions.note(now, question);
+                self.owes_answer |= question.wants_answer;
             }
             Frame::Control(fragment) if arrival.has_room => {
                 arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
@@ -196,7 +170,7 @@ impl Circuit {
     fn start(&mut self, trip: Trip, is_probe: bool, tag: u64) -> Option<()> {
         trip.checked_sub(self.floor).filter(|ahead| *ahead < WINDOW)?;
         let job = self.jobs.entry(trip).or_insert_with(|| {
-            let job = Job::new(is_probe, tag);
+            let job = Job::new(is_probe, tag, self.mode.shape);
             self.job_bytes += job.buffered_bytes();
             job
         });
@@ -217,84 +191,43 @@ impl Circuit {
 
     pub fn say_goodbye(&mut self, reason: Vec<u8>, out: &mut impl FnMut(Outgoing<'_>)) {
         if self.greeting.is_none() {
-            let mut draft = Draft::new();
+            // It pairs with nothing, and any time before its leaving is true.
+            let mut draft = Draft::new(self.mode.shape, &Left::from_us(raw_us(self.heard)));
             draft.push(&Frame::Close { reason });
-            send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
+            send(&mut self.layer, &mut self.link, &mut draft, 0, out);
         }
     }
 
-    /// Whether a question is left, given that `transmit` has just run.
-    pub fn awaits_check(&self) -> bool {
-        !self.questions.is_empty()
-    }
-
-    /// Third clocks have checked this one for all that came before `checked`. With `None`, nothing waits for them.
-    pub fn transmit(
-        &mut self,
-        now: Stamp,
-        checked: Option<Stamp>,
-        rng: &mut StdRng,
-        out: &mut impl FnMut(Outgoing<'_>),
-    ) {
-        self.leg.answer_bells(now, rng, &mut self.link, out);
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         if self.greeting.is_some() {
             return;
         }
-        let unchecked_us = checked.map_or(0, |checked| (steady_us(now) - steady_us(checked)).max(0) as u64 + 1);
-        let date = Frame::Date(self.mode.date(now), Unchecked::new(unchecked_us));
-        // On a reply an answer would wait for a token, and so say less of the clocks.
-        if !self.mode.time_legs {
-            self.answer_questions(now, checked);
-        }
+        let (shape, left) = (self.mode.shape, Left::from_us(raw_us(now)));
+        let mut answer = std::mem::take(&mut self.owes_answer).then(|| Frame::Answer(self.questions.answer(now)));
         for (&trip, job) in &mut self.jobs {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
-                let (mut draft, holds) = (dated_draft(&date), job.holds(now, trip));
+                let (mut draft, holds) = (Draft::new(shape, &left), job.holds(now, trip));
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
-                if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
-                    self.notices.push(holds);
-                }
+                holds.into_iter().filter(|holds| !draft.try_push(holds)).for_each(|holds| self.notices.push(holds));
+                answer.take_if(|answer| draft.try_push(answer));
                 self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
-                let signal = if self.mode.time_legs { self.leg.time(now, rng, trip) } else { Signal::Plain };
-                send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
+                send(&mut self.layer, &mut self.link, &mut draft, tag, out);
             }
         }
-        self.answer_questions(now, checked);
-        while !self.notices.is_empty() || self.outbound.claim_cell(now) {
-            let mut draft = dated_draft(&date);
+        while answer.is_some() || !self.notices.is_empty() || self.outbound.claim_cell(now) {
+            let mut draft = Draft::new(shape, &left);
+            answer.take().inspect(|answer| draft.push(answer));
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
-            send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
+            send(&mut self.layer, &mut self.link, &mut draft, 0, out);
         }
     }
-
-    fn answer_questions(&mut self, now: Stamp, checked: Option<Stamp>) {
-        self.questions.retain(|&Question { number, arrived, awaits_check }| {
-            let waits = awaits_check && checked.is_some_and(|checked| checked.raw_ns <= arrived.0.raw_ns);
-            if !waits {
-                self.notices.push(Frame::Then { number, held: held(now, arrived) });
-            }
-            waits
-        });
-    }
 }
 
-fn dated_draft(date: &Frame<'_>) -> Draft {
-    let mut draft = Draft::new();
-    draft.push(date);
-    draft
-}
-
-fn send(
-    layer: &mut Channel,
-    link: &mut Link,
-    draft: &mut Draft,
-    signal: Signal,
-    tag: u64,
-    out: &mut impl FnMut(Outgoing<'_>),
-) {
-    if layer.seal(&[], CELL.span(&mut draft.cell, RELAYS)).is_some() {
-        link.send(&mut draft.cell, signal, tag, out);
+fn send(layer: &mut Channel, link: &mut Link, draft: &mut Draft, tag: u64, out: &mut impl FnMut(Outgoing<'_>)) {
+    if layer.seal(&[], CELL.span(&mut draft.cell, draft.depth)).is_some() {
+        link.send(&mut draft.cell, Signal::Layers, tag, out);
     }
 }

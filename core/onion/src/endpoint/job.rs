@@ -3,8 +3,9 @@
 use alibi_base::Stamp;
 
 use crate::client::Trip;
-use crate::frame::{Frame, Held};
-use crate::message::{Assembly, Chunk, Chunks, chunk_count};
+use crate::frame::{Frame, Held, MOST_HOLDS};
+use crate::message::{Assembly, Chunk, Chunks};
+use crate::shape::Shape;
 use crate::stamping::Stamps;
 use crate::timing::hold_us;
 
@@ -19,14 +20,11 @@ pub struct Job {
     reply: Option<Vec<u8>>,
     unsent: Chunks,
     holds_sent: bool,
-    /// The worst exchange on the exit leg so far; `None` for good once a cell has come without its token.
-    exit_rtt_us: Option<u32>,
-    /// The reply's cells that the exit has yet to acknowledge.
-    unacked: u8,
+    shape: Shape,
 }
 
 impl Job {
-    pub fn new(is_probe: bool, tag: u64) -> Self {
+    pub fn new(is_probe: bool, tag: u64, shape: Shape) -> Self {
         Self {
             is_probe,
             tag,
@@ -35,8 +33,7 @@ impl Job {
             reply: None,
             unsent: Chunks::default(),
             holds_sent: false,
-            exit_rtt_us: Some(0),
-            unacked: 0,
+            shape,
         }
     }
 
@@ -48,16 +45,11 @@ impl Job {
     }
 
     /// Takes a request cell, and returns the request the one time that it becomes whole.
-    pub fn add(&mut self, arrived: (Stamp, Stamps), chunk: Chunk<'_>, leg_us: Option<u32>) -> Option<Vec<u8>> {
-        self.request.add(chunk).then_some(())?;
+    pub fn add(&mut self, arrived: (Stamp, Stamps), chunk: Chunk<'_>) -> Option<Vec<u8>> {
+        self.request.add(chunk, self.shape).then_some(())?;
         self.arrived.resize(chunk.count.into(), arrived);
         self.arrived[usize::from(chunk.index)] = arrived;
-        self.note_leg(leg_us);
         self.request.is_whole().then(|| self.request.take())
-    }
-
-    fn note_leg(&mut self, leg_us: Option<u32>) {
-        self.exit_rtt_us = self.exit_rtt_us.zip(leg_us).map(|(worst, leg_us)| worst.max(leg_us));
     }
 
     /// Whether this was the one reply to a whole request.
@@ -65,7 +57,7 @@ impl Job {
     pub fn answer(&mut self, reply: Vec<u8>) -> bool {
         let awaited = self.request.is_whole() && self.reply.is_none();
         if awaited {
-            (self.unsent, self.unacked, self.reply) = (Chunks::all_of(&reply), chunk_count(&reply), Some(reply));
+            (self.unsent, self.reply) = (Chunks::all_of(&reply, self.shape), Some(reply));
         }
         awaited
     }
@@ -73,7 +65,7 @@ impl Job {
     /// Queues reply cells again. The client has marked the round trip as flawed before it asks.
     pub fn resend(&mut self, wanted: Chunks) {
         if let Some(reply) = self.reply.as_ref().filter(|_| !self.has_unsent()) {
-            self.unsent = Chunks::all_of(reply).shared_with(wanted);
+            self.unsent = Chunks::all_of(reply, self.shape).shared_with(wanted);
         }
     }
 
@@ -83,21 +75,19 @@ impl Job {
 
     /// The next reply cell's frame and tag. The caller sends it after `now`.
     pub fn next_cell(&mut self, now: Stamp, trip: Trip) -> Option<(Frame<'_>, u64)> {
-        let chunk = Chunk::of(self.reply.as_ref()?, self.unsent.pop_first()?);
+        let chunk = Chunk::of(self.reply.as_ref()?, self.unsent.pop_first()?, self.shape);
         Some((Frame::Reply { trip, held: held(now, self.arrived[0]), chunk }, self.tag))
     }
 
     /// The holds of the request's later cells, once. The caller sends them after `now`.
-    pub fn holds(&mut self, now: Stamp, trip: Trip) -> Option<Frame<'static>> {
-        let due = !std::mem::replace(&mut self.holds_sent, true) && self.arrived.len() > 1;
-        due.then(|| Frame::Holds { trip, held: self.arrived[1..].iter().map(|cell| held(now, *cell)).collect() })
-    }
-
-    /// Returns the trailer's figure once every reply cell has been acknowledged.
-    pub fn acked(&mut self, leg_us: u32) -> Option<Option<u32>> {
-        self.note_leg(Some(leg_us));
-        self.unacked = self.unacked.checked_sub(1)?;
-        (self.unacked == 0).then_some(self.exit_rtt_us)
+    pub fn holds(&mut self, now: Stamp, trip: Trip) -> Vec<Frame<'static>> {
+        let later = if std::mem::replace(&mut self.holds_sent, true) { &[] } else { &self.arrived[1..] };
+        let list = |(cells, first): (&[_], usize)| Frame::Holds {
+            trip,
+            first: first as u8,
+            held: cells.iter().map(|cell| held(now, *cell)).collect(),
+        };
+        later.chunks(MOST_HOLDS).zip((1..).step_by(MOST_HOLDS)).map(list).collect()
     }
 
     pub fn status(&self, trip: Trip) -> Frame<'static> {
@@ -105,6 +95,6 @@ impl Job {
     }
 }
 
-pub fn held(now: Stamp, (arrived, stamps): (Stamp, Stamps)) -> Held {
+fn held(now: Stamp, (arrived, stamps): (Stamp, Stamps)) -> Held {
     Held { hold_us: hold_us(now, arrived), stamps }
 }

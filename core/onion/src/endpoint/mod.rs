@@ -9,20 +9,22 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_proof::{LEAST_RELAYS, MOST_RELAYS};
 use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
+use crate::frame::Left;
 use crate::packet::{Cell, Kind, get, parse_header};
-use crate::stamping::Seal;
+use crate::shape::Shape;
+use crate::stamping::Checker;
 use crate::survey::{self, Load};
-use crate::timing::steady_us;
+use crate::timing::raw_us;
 use crate::watch::LastLink;
 use crate::{
-    Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
-    keys,
+    Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, SendError, keys,
 };
 
 /// How often a circuit that waits for the endpoint's place to be confirmed is looked at.
@@ -99,11 +101,9 @@ pub struct Endpoint<T> {
     events: VecDeque<Event<T>>,
     in_place: bool,
     rise_us: u32,
-    /// The wall clock less the steady clock.
-    date_lead_us: i64,
-    checked: Option<Stamp>,
-    /// The circuits with a question that waits for a later check.
-    unchecked: BTreeSet<Handle>,
+    /// The first time that it was given.
+    started: Option<Stamp>,
+    has_slept: bool,
 }
 
 struct Entry<T> {
@@ -138,9 +138,8 @@ impl<T> Endpoint<T> {
             events: VecDeque::new(),
             in_place: true,
             rise_us: 0,
-            date_lead_us: 0,
-            checked: None,
-            unchecked: BTreeSet::new(),
+            started: None,
+            has_slept: false,
         }
     }
 
@@ -150,35 +149,35 @@ impl<T> Endpoint<T> {
         (self.in_place, self.rise_us) = (in_place, rise_us);
     }
 
-    /// Takes the wall clock, from which each new circuit's dates start. Call it as the endpoint starts, and often after that.
-    pub fn see_date(&mut self, date: Duration, now: Stamp) {
-        self.date_lead_us = date.as_micros() as i64 - steady_us(now);
-    }
-
-    /// Says that third clocks have found no stop of this one before that moment. With `None`, no answer waits for them.
-    pub fn see_check(&mut self, checked: Option<Stamp>) {
-        if std::mem::replace(&mut self.checked, checked) != checked {
-            self.touched.extend(std::mem::take(&mut self.unchecked));
+    /// Looks whether the machine has been suspended since the first call. If so it forgets every circuit, and serves no more:
+    /// its raw clock stood still, and it may have woken elsewhere. Only a new table, with a new circuit key, can go on.
+    pub fn see_time(&mut self, now: Stamp) {
+        if now.slept_since(*self.started.get_or_insert(now)) && !std::mem::replace(&mut self.has_slept, true) {
+            let mut handles = Vec::from_iter(self.entries.keys().copied());
+            handles.sort_unstable();
+            self.events.retain(|event| matches!(event, Event::Closed { .. }));
+            handles.into_iter().for_each(|handle| drop(self.remove(handle)));
+            self.loose.0.clear();
         }
     }
 
-    /// Whether an answer waits for a later check.
-    pub fn awaits_check(&self) -> bool {
-        !self.unchecked.is_empty()
+    pub fn has_slept(&self) -> bool {
+        self.has_slept
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
     /// was neither junk, a copy nor too late.
     pub fn receive(&mut self, now: Stamp, packet: Incoming<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> bool {
         let Incoming { from, bytes, tag } = packet;
-        let Some((kind, id)) = parse_header(bytes) else { return false };
+        self.see_time(now);
+        let Some((kind, id)) = parse_header(bytes).filter(|_| !self.has_slept) else { return false };
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
             (Kind::Forward, Ok(cell)) => match self.handles.get(&id) {
                 Some(&handle) => return self.cell(now, handle, cell, tag),
                 None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
             },
             (Kind::Create, Ok(cell)) => {
-                if let Some(create) = self.gate.check(from, id, cell, RELAYS..RELAYS + 1) {
+                if let Some(create) = self.gate.check(from, id, cell, LEAST_RELAYS..MOST_RELAYS + 1) {
                     self.create(now, &create, decide);
                 }
             }
@@ -217,6 +216,7 @@ impl<T> Endpoint<T> {
             .ok()?;
         let payload = std::mem::take(&mut opened.payload);
         let orders: EndpointOrders<'_> = get(&payload)?;
+        let shape = Shape::new(create.depth, orders.stamping)?;
         let carries_payload = orders.carries_payload && !create.by_identity;
         let binding = keys::binding(&self.gate.keys.identity, &orders.nonce);
         let link = LastLink { exit: create.from, id: create.id };
@@ -225,9 +225,8 @@ impl<T> Endpoint<T> {
             Decision::Refuse { reason } => (None, Err(checked(reason))),
         };
         let link = self.gate.link(create, &orders.link_secret);
-        let seals = orders.stamp_keys.map(|key| key.as_ref().map(Seal::new));
-        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.date_lead_us };
-        let greeting = greeting.map(|words| Welcome { words, date: mode.date(now), date_lead_us: mode.date_lead_us });
+        let mode = Mode { carries_payload, shape, stamps: Checker::new(shape, &orders.nonce) };
+        let greeting = greeting.map(|words| Welcome { words, left: Left::from_us(raw_us(now)) });
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 
@@ -291,6 +290,7 @@ impl<T> Endpoint<T> {
 
     /// Hands out every packet that is due, which the caller sends after `now`, and closes idle circuits.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.see_time(now);
         for (to, bytes, purpose) in self.loose.0.drain(..) {
             out(Outgoing::untagged(to, &bytes, purpose));
         }
@@ -317,8 +317,7 @@ impl<T> Endpoint<T> {
         self.buffered_bytes -= entry.circuit.buffered_bytes();
         let is_held = !self.in_place && entry.circuit.carries_payload();
         if !is_held {
-            entry.circuit.transmit(now, self.checked, &mut self.gate.rng, out);
-            self.unchecked.extend(entry.circuit.awaits_check().then_some(handle));
+            entry.circuit.transmit(now, out);
         }
         self.buffered_bytes += entry.circuit.buffered_bytes();
         entry.touched = false;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::WINDOW;
 use crate::frame::{Draft, Frame};
 
-/// For each round trip in flight, a list of holds, a status and a trailer.
+/// For each round trip in flight, two lists of holds and a status.
 const MAX_NOTICES: usize = 3 * WINDOW as usize;
 
 #[derive(Default)]

@@ -4,20 +4,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use rand::rngs::StdRng;
+use serde::Serialize;
 
 use super::shares::Tenant;
-use super::waiting::WaitingRoom;
 use super::{Host, Passing};
 use crate::channel::Channel;
 use crate::client::Cause;
-use crate::create::{Check, Create, ORDERS_BYTES, Opened, RelayOrders, STOP, UNCONFIRMED_TIMEOUT};
+use crate::create::{self, Check, Create, ORDERS_BYTES, Opened, RelayOrders, STOP, UNCONFIRMED_TIMEOUT};
 use crate::layer::{CELL, CREATED, Note};
-use crate::link::{Link, Nonce, Onward, Signal};
-use crate::packet::{Cell, Kind, parse_header};
+use crate::link::{Link, Onward, Signal};
+use crate::packet::Cell;
+use crate::question::Question;
 use crate::stamping::Stamper;
-use crate::timing::elapsed_us;
-use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, RELAYS, noise};
+use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, noise};
 
 /// How often one create may come, which is more often than a client sends it.
 const MAX_CREATES: u8 = 16;
@@ -31,8 +30,6 @@ pub struct Context<'a, H> {
     pub now: Stamp,
     pub circuits: usize,
     pub host: &'a mut H,
-    pub waiting: &'a mut WaitingRoom,
-    pub rng: &'a mut StdRng,
 }
 
 #[derive(PartialEq, Eq)]
@@ -43,6 +40,7 @@ pub enum Fate {
 
 pub struct Circuit {
     depth: usize,
+    is_exit: bool,
     back: Link,
     onward: Onward,
     layer: Channel,
@@ -70,14 +68,14 @@ struct Building {
 
 impl Circuit {
     pub fn new(now: Stamp, create: &Create<'_>, back: Link, orders: &RelayOrders, opened: Opened) -> Option<Self> {
-        let (inner, mut next_create) = (&opened.payload[ORDERS_BYTES..], [0; CELL_BYTES]);
-        next_create[..inner.len()].copy_from_slice(inner);
-        // A client chooses these bytes and their address, so they must at least look like nothing but a create.
-        let (_, id) = parse_header(inner).filter(|(kind, _)| *kind == Kind::Create)?;
+        // The entry's layer has no room for a stamp.
+        (create.depth > 0 || orders.stamp_key.is_none()).then_some(())?;
+        let (onward, nested) = (Onward::new(orders.next, orders.next_secret), &opened.payload[ORDERS_BYTES..]);
+        let next_create = create::unnest(&onward, create.depth + 1, orders.next_by_identity, nested);
         let building = Building { check: create.check, reply: opened.reply, next_create, creates: 0, answers: 0 };
-        let onward = Onward::new(id, orders.next, orders.next_secret);
         Some(Self {
             depth: create.depth,
+            is_exit: orders.is_exit,
             back,
             onward,
             layer: opened.layer,
@@ -151,16 +149,16 @@ impl Circuit {
         Some(())
     }
 
-    pub fn tell_client(&mut self, host: &mut impl Host, note: Note, tag: u64) -> Option<()> {
+    fn tell_client(&mut self, host: &mut impl Host, note: impl Serialize, tag: u64) -> Option<()> {
         let mut cell = [0; CELL_BYTES];
         CELL.wrap(&mut cell, self.depth, &mut self.layer, note)?;
-        self.back.send(&mut cell, Signal::Plain, tag, &mut |packet| host.send(packet));
+        self.back.send(&mut cell, Signal::Layers, tag, &mut |packet| host.send(packet));
         Some(())
     }
 
     /// Passes on a warning that the endpoint may be dead: at most one for each cell that the client has sent.
     pub fn warned(&mut self, host: &mut impl Host) -> Option<Fate> {
-        (self.faces_end(Direction::Forward) && self.building.is_none() && !self.told_of_endpoint).then_some(())?;
+        (self.is_exit && self.building.is_none() && !self.told_of_endpoint).then_some(())?;
         self.told_of_endpoint = true;
         self.tell_client(host, Note::Warned, 0).map(|()| Fate::Lives)
     }
@@ -196,16 +194,22 @@ impl Circuit {
         cell: &mut Cell,
         tag: u64,
     ) -> Option<Fate> {
-        let (id, behind) = (self.back.id, direction.reversed());
-        match self.link(behind)?.open(cell)? {
-            signal if signal.has_layers() => return self.relay(cx, direction, cell, signal, tag),
-            Signal::Token { bell, token } => {
-                let waiting = cx.waiting.release(bell, id, behind)?;
-                let signal = Signal::Bound { token, waited_us: elapsed_us(cx.now, waiting.since) };
-                self.link(behind)?.send(&mut waiting.cell, signal, waiting.tag, &mut |packet| cx.host.send(packet));
-            }
-            Signal::Destroy if direction == Direction::Forward => return Some(self.destroy(cx.host)),
-            _ => {}
+        match self.link(direction.reversed())?.open(cell)? {
+            Signal::Layers => self.relay(cx, direction, cell, tag),
+            Signal::Destroy => (direction == Direction::Forward).then(|| self.destroy(cx.host)),
+        }
+    }
+
+    /// Notes a question's arrival, and answers it if it asks for that. Only a landmark does.
+    fn question(&mut self, cx: &mut Context<'_, impl Host>, question: Question) -> Option<Fate> {
+        let stamper = self.stamper.as_mut()?;
+        if stamper.read(cx.now).is_none() {
+            return Some(self.forget(cx.host, Cause::Forgotten));
+        }
+        stamper.questions.note(cx.now, question);
+        if question.wants_answer {
+            let answer = stamper.questions.answer(cx.now);
+            self.tell_client(cx.host, (Note::Answer, answer), 0)?;
         }
         Some(Fate::Lives)
     }
@@ -215,7 +219,6 @@ impl Circuit {
         cx: &mut Context<'_, impl Host>,
         direction: Direction,
         cell: &mut Cell,
-        signal: Signal,
         tag: u64,
     ) -> Option<Fate> {
         if direction == Direction::Forward {
@@ -227,6 +230,7 @@ impl Circuit {
                 }
                 Note::Pass => {}
                 Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),
+                Note::Question(question) => return self.question(cx, question),
                 _ => return None,
             }
             match self.stamper.as_ref().map(|stamper| (stamper, stamper.read(cx.now))) {
@@ -237,15 +241,9 @@ impl Circuit {
         } else if self.building.is_some() {
             return None;
         }
-        let timed = signal != Signal::Plain;
-        if let Signal::Timed { echo } = signal
-            && self.faces_end(direction.reversed())
-        {
-            self.link(direction.reversed())?.signal(Signal::Ack { echo }, &mut |packet| cx.host.send(packet));
-        }
         let (circuit, depth, layers) = (self.back.id, self.depth, self.layers(cell, direction));
-        cx.host.passing(Passing { circuit, depth, direction, timed, tag, layers }).then_some(())?;
-        self.pass(cx, direction, cell, timed, tag)
+        cx.host.passing(Passing { circuit, depth, direction, tag, layers }).then_some(())?;
+        self.pass(cx, direction, cell, tag)
     }
 
     /// The part of a cell that belongs to the hops beyond this one.
@@ -258,7 +256,6 @@ impl Circuit {
         cx: &mut Context<'_, impl Host>,
         direction: Direction,
         cell: &mut Cell,
-        timed: bool,
         tag: u64,
     ) -> Option<Fate> {
         match direction {
@@ -270,14 +267,7 @@ impl Circuit {
                 CELL.wrap(cell, self.depth, &mut self.layer, note)?;
             }
         }
-        let (id, waits) = (self.back.id, timed && self.faces_end(direction));
-        let (link, out) = (self.link(direction)?, &mut |packet: Outgoing<'_>| cx.host.send(packet));
-        if waits {
-            link.signal(Signal::Doorbell { bell: cx.waiting.hold(cx.now, cx.rng, id, direction, cell, tag) }, out);
-        } else {
-            // The end's echo stays behind, or it would tell two relays that they share a circuit.
-            link.send(cell, if timed { Signal::Timed { echo: Nonce::default() } } else { Signal::Plain }, tag, out);
-        }
+        self.link(direction)?.send(cell, Signal::Layers, tag, &mut |packet| cx.host.send(packet));
         Some(Fate::Lives)
     }
 
@@ -287,9 +277,5 @@ impl Circuit {
             Direction::Forward => self.onward.link.as_mut(),
             Direction::Backward => Some(&mut self.back),
         }
-    }
-
-    fn faces_end(&self, toward: Direction) -> bool {
-        self.depth == if toward == Direction::Forward { RELAYS - 1 } else { 0 }
     }
 }

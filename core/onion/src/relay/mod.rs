@@ -5,24 +5,23 @@
 
 mod circuit;
 mod shares;
-mod waiting;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Stamp, prefetch};
+use alibi_proof::MOST_RELAYS;
 use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Circuit, Context, Fate};
 use self::shares::Shares;
-use self::waiting::WaitingRoom;
 use crate::client::Cause;
 use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
 use crate::layer::Note;
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::survey::{self, Load};
-use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS, watch};
+use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, watch};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -57,6 +56,8 @@ pub trait Host {
 pub struct Application {
     pub next: SocketAddr,
     pub carries_payload: bool,
+    /// Whether its client takes this relay for a landmark, and would rest proofs on its clock.
+    pub stamps: bool,
     /// Whether its client can afford longer queues than most.
     pub tolerant: bool,
     /// How many circuits the relay has already.
@@ -71,8 +72,6 @@ pub struct Passing<'a> {
     /// 0 for the entry.
     pub depth: usize,
     pub direction: Direction,
-    /// Whether it is to wait for a token before it goes to an end.
-    pub timed: bool,
     pub tag: u64,
     /// The other hops' layers, and in a forward cell the landmarks' stamps after them.
     pub layers: &'a mut [u8],
@@ -99,7 +98,6 @@ pub struct Relay {
     onward: HashMap<LinkId, LinkId>,
     /// From the aliases by which warnings name its links to endpoints, to their ids.
     aliases: HashMap<LinkId, LinkId>,
-    waiting: WaitingRoom,
     shares: Shares,
     next_sweep: Stamp,
 }
@@ -112,7 +110,6 @@ impl Relay {
             circuits: HashMap::default(),
             onward: HashMap::default(),
             aliases: HashMap::default(),
-            waiting: WaitingRoom::default(),
             shares: Shares::new(limits.circuits),
             next_sweep: Stamp::default(),
         }
@@ -151,7 +148,7 @@ impl Relay {
                 self.visit_onward(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Backward, cell, tag));
             }
             (Kind::Create, Ok(cell)) => {
-                if let Some(create) = self.gate.check(from, id, cell, 0..RELAYS) {
+                if let Some(create) = self.gate.check(from, id, cell, 0..MOST_RELAYS) {
                     self.create(now, &create, tag, host);
                 }
             }
@@ -186,7 +183,7 @@ impl Relay {
                 .iter_mut()
                 .zip(&*passing.layers)
                 .for_each(|(byte, given)| *byte = *given);
-            circuit.pass(cx, passing.direction, &mut cell, passing.timed, passing.tag)
+            circuit.pass(cx, passing.direction, &mut cell, passing.tag)
         });
     }
 
@@ -212,7 +209,6 @@ impl Relay {
     #[cold]
     fn sweep(&mut self, now: Stamp) {
         self.next_sweep = now + SWEEP_INTERVAL;
-        self.waiting.sweep(now);
         for (_, circuit) in self.circuits.extract_if(|_, circuit| circuit.expires() <= now) {
             self.onward.remove(&circuit.onward_id());
             self.shares.ended(circuit.tenant());
@@ -238,11 +234,12 @@ impl Relay {
             .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut |packet| host.send(packet)))
             .ok()?;
         let orders: RelayOrders = get(&opened.payload[..ORDERS_BYTES])?;
-        let RelayOrders { next, carries_payload, tolerant, .. } = orders;
+        let RelayOrders { next, is_exit, carries_payload, tolerant, stamp_key, .. } = orders;
         if host.must_wait(now, next) {
             return None;
         }
-        let application = Application { next, carries_payload, tolerant, beside: self.circuits.len() };
+        let stamps = stamp_key.is_some();
+        let application = Application { next, carries_payload, stamps, tolerant, beside: self.circuits.len() };
         let mut circuit = Circuit::new(now, create, self.gate.link(create, &orders.link_secret), &orders, opened)?;
         let taken = self.onward.contains_key(&circuit.onward_id());
         if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {
@@ -250,7 +247,7 @@ impl Relay {
         }
         // In silence, since one packet causes at most one. Its client learns of it when she next sends.
         yielding.into_iter().for_each(|id| self.remove(id));
-        if carries_payload && create.depth + 1 == RELAYS {
+        if carries_payload && is_exit {
             self.aliases.insert(watch::alias(circuit.onward_id()), circuit.onward_id());
         }
         self.onward.insert(circuit.onward_id(), create.id);
@@ -282,7 +279,7 @@ impl Relay {
     ) -> bool {
         let circuits = self.circuits.len();
         let Some(circuit) = self.circuits.get_mut(&id) else { return false };
-        let mut cx = Context { now, circuits, host, waiting: &mut self.waiting, rng: &mut self.gate.rng };
+        let mut cx = Context { now, circuits, host };
         if step(circuit, &mut cx) == Some(Fate::Ends) {
             self.remove(id);
         }
