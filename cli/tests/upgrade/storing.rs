@@ -73,7 +73,11 @@ fn leave_half_an_upload(network: &mut Network) {
     network.kill("endpoint-7400");
     network.kill("inbox");
     network.start_node("endpoint-7400");
-    network.await_status("Unproved");
+    // It exits 1, since the inbox is down.
+    eventually("the log has an Unproved receipt", || {
+        let status = network.run(&["status"]);
+        if status.out.contains("Unproved") { Ok(()) } else { Err(status) }
+    });
     sender.kill().unwrap();
     sender.wait().unwrap();
     start_inbox(network);
