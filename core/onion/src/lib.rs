@@ -38,6 +38,7 @@ pub use keys::{Binding, NodeKeys};
 pub use pace::Pacer;
 pub use packet::{CELL_BYTES, Direction, Incoming, LinkId, Outgoing, Purpose};
 pub use relay::Relay;
+pub use timing::has_slept;
 
 /// The room for each stamp after the layers of a forward cell.
 pub const STAMP_BYTES: usize = channel::TAG_BYTES;

@@ -15,7 +15,7 @@ use crate::layer::CELL;
 use crate::packet::Cell;
 use crate::question::Questions;
 use crate::shape::Shape;
-use crate::timing::raw_us;
+use crate::timing::{has_slept, raw_us};
 
 /// What the client gives one landmark, for one hop of one circuit.
 pub type StampKey = [u8; 16];
@@ -62,7 +62,7 @@ impl Stamper {
 
     /// `None` once the host has been suspended, since its raw clock stood still meanwhile.
     pub fn read(&self, now: Stamp) -> Option<Reading> {
-        (!now.slept_since(self.built)).then_some((raw_us(now) as u32).to_be_bytes())
+        (!has_slept(now, self.built)).then_some((raw_us(now) as u32).to_be_bytes())
     }
 
     /// Stamps a forward cell whose layer at `depth` has just opened.

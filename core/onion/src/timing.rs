@@ -1,6 +1,7 @@
 //! Intervals, each rounded the way that favours Unproved.
 
 use alibi_base::Stamp;
+use alibi_base::planted::{Fault, planted};
 
 use crate::stamping::Reading;
 
@@ -14,6 +15,11 @@ pub const LONGEST_HOLD_US: u32 = (1 << 28) - 1;
 /// The reading of an anchor's clock that goes on the wire.
 pub fn raw_us(now: Stamp) -> u64 {
     now.raw_ns / 1000
+}
+
+/// Whether an anchor has been suspended. Its raw clock stood still meanwhile, and it may have woken elsewhere.
+pub fn has_slept(now: Stamp, since: Stamp) -> bool {
+    now.slept_since(since) && !planted(Fault::StampsAfterSleep)
 }
 
 /// At least the true time between two stamps of one machine.

@@ -4,7 +4,7 @@
 //! before the cell that it released was made, and a reply cell came before any question with a later number was.
 
 use alibi_base::Stamp;
-use alibi_proof::{LONGEST_PAIR_US, MOST_RELAYS, StageTimes, Timing, Timings};
+use alibi_proof::{MOST_RELAYS, StageTimes, Timing, Timings};
 
 use super::{Flaw, planted};
 use crate::frame::Held;
@@ -59,18 +59,20 @@ impl Pairs {
         for (stage_us, (near, far)) in stages_us[1..].iter_mut().zip(landmarks().zip(turns().skip(1))) {
             *stage_us = later_stage_us(near, far).ok_or(Flaw::Impossible)?;
         }
+        let came = planted::arrival(cell.now, sent);
+        let up_to = |turn: Option<Turn>| own_stage_us(came, sent, turn?);
         if let Some(cue_us) = cue_us {
             let at_endpoint_us = (cell.left_us as u32).wrapping_sub(held.hold_us);
             let arrived_us = held.stamps.first().map_or(at_endpoint_us, |stamp| u32::from_be_bytes(*stamp));
-            stages_us[0] = echo_us(cue_us as u32, arrived_us).ok_or(Flaw::Impossible)?;
+            let echo_us = echo_us(cue_us as u32, arrived_us).ok_or(Flaw::Impossible)?;
+            stages_us[0] = planted::request_echo(echo_us, || up_to(turns().next()));
         } else {
-            if cell.now.slept_since(sent) {
+            if came.slept_since(sent) {
                 return Err(Flaw::Slept);
             }
-            if elapsed_us(cell.now, sent) > LONGEST_PAIR_US {
+            if elapsed_us(came, sent) > planted::longest_pair_us() {
                 return Err(Flaw::Overlong);
             }
-            let up_to = |turn: Option<Turn>| own_stage_us(cell.now, sent, turn?);
             (stages_us[0], rtt_us) = up_to(turns().next()).zip(up_to(turns().last())).ok_or(Flaw::Impossible)?;
         }
         let stages_us = planted::weaken(stages_us, &mut self.stages_us, held.hold_us);
@@ -82,7 +84,7 @@ impl Pairs {
     /// Under `echo`, begins the first stage's pair of a cell that has just come. No `question` of that number is made yet.
     pub fn await_echo(&mut self, cell: Arrival, question: u32) {
         let left_us = cell.stamps.first().map_or(cell.left_us as u32, |stamp| u32::from_be_bytes(*stamp));
-        self.unechoed.push(Unechoed { question, left_us });
+        self.unechoed.push(Unechoed { question: planted::first_question(question), left_us });
     }
 
     /// The first question whose arrival would end a pair.
@@ -95,7 +97,8 @@ impl Pairs {
         let mut ended = 0;
         for cell in &self.unechoed {
             let Some(arrived) = answer.arrivals.iter().find(|arrived| arrived.number >= cell.question) else { break };
-            self.stages_us[0] = self.stages_us[0].max(echo_us(cell.left_us, arrived.at_us).ok_or(Flaw::Impossible)?);
+            let echo_us = planted::reply_echo(echo_us(cell.left_us, arrived.at_us)).ok_or(Flaw::Impossible)?;
+            self.stages_us[0] = self.stages_us[0].max(echo_us);
             ended += 1;
         }
         if self.unechoed.drain(..ended).count() == 0 {
@@ -105,7 +108,7 @@ impl Pairs {
         let first_cue_us = self.sent.iter().filter_map(|cell| cell.cue_us).min().ok_or(Flaw::Impossible)?;
         let span_us = answer.left_us.checked_sub(first_cue_us).ok_or(Flaw::Impossible)?;
         let span_us = u32::try_from(span_us).ok().and_then(|span_us| echo_us(0, span_us));
-        if span_us.is_some_and(|span_us| span_us <= LONGEST_PAIR_US) { Ok(()) } else { Err(Flaw::Overlong) }
+        if span_us.is_some_and(|span_us| span_us <= planted::longest_pair_us()) { Ok(()) } else { Err(Flaw::Overlong) }
     }
 
     /// A flawed round trip asks no more questions.

@@ -21,7 +21,7 @@ use crate::packet::{Cell, Kind, get, parse_header};
 use crate::shape::Shape;
 use crate::stamping::Checker;
 use crate::survey::{self, Load};
-use crate::timing::raw_us;
+use crate::timing::{has_slept, raw_us};
 use crate::watch::LastLink;
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, SendError, keys,
@@ -149,10 +149,10 @@ impl<T> Endpoint<T> {
         (self.in_place, self.rise_us) = (in_place, rise_us);
     }
 
-    /// Looks whether the machine has been suspended since the first call. If so it forgets every circuit, and serves no more:
-    /// its raw clock stood still, and it may have woken elsewhere. Only a new table, with a new circuit key, can go on.
+    /// If the machine [has slept](has_slept) since the first call, it forgets every circuit and serves no more. Only a new
+    /// table, with a new circuit key, can go on.
     pub fn see_time(&mut self, now: Stamp) {
-        if now.slept_since(*self.started.get_or_insert(now)) && !std::mem::replace(&mut self.has_slept, true) {
+        if has_slept(now, *self.started.get_or_insert(now)) && !std::mem::replace(&mut self.has_slept, true) {
             let mut handles = Vec::from_iter(self.entries.keys().copied());
             handles.sort_unstable();
             self.events.retain(|event| matches!(event, Event::Closed { .. }));
