@@ -151,7 +151,6 @@ impl Counts {
         self.circuits.shrink_to_fit();
     }
 
-
     fn unpack(&mut self, name: RelayId) {
         if let Ok(place) = self.packed.binary_search_by_key(&name, |packed| packed.name) {
             self.circuits.insert(name, Count::unpack(self.packed.remove(place), self.packed_rose));
@@ -190,7 +189,8 @@ impl Counts {
     pub fn carrying(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<Carrying> {
         // Round trips whose times are overdue are likely to be counted, and a relay that withholds them must gain nothing.
         let (relays, overdue) = (course.context().relays(), wire.untimed().filter(|&it| it + wire.timeout() <= now));
-        let is_allowed = !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
+        let is_allowed =
+            !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
         is_allowed.then_some(Carrying(course.link))
     }
 
@@ -209,7 +209,6 @@ impl Counts {
     fn most_parts(&self) -> u64 {
         u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE
     }
-
 
     /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
     pub(crate) fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
@@ -277,7 +276,6 @@ impl Counts {
         count.rounded_up &= count.parts > 0;
         self.any_faded |= credit > 0;
     }
-
 }
 
 #[cfg(test)]
@@ -291,31 +289,31 @@ mod tests {
     fn packed_counts_stop_each_circuit_at_the_same_round_trip() {
         let (mut random, mut now) = (StdRng::seed_from_u64(901), Stamp::default());
         let [mut packing, mut plain] = [(); 2].map(|()| Counts::new(None, None));
-    let keys = Vec::from_iter((0..14).map(|_| PublicKey(random.random())));
-    let mut stopped = 0;
-    for _ in 0..2500 {
-        now = now + Duration::from_secs(random.random_range(1..20));
-        let mut relays = [0..4, 4..9, 9..14].map(|some| keys[random.random_range(some)]);
-        relays.rotate_left(usize::from(random.random_bool(0.02)));
-        let draw = random.random_range(0..100);
-        if plain.has_stopped(&relays) {
-            continue;
-        }
-        for counts in [&mut packing, &mut plain] {
-            match draw {
-                0..2 => counts.overruled(&relays, Reason::TimedOut, 2, now),
-                2..14 => {
-                    let counted = counts.unproved(&relays, Reason::TimedOut, 2, now);
-                    counts.ended(&relays, counted, 2, now);
-                }
-                _ => counts.proved(&relays, 2, now),
+        let keys = Vec::from_iter((0..14).map(|_| PublicKey(random.random())));
+        let mut stopped = 0;
+        for _ in 0..2500 {
+            now = now + Duration::from_secs(random.random_range(1..20));
+            let mut relays = [0..4, 4..9, 9..14].map(|some| keys[random.random_range(some)]);
+            relays.rotate_left(usize::from(random.random_bool(0.02)));
+            let draw = random.random_range(0..100);
+            if plain.has_stopped(&relays) {
+                continue;
             }
+            for counts in [&mut packing, &mut plain] {
+                match draw {
+                    0..2 => counts.overruled(&relays, Reason::TimedOut, 2, now),
+                    2..14 => {
+                        let counted = counts.unproved(&relays, Reason::TimedOut, 2, now);
+                        counts.ended(&relays, counted, 2, now);
+                    }
+                    _ => counts.proved(&relays, 2, now),
+                }
+            }
+            packing.give_back_room(now);
+            assert_eq!(packing.has_stopped(&relays), plain.has_stopped(&relays));
+            stopped += u32::from(plain.has_stopped(&relays));
         }
-        packing.give_back_room(now);
-        assert_eq!(packing.has_stopped(&relays), plain.has_stopped(&relays));
-        stopped += u32::from(plain.has_stopped(&relays));
+        assert!(packing.has_faded() && stopped > 20);
+        assert!(packing.circuits.len() < 10 && plain.circuits.len() > 30);
     }
-    assert!(packing.has_faded() && stopped > 20);
-    assert!(packing.circuits.len() < 10 && plain.circuits.len() > 30);
-}
 }

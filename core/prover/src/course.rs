@@ -69,7 +69,8 @@ impl Course {
         }
 
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
-        let mut route = Route { timing, tolerant, expected_rtt, brisk, ..Route::new(Vec::from_iter(nodes.iter().map(hop))) };
+        let mut route =
+            Route { timing, tolerant, expected_rtt, brisk, ..Route::new(Vec::from_iter(nodes.iter().map(hop))) };
         // Only a volunteer can be an entry.
         route.hops[0].address = nodes[0].as_entry(ipv6_only).ok_or(Reason::PastLimits)?.address;
         route.stamping.iter_mut().zip(relays).for_each(|(stamps, relay)| *stamps = relay.is_anchor());

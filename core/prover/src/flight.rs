@@ -78,11 +78,13 @@ impl InFlight {
         let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), |(reason, _)| Err(reason)));
         let timed = outcome.as_ref().ok().map(|(timings, left_us)| (timings, *left_us));
         let lease_age_ms = leases.age_ms(&self.under, course, timed, now);
-        let verdict = outcome.map_or_else(Verdict::Unproved, |(timings, _)| course.terms().judge(&timings, lease_age_ms));
+        let verdict =
+            outcome.map_or_else(Verdict::Unproved, |(timings, _)| course.terms().judge(&timings, lease_age_ms));
 
         let relays = course.context().relays();
         if let Verdict::Unproved(reason) = verdict {
-            let counted = self.spoiled.map_or_else(|| counts.unproved(relays, reason, cells, now), |(_, counted)| counted);
+            let counted =
+                self.spoiled.map_or_else(|| counts.unproved(relays, reason, cells, now), |(_, counted)| counted);
             counts.ended(relays, counted, cells, now);
         } else {
             counts.proved(relays, cells, self.replied.unwrap_or(now));

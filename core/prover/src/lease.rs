@@ -176,7 +176,13 @@ impl Leases {
 
     /// The age of the youngest lease on the snapshot under which a round trip left, as it ended. `timed` are its times,
     /// and the endpoint's clock as its reply left. Without them it is Unproved whatever its age, and her clock tells that.
-    pub(crate) fn age_ms(&self, under: &FreshLease, course: &Course, timed: Option<(&Timings, u64)>, now: Stamp) -> u32 {
+    pub(crate) fn age_ms(
+        &self,
+        under: &FreshLease,
+        course: &Course,
+        timed: Option<(&Timings, u64)>,
+        now: Stamp,
+    ) -> u32 {
         let age_ms = |read: &Read| match timed.filter(|_| !planted(Fault::LeaseOnHerClock)) {
             Some((timings, left_us)) => read.begun.age_ms(&course.process().0, left_us, timings),
             None => read.own_age(now).as_micros().div_ceil(1000).try_into().ok(),

@@ -134,7 +134,6 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> a
     }
 }
 
-
 /// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
 fn fate(failure: &Failure) -> (&'static str, &'static str) {
     match failure {

@@ -69,8 +69,7 @@ impl Defaults {
 
 pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     // An invitation works once, so everything else is checked before it is spent.
-    let (settings, place) =
-        (asked.defaults.given(&Settings::default())?, asked.at.as_deref().map(locate).transpose()?);
+    let (settings, place) = (asked.defaults.given(&Settings::default())?, asked.at.as_deref().map(locate).transpose()?);
     let mut text = asked.invitation;
     if text == "-" {
         text.clear();
