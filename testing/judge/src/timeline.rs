@@ -79,14 +79,21 @@ impl Timeline {
             Move { relay, to } | Displace { node: Relay(relay), to, .. } => {
                 change(relay, &|state| (state.running, state.place) = (true, to));
             }
-            Sneak { relay, to } => change(relay, &|state| state.place = to),
+            Sneak { relay, to } | Sleep { node: Relay(relay), to: Some(to), .. } => {
+                change(relay, &|state| state.place = to)
+            }
             Delay { node: Relay(relay), ms } => change(relay, &|state| state.added_delay_us = ms * 1e3),
             Pause(Relay(relay)) => change(relay, &|state| state.paused = true),
             Resume(Relay(relay)) => change(relay, &|state| state.paused = false),
             Cut { node: Relay(relay), from: None, .. } => change(relay, &|state| state.cut_off = true),
             Heal { node: Relay(relay), from: None } => change(relay, &|state| state.cut_off = false),
-            Displace { node: Node::Endpoint(index), to, .. } => self.endpoints[index].change(at_s, |place| *place = to),
-            Travel { client, to } => self.clients[client].change(at_s, |place| *place = to),
+            Displace { node: Node::Endpoint(index), to, .. }
+            | Sleep { node: Node::Endpoint(index), to: Some(to), .. } => {
+                self.endpoints[index].change(at_s, |place| *place = to)
+            }
+            Travel { client, to } | Sleep { node: Node::Client(client), to: Some(to), .. } => {
+                self.clients[client].change(at_s, |place| *place = to)
+            }
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! The ceiling's pruned search against trying every ordered triple, straight from the definition.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_atlas::Outline;
@@ -31,15 +32,16 @@ fn any_proves_to(world: &World, client: &Client, endpoint: Place, staged: bool) 
         .filter(|_| client.policy.never_twice)
         .map(|country| (gap_m(country, client.place), gap_m(country, endpoint)))
         .collect();
-    let mut legs = HashMap::new();
+    let extra_m = |country, a, b| match gap_m(country, a).min(gap_m(country, b)) > 0.0 {
+        true => Outline::of(country).rough_extra_m(a, b, BUFFER_M, 2_000.0),
+        false => 0.0,
+    };
+    let (mut legs, mut bounds_m) = (HashMap::new(), HashMap::new());
     // A leg's RTT, its length, and what a detour adds to it.
     let mut leg = |a: Place, b: Place| {
         *legs.entry((a, b)).or_insert_with(|| {
             let rtt_us = [links.plain(a, b), links.plain(b, a)].iter().map(|way| way.delay_us + way.jitter_us).sum();
-            let extra_m = |country| match gap_m(country, a).min(gap_m(country, b)) > 0.0 {
-                true => Outline::of(country).rough_extra_m(a, b, BUFFER_M, 2_000.0),
-                false => 0.0,
-            };
+            let extra_m = |country| extra_m(country, a, b);
             [rtt_us, a.distance_m(b), client.policy.never.iter().map(extra_m).fold(f64::INFINITY, f64::min)]
         })
     };
@@ -51,31 +53,40 @@ fn any_proves_to(world: &World, client: &Client, endpoint: Place, staged: bool) 
         let [first_us, middle_us, last_us] = [a, b, c].map(|relay| relays[relay].added_delay_ms * 1e3);
         let last_mile_us = 2e3 * (client.last_mile.delay_ms + client.last_mile.jitter_ms);
         let (entry_us, exit_us) = (legs[0][0] + last_mile_us + first_us, legs[3][0] + last_us);
-        let doorbell_us = |leg_us| if client.policy.never_twice { leg_us } else { 0.0 };
+        // The yardstick's never-twice takes one more exchange on each outer leg.
+        let outer_us = |leg_us| if client.policy.never_twice && !staged { 2.0 * leg_us } else { leg_us };
         let times_us = [
-            entry_us + doorbell_us(entry_us),
+            outer_us(entry_us),
             legs[1][0] + first_us + middle_us,
             legs[2][0] + middle_us + last_us,
-            exit_us + doorbell_us(exit_us),
+            outer_us(exit_us),
         ];
-        let relay = |at: usize| [None, Some(a), Some(b), Some(c), None][at];
-        let is_waypoint = |at: &usize| !staged || relay(*at).is_none_or(|relay| relays[relay].landmark);
-        let ends_stage = |at| relay(at).is_none_or(|relay| staged && world.is_steady(Node::Relay(relay)));
-        let (mut from, mut time_us, mut straight_m, mut extra_m, mut once) = (0, 0.0, 0.0, f64::INFINITY, true);
-        for to in (1..5).filter(is_waypoint) {
-            let [_, length_m, more_m] = leg(places[from], places[to]);
-            time_us += times_us[from..to].iter().sum::<f64>();
-            (from, straight_m, extra_m) = (to, straight_m + length_m, extra_m.min(more_m));
-            if ends_stage(to) {
-                once &= time_us * REACH_M_PER_US < 2.0 * straight_m + extra_m;
-                (time_us, straight_m, extra_m) = (0.0, 0.0, f64::INFINITY);
-            }
+        let reach_m = |legs: Range<usize>| times_us[legs].iter().sum::<f64>() * REACH_M_PER_US;
+        if !staged {
+            let bound_m = legs.iter().map(|leg| 2.0 * leg[1]).sum::<f64>()
+                + legs.iter().map(|leg| leg[2]).fold(f64::INFINITY, f64::min);
+            let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
+            let twice = gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1));
+            return a != b && b != c && a != c && reach_m(0..4) < bound_m && twice;
         }
-        let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
-        (if staged { !relays[a].landmark } else { a != b && b != c && a != c })
-            && once
-            && (!client.policy.never_twice
-                || gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1)))
+        let is_landmark = |relay: usize| relays[relay].landmark;
+        if is_landmark(a) || [b, c].into_iter().any(|it| is_landmark(it) && !world.is_steady(Node::Relay(it))) {
+            return false;
+        }
+        let anchors =
+            Vec::from_iter([(2, b), (3, c)].into_iter().filter(|it| is_landmark(it.1)).map(|it| it.0).chain([4]));
+        let mut excludes = |stage: usize, country: Country| {
+            let (from, to) = (stage.checked_sub(1).map(|before| anchors[before]), anchors[stage]);
+            let ends = (from.map(|from| places[from]), places[to]);
+            let bound_m = bounds_m.entry((ends, country)).or_insert_with(|| match ends {
+                (None, first) => 2.0 * gap_m(country, first) - 10_000.0,
+                (Some(near), far) => 2.0 * near.distance_m(far) + extra_m(country, near, far),
+            });
+            reach_m(from.unwrap_or(0)..to) < *bound_m
+        };
+        let last = anchors.len() - 1;
+        client.policy.never.iter().all(|country| (0..=last).all(|stage| excludes(stage, country)))
+            && (!client.policy.never_twice || Country::all().all(|it| excludes(0, it) || excludes(last, it)))
     })
 }
 
@@ -102,7 +113,7 @@ fn only_relays_that_are_live_at_the_time_count() {
     let mut world = generate("demo", &Options::default()).unwrap();
     let santiago = world.relays.iter().position(|relay| relay.name == "lm-santiago").unwrap();
     world.events.push(Event { at_s: 5.0, action: Action::Leave { relay: santiago } });
-    assert_eq!((report(&world, 4_000_000).provable, report(&world, 6_000_000).provable), (4, 3));
+    assert_eq!((report(&world, 4_000_000).provable, report(&world, 6_000_000).provable), (5, 4));
 }
 
 #[test]
@@ -127,7 +138,7 @@ fn landmarks_do_not_dilute_the_hostile_share_that_is_predicted() {
     for (client, row) in world.clients.iter().enumerate().take(40) {
         let exit = if client % 4 == 0 { landmark } else { volunteer + 2 };
         let id = TripId { session: client as u128, seq: 0 };
-        let sent = Some(Sent { id, relays: [volunteer, volunteer + 1, exit], ..Sent::default() });
+        let sent = Some(Sent { id, relays: vec![volunteer, volunteer + 1, exit], ..Sent::default() });
         judge.offer(&[Trip { sent, ..Trip::offered(client, row.policy, 0) }]);
     }
     let report = Report::new(&world, &judge.finish(), Costs::default()).unwrap();

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use alibi_judge::{Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Trip, TripId};
+use alibi_judge::{Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Timing, Trip, TripId};
 use alibi_world::{Action, Client, Endpoint, Event, Node, Place, Policy, Relay, Which, World};
 
 const LISBON: Place = Place::new(38.72, -9.14);
 const MADRID: Place = Place::new(40.42, -3.70);
+const SEVILLE: Place = Place::new(37.39, -5.99);
 const PARIS: Place = Place::new(48.86, 2.35);
 const MOSCOW: Place = Place::new(55.75, 37.62);
 const SECOND: i64 = 1_000_000;
@@ -16,12 +17,13 @@ fn policy() -> Policy {
 }
 
 fn world() -> Arc<World> {
-    let relays = [Relay::new("a".into(), LISBON), Relay::landmark("b".into(), MADRID), Relay::new("c".into(), PARIS)];
+    let relays =
+        [Relay::new("a".into(), MADRID), Relay::landmark("b".into(), LISBON), Relay::landmark("c".into(), PARIS)];
     let count = |client: Client| Client { max_unproved: (client.name == "two").then_some(3), ..client };
     Arc::new(World {
         relays: relays.into(),
         endpoints: vec![Endpoint { name: "paris".into(), place: PARIS, service_ms: 0.0 }],
-        clients: ["<b>one", "two"].map(|name| Client::new(name.into(), LISBON, 0, policy())).map(count).into(),
+        clients: ["<b>one", "two"].map(|name| Client::new(name.into(), MADRID, 0, policy())).map(count).into(),
         ..World::default()
     })
 }
@@ -38,7 +40,8 @@ struct Record {
     copies: usize,
     snapshot: Option<u64>,
     age_ms: u32,
-    rtts_us: [Option<u32>; 3],
+    timing: Timing,
+    rtt_us: Option<u32>,
     stages_us: Vec<u32>,
 }
 
@@ -53,22 +56,20 @@ fn honest(second: i64) -> Record {
         sent: Sent {
             id: TripId { session: 1, seq: second as u64 },
             shard: 0,
-            relays: [0, 1, 2],
+            relays: vec![0, 1, 2],
             endpoint: Some(0),
             snapshot: 5,
             sent_us: at_us,
             last_payload_us: at_us,
-            replied_us: Some(at_us + 18_000),
-            saved_us: Some(at_us + 118_000),
-            injected_us: 17_000,
-            legs: [[LISBON; 2], [LISBON, MADRID], [MADRID, PARIS], [PARIS; 2]].map(|route| vec![route.into()]),
+            replied_us: Some(at_us + 21_000),
+            saved_us: Some(at_us + 121_000),
+            injected_us: 20_000,
+            legs: [[MADRID; 2], [MADRID, LISBON], [LISBON, PARIS], [PARIS; 2]].map(|route| vec![route.into()]).into(),
             cells: 2,
             ..Sent::default()
         },
         terms: Terms {
-            client: disc(LISBON),
-            landmarks: [None, Some(disc(MADRID)), None],
-            steady: [false; 3],
+            landmarks: vec![None, Some(disc(LISBON)), Some(disc(PARIS))],
             endpoint: disc(PARIS),
             policy: policy(),
             alliances: Vec::new(),
@@ -79,8 +80,9 @@ fn honest(second: i64) -> Record {
         copies: 1,
         snapshot: None,
         age_ms: 1_000,
-        rtts_us: [Some(18_000), Some(600), Some(600)],
-        stages_us: Vec::new(),
+        timing: Timing::Own,
+        rtt_us: Some(21_000),
+        stages_us: vec![5_400, 15_000, 600],
     }
 }
 
@@ -102,19 +104,9 @@ fn trip(record: &Record) -> Trip {
 }
 
 fn receipt(record: &Record) -> Receipt<'_> {
-    let Record { proved, age_ms, rtts_us: [rtt_us, entry_rtt_us, exit_rtt_us], ref terms, ref sent, .. } = *record;
+    let Record { proved, age_ms, timing, rtt_us, ref terms, ref sent, .. } = *record;
     let snapshot = record.snapshot.unwrap_or(sent.snapshot);
-    Receipt {
-        id: sent.id,
-        proved,
-        terms,
-        snapshot,
-        age_ms,
-        rtt_us,
-        stage_rtt_us: &record.stages_us,
-        entry_rtt_us,
-        exit_rtt_us,
-    }
+    Receipt { id: sent.id, proved, terms, snapshot, age_ms, rtt_us, stage_rtt_us: &record.stages_us, timing }
 }
 
 fn judge(events: &[(i64, Action)], records: &[Record]) -> Summary {
@@ -140,32 +132,46 @@ fn expect(events: &[(i64, Action)], records: &[Record], faults: &[Fault]) -> Rep
     report
 }
 
+/// The same without never-twice, which would object to a slow first stage sooner.
+fn never_once(edit: impl FnOnce(&mut Record)) -> Record {
+    let mut record = edited(0, edit);
+    (record.asked.never_twice, record.terms.policy.never_twice) = (false, false);
+    record
+}
+
 #[test]
 fn each_false_receipt_is_caught() {
-    let cases: [(Fault, Edit); 14] = [
-        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, MOSCOW, MADRID])),
+    let cases: [(Fault, Edit); 16] = [
+        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, MOSCOW, LISBON])),
         // By Tokyo and back, with no point in Russia.
-        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, Place::new(35.7, 139.7), MADRID])),
-        (Fault::CarriedTwice, |r| r.sent.legs[0].push(vec![LISBON, Place::new(45.0, 1.0), LISBON])),
+        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, Place::new(35.7, 139.7), LISBON])),
+        // She herself is there.
+        (Fault::CrossedForbidden, |r| r.sent.legs[0].push(vec![MOSCOW, MADRID])),
+        (Fault::CarriedTwice, |r| r.sent.legs[0].push(vec![MADRID, Place::new(45.0, 1.0), MADRID])),
         (Fault::WeakConstants, |r| r.terms.margin_ppm = 19_999),
         (Fault::WeakConstants, |r| r.terms.speed_m_per_s = 199_861_639),
-        // The bound is 27.2 ms, and would be 39.6 ms with the detour counted twice.
-        (Fault::NeverOnceFails, |r| r.rtts_us[0] = Some(28_000)),
-        (Fault::NeverTwiceFails, |r| r.rtts_us[1] = Some(9_000)),
-        (Fault::NeverTwiceFails, |r| r.rtts_us[2] = None),
+        // The bound is 26.7 ms, and would be 39.6 ms with the detour counted twice.
+        (Fault::NeverOnceFails, |r| r.stages_us[1] = 28_000),
+        // The first stage reaches France, or the last one Spain.
+        (Fault::NeverTwiceFails, |r| r.stages_us[0] = 9_000),
+        (Fault::NeverTwiceFails, |r| r.stages_us[2] = 9_000),
+        (Fault::StagesMismatch, |r| r.stages_us.truncate(2)),
+        (Fault::StagesMismatch, |r| r.rtt_us = None),
         (Fault::NamesLess, |r| r.terms.policy.never_twice = false),
         (Fault::NamesLess, |r| r.terms.policy.never = "CN".parse().unwrap()),
         (Fault::OtherSnapshot, |r| r.snapshot = Some(6)),
-        (Fault::WaypointElsewhere, |r| r.sent.legs[1].push(vec![LISBON, PARIS])),
-        (Fault::FalseLandmark, |r| r.terms.landmarks[2] = Some(r.terms.endpoint)),
+        (Fault::AnchorElsewhere, |r| r.sent.legs[1].push(vec![MADRID; 2])),
         (Fault::LeaseTooOld, |r| r.age_ms = 30_001),
     ];
-    expect(&[], &[honest(0), edited(1, |r| r.rtts_us[0] = Some(26_500))], &[]);
+    expect(&[], &[honest(0), edited(1, |r| r.stages_us[1] = 26_000)], &[]);
     for (fault, edit) in cases {
         assert_eq!(expect(&[], &[honest(0), edited(1, edit)], &[fault]).whole_run.false_proofs, 1);
     }
-    let allied = edited(0, |r| r.terms.alliances = vec!["PT FR".parse().unwrap()]);
+    let allied = edited(0, |r| r.terms.alliances = vec!["ES FR".parse().unwrap()]);
     expect(&[], &[allied], &[Fault::CarriedTwice, Fault::NeverTwiceFails]);
+    let entry = Disc { centre: MADRID, radius_m: 0 };
+    let claimed = never_once(|r| (r.terms.landmarks[0], r.stages_us) = (Some(entry), vec![100, 5_400, 15_000, 600]));
+    expect(&[], &[claimed], &[Fault::Misshapen, Fault::FalseLandmark]);
 
     let mut judge = Judge::new(world());
     judge.receipt(&receipt(&honest(0)));
@@ -173,49 +179,72 @@ fn each_false_receipt_is_caught() {
 }
 
 #[test]
-fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
-    let staged = |stages_us: &[u32]| {
-        edited(0, |r| (r.terms.steady[1], r.stages_us, r.rtts_us[0]) = (true, stages_us.into(), Some(60_000)))
-    };
-    // The stages may take about 27 and 22.4 ms, where the whole circuit had 27.2.
-    expect(&[], &[staged(&[25_000, 22_000])], &[]);
-    expect(&[], &[staged(&[6_000, 23_000])], &[Fault::NeverOnceFails]);
-    expect(&[], &[staged(&[29_000, 11_000])], &[Fault::NeverOnceFails]);
-    expect(&[], &[staged(&[])], &[Fault::NeverOnceFails]);
-    expect(&[], &[staged(&[6_000])], &[Fault::StagesMismatch]);
-    expect(&[], &[staged(&[4_000, 22_000])], &[Fault::FasterThanFibre]);
+fn each_stage_answers_for_itself() {
+    let staged = |stages_us: &[u32]| never_once(|r| (r.stages_us, r.rtt_us) = (stages_us.into(), Some(60_000)));
+    // The stages may take about 26.6, 26.7 and 12.7 ms.
+    expect(&[], &[staged(&[26_000, 26_000, 12_000])], &[]);
+    expect(&[], &[staged(&[27_500, 15_000, 600])], &[Fault::NeverOnceFails]);
+    expect(&[], &[staged(&[5_400, 15_000, 13_500])], &[Fault::NeverOnceFails]);
+    expect(&[], &[staged(&[])], &[Fault::StagesMismatch]);
+    expect(&[], &[staged(&[4_000, 22_000, 600])], &[Fault::FasterThanFibre]);
     // One cell went by Seville, which takes the first stage from 5 ms to 6.
     for (first_us, faults) in [(5_500, &[Fault::FasterThanFibre][..]), (6_100, &[])] {
-        let mut record = staged(&[first_us, 12_000]);
-        record.sent.legs[1].push(vec![LISBON, Place::new(37.39, -5.99), MADRID]);
+        let mut record = staged(&[first_us, 15_000, 600]);
+        record.sent.legs[1].push(vec![MADRID, SEVILLE, LISBON]);
         expect(&[], &[record], faults);
     }
-    expect(&[], &[edited(0, |r| r.stages_us = vec![17_000, 11_000])], &[Fault::StagesMismatch]);
-
-    let mut unsteady = World::clone(&world());
-    unsteady.settings.infrastructure.steady_share = 0.0;
-    let (mut judge, record) = (Judge::new(unsteady.into()), staged(&[6_000, 11_000]));
-    judge.offer(&[trip(&record)]);
-    judge.receipt(&receipt(&record));
-    assert_eq!(judge.finish().found(Fault::FalselySteady), 1);
 }
 
-/// All the payload goes by Seville, which takes 8.8 ms each way where the straight way takes 7.3.
 #[test]
-fn only_a_stop_of_her_clocks_in_flight_lets_a_payload_cells_partner_go_straight() {
-    let long = [(0.005, 3.0, 16_500, 0), (0.005, 3.0, 15_800, 1), (0.5, 3.0, 16_500, 1), (0.5, 3.0, 18_000, 0)];
-    // A stop excuses its own length and no more, and only so much of that as lay between sending and reply.
-    let short = [(0.005, 0.002, 16_500, 1), (0.005, 0.5, 16_900, 1), (0.005, 0.5, 17_300, 0)];
-    let partly = [(-0.0025, 3.0, 16_900, 1), (0.0175, 3.0, 16_900, 1), (0.0175, 3.0, 17_300, 0)];
-    for (stop_s, stop_ms, rtt_us, found) in long.into_iter().chain(short).chain(partly) {
-        let mut record = edited(0, |r| r.rtts_us[0] = Some(rtt_us));
-        record.sent.legs[1] = vec![vec![LISBON, Place::new(37.39, -5.99), MADRID]];
-        let stop = Action::Clock { node: Node::Client(0), step_ms: 0.0, slew_ppm: 0.0, stop_ms };
-        let events = vec![Event { at_s: stop_s, action: stop }];
-        let mut judge = Judge::new(World { events, ..World::clone(&world()) }.into());
+fn the_first_stage_gives_up_its_anchors_radius_and_her_travel_to_the_microsecond() {
+    let gap_m = alibi_atlas::Outline::of("RU".parse().unwrap()).gap_m(LISBON);
+    let limit_us = ((2.0 * (gap_m - 1_000.0) - 10_000.0) / (206.856_797 * 1.02)) as u32;
+    expect(&[], &[never_once(|r| r.stages_us[0] = limit_us - 1)], &[]);
+    expect(&[], &[never_once(|r| r.stages_us[0] = limit_us + 2)], &[Fault::NeverOnceFails]);
+}
+
+#[test]
+fn a_circuit_has_three_to_six_relays() {
+    let with_more = |count| {
+        never_once(|r| {
+            for _ in 0..count {
+                r.sent.relays.insert(0, 0);
+                r.sent.legs.insert(0, vec![vec![MADRID; 2]]);
+                r.terms.landmarks.insert(0, None);
+            }
+        })
+    };
+    expect(&[], &[with_more(3)], &[]);
+    expect(&[], &[with_more(4)], &[Fault::Misshapen]);
+    let mut detoured = with_more(3);
+    detoured.sent.legs[6].push(vec![PARIS, MOSCOW, PARIS]);
+    expect(&[], &[detoured], &[Fault::CrossedForbidden]);
+}
+
+#[test]
+fn no_receipt_may_rest_on_a_clock_that_is_not_steady() {
+    let found = |world: World, record: Record, fault| {
+        let mut judge = Judge::new(world.into());
         judge.offer(&[trip(&record)]);
         judge.receipt(&receipt(&record));
-        assert_eq!(judge.finish().found(Fault::FasterThanFibre), found, "{stop_s} {stop_ms} {rtt_us}");
+        judge.finish().found(fault)
+    };
+    let mut world = World::clone(&world());
+    world.clients[0].is_virtual = true;
+    assert_eq!(found(world.clone(), honest(0), Fault::UnsteadyClient), 1);
+    assert_eq!(found(world.clone(), edited(0, |r| r.timing = Timing::Echo), Fault::UnsteadyClient), 0);
+    world.settings.infrastructure.steady_share = 0.0;
+    assert_eq!(found(world, unproved(0), Fault::UnsteadyAnchor), 1);
+}
+
+/// All the payload goes by Seville, which takes 3.5 ms each way where the straight way takes 2.5.
+#[test]
+fn only_in_an_echo_may_every_payload_cells_partner_go_straight() {
+    let cases = [(Timing::Own, 6_500, 1), (Timing::Own, 7_100, 0), (Timing::Echo, 6_100, 0), (Timing::Echo, 5_900, 1)];
+    for (timing, first_us, found) in cases {
+        let mut record = never_once(|r| (r.timing, r.stages_us[0], r.rtt_us) = (timing, first_us, Some(30_000)));
+        record.sent.legs[1] = vec![vec![MADRID, SEVILLE, LISBON]];
+        assert_eq!(judge(&[], &[record]).found(Fault::FasterThanFibre), found, "{timing:?} {first_us}");
     }
 }
 
@@ -235,7 +264,7 @@ fn lost_receipts_wrong_replies_and_impossible_records_are_caught() {
         (Fault::ToldBeforeSaved, |r| r.sent.saved_us = None),
         (Fault::WrongReply, |r| r.sent.reply_wrong = true),
         (Fault::RoutesMissing, |r| r.sent.legs[3].clear()),
-        (Fault::FasterThanFibre, |r| r.rtts_us[0] = Some(15_000)),
+        (Fault::FasterThanFibre, |r| r.rtt_us = Some(19_000)),
     ];
     for (fault, edit) in cases {
         let report = expect(&[], &[honest(0), edited(100, edit)], &[fault]);
@@ -297,7 +326,7 @@ fn a_count_fades_only_for_a_default_never_once_session_with_two_recent_stops() {
         let stop = |circuit: usize| {
             (0..4).map(move |n| {
                 let record = unproved(4 * circuit as i64 + n);
-                Record { sent: Sent { relays: [[2, 1, 0], [0, 2, 1]][circuit], ..record.sent }, ..record }
+                Record { sent: Sent { relays: [[2, 1, 0], [0, 2, 1]][circuit].into(), ..record.sent }, ..record }
             })
         };
         let last_s = from_s + 3 + proved;
@@ -351,12 +380,12 @@ fn a_fault_answers_only_for_the_clients_who_used_what_it_struck() {
     }
     let faults = Report::new(&world, &judge.finish(), Costs::default()).unwrap().waits.faults;
     assert_eq!((faults.len(), &*faults[0].struck, faults[0].clients, faults[0].offered), (1, "c", 1, 1));
-    assert!((1_118.0..1_130.0).contains(&faults[0].offer_to_saved_p999_ms.unwrap()));
+    assert!((1_121.0..1_133.0).contains(&faults[0].offer_to_saved_p999_ms.unwrap()));
 }
 
 #[test]
 fn two_hosts_add_up_to_one_judge() {
-    let other = |second| edited(second, |r| (r.client, r.sent.id.session, r.sent.relays) = (1, 2, [2, 1, 0]));
+    let other = |second| edited(second, |r| (r.client, r.sent.id.session, r.sent.relays) = (1, 2, vec![2, 1, 0]));
     let hosts =
         [vec![honest(0), unproved(1), honest(119), honest(120)], vec![other(30), Record { copies: 0, ..other(31) }]];
     let mut merged = judge(&[], &hosts[0]);
@@ -367,7 +396,7 @@ fn two_hosts_add_up_to_one_judge() {
     assert_eq!((report.offered, report.proved_saved, report.unproved, report.provable), (5, 4, 1, 5));
     assert_eq!((report.lost_receipts, report.unproved_bytes, report.worst_10s_share), (1, 800, Some(0.0)));
     assert_eq!((report.reply_overhead_p99_ms, report.saved_p99_ms), (Some(1.0), Some(100.352)));
-    assert_eq!(report.longest_saving_gap_ms, Some(88_098.0));
+    assert_eq!(report.longest_saving_gap_ms, Some(88_091.0));
 
     let folder = tempfile::tempdir().unwrap();
     report.write(folder.path()).unwrap();
@@ -381,8 +410,8 @@ fn a_history_line_has_the_fixed_fields() {
     trip(&honest(1)).write_history(&world(), |id| (format!("s-{}", id.seq), "s".into()), &mut line).unwrap();
     let line: serde_json::Value = serde_json::from_slice(&line).unwrap();
     assert_eq!((&line["id"], &line["outcome"], &line["never"][0]), (&"s-1".into(), &"proved".into(), &"RU".into()));
-    assert_eq!((&line["relays"][1], &line["legs"][1][0][1][0]), (&"b".into(), &40.42.into()));
-    assert!(line["judged_us"].is_null() && line["saved_us"] == 1_118_000);
+    assert_eq!((&line["relays"][1], &line["legs"][1][0][1][0]), (&"b".into(), &38.72.into()));
+    assert!(line["judged_us"].is_null() && line["saved_us"] == 1_121_000);
 }
 
 #[test]
@@ -395,13 +424,11 @@ fn a_round_trip_that_never_ended_has_a_cell_in_the_history() {
 
 #[test]
 fn a_near_miss_is_seen_although_a_relay_moved_in_flight() {
-    // For one cell the exit stood in Marseille, which takes the round trip from 13.5 ms to over 15.
-    let marseille = Place::new(43.30, 5.37);
-    for (rtt_us, faults) in [(14_600, &[Fault::FasterThanFibre][..]), (18_000, &[])] {
-        let mut record = edited(0, |r| r.rtts_us[0] = Some(rtt_us));
-        (record.asked.never_twice, record.terms.policy.never_twice) = (false, false);
-        record.sent.legs[2].push(vec![MADRID, marseille]);
-        record.sent.legs[3].push(vec![marseille, PARIS]);
+    // For one cell the entry stood in Seville, which takes the first stage from 5 ms to 6.
+    for (first_us, faults) in [(5_500, &[Fault::FasterThanFibre][..]), (6_100, &[])] {
+        let mut record = never_once(|r| r.stages_us[0] = first_us);
+        record.sent.legs[0].push(vec![MADRID, SEVILLE]);
+        record.sent.legs[1].push(vec![SEVILLE, LISBON]);
         expect(&[], &[record], faults);
     }
 }

@@ -8,7 +8,7 @@ use alibi_earth::NodeId;
 use alibi_net::seam;
 use alibi_protocol::Invitation;
 use alibi_records::roster::{Member, Role};
-use alibi_world::{Client, Endpoint, Hijack, Place, Policy, Relay, World};
+use alibi_world::{Client, Endpoint, Hijack, Node, Place, Policy, Relay, World};
 use anyhow::{Context, ensure};
 use serde_json::Value;
 
@@ -17,11 +17,13 @@ use crate::stage::{Folders, Stage, echo};
 const PARIS: Place = Place::new(48.8566, 2.3522);
 const MADRID: Place = Place::new(40.4168, -3.7038);
 const SYDNEY: Place = Place::new(-33.8688, 151.2093);
+const SINGAPORE: Place = Place::new(1.29, 103.85);
 const SAO_PAULO: Place = Place::new(-23.55, -46.63);
-const REPORTERS: [(&str, Place); 2] = [("Madrid, ES", MADRID), ("Sydney, AU", SYDNEY)];
+/// The first states that her clock is steady. The others leave the timing to their clients.
+const REPORTERS: [(&str, Place); 3] = [("Madrid, ES", MADRID), ("Sydney, AU", SYDNEY), ("Singapore, SG", SINGAPORE)];
 const BUREAU: &str = "paris";
-const VOLUNTEERS_A_CITY: u32 = 5;
-/// Long enough for a hijack to begin between a request and its reply. The endpoint's hold is subtracted.
+const VOLUNTEERS_A_CITY: u32 = 4;
+/// Long enough for a hijack to begin between a request and its reply. The endpoint's hold counts in no stage.
 const SERVICE_MS: f64 = 300.0;
 /// Where someone who keeps the demo up may start services of her own, to try files and the proxy.
 const LOCAL_SERVICES: [(&str, u16); 2] = [("inbox", 7800), ("web", 8000)];
@@ -61,7 +63,8 @@ pub fn serve(world: World) -> anyhow::Result<()> {
     let demo = Demo { stage: &stage, folder: &folder };
     for (index, client) in stage.world.clients.iter().enumerate() {
         let reporter = stage.cast.client(index);
-        demo.join(reporter, &format!("{},{}", client.place.lat, client.place.lon))?;
+        let town = client.hint().map(|town| format!("{},{}", town.lat, town.lon));
+        demo.join(reporter, town.as_deref(), !client.is_virtual)?;
         demo.write_script(&client.name, reporter)?;
     }
     demo.write_script("editor", demo.editor())?;
@@ -80,15 +83,16 @@ fn set_up(world: World) -> anyhow::Result<(Stage, PathBuf)> {
     Ok((stage, folder))
 }
 
+/// Every step that must prove has 30 ms or more to spare, on any circuit that can prove it, so a busy machine fails none.
 fn world() -> World {
     let mut world = World::default();
-    world.settings.network.stretch = [1.0, 1.05];
+    world.settings.network.stretch = [1.04, 1.06];
     (world.settings.infrastructure.shards, world.settings.infrastructure.planners) = (1, 1);
-    for (city, centre) in [("paris", PARIS), ("madrid", MADRID), ("sydney", SYDNEY)] {
+    for (city, centre) in [("paris", PARIS), ("madrid", MADRID), ("sydney", SYDNEY), ("singapore", SINGAPORE)] {
         let volunteer = |n| Relay::new(format!("{city}-{n}"), centre.travel(f64::from(n) * 70.0, 8_000.0));
         world.relays.extend((0..VOLUNTEERS_A_CITY).map(volunteer));
     }
-    for (city, place) in [("paris", PARIS), ("sydney", SYDNEY), ("sao-paulo", SAO_PAULO)] {
+    for (city, place) in [("paris", PARIS), ("sydney", SYDNEY), ("singapore", SINGAPORE), ("sao-paulo", SAO_PAULO)] {
         world.relays.push(Relay::landmark(format!("landmark-{city}"), place));
     }
     world.endpoints.push(Endpoint { name: BUREAU.into(), place: PARIS, service_ms: SERVICE_MS });
@@ -98,27 +102,38 @@ fn world() -> World {
 
 impl Demo<'_> {
     fn show(&self) -> anyhow::Result<()> {
-        let [madrid, sydney] = [0, 1].map(|client| self.stage.cast.client(client));
+        let [madrid, sydney, singapore] = [0, 1, 2].map(|client| self.stage.cast.client(client));
         std::thread::scope(|scope| {
-            let other = scope.spawn(|| self.join(sydney, REPORTERS[1].0));
-            self.join(madrid, REPORTERS[0].0).and(other.join().expect("joining doesn't panic"))
+            let join =
+                |client: usize| self.join(self.stage.cast.client(client), Some(REPORTERS[client].0), client == 0);
+            let joining = [0, 1, 2].map(|client| scope.spawn(move || join(client)));
+            joining.into_iter().try_for_each(|one| one.join().expect("joining doesn't panic"))
         })?;
-        println!("Reporters in Madrid and Sydney have joined. Their bureau is in Paris.");
+        println!("Reporters in Madrid, Sydney and Singapore have joined. Their bureau is in Paris.");
+        println!(
+            "The one in Madrid has stated that her clock is steady. The others' are trusted only on a physical machine."
+        );
 
-        println!("\n1. From Madrid, never through Russia. A fast enough round trip had no time to go there.");
-        let receipt = self.receipt(madrid, "straight", &["--never", "RU"])?;
+        println!("\n1. From Madrid, never through China. A fast enough round trip had no time to go there.");
+        let receipt = self.receipt(madrid, "straight", &["--never", "CN"])?;
         ensure!(receipt["verdict"] == "proved", "the first round trip should have been Proved");
+        ensure!(receipt["timing"] == "own", "her own clock should have timed it");
 
-        println!("\n2. From Sydney, never through China, which the direct way crosses. A landmark gives the alibi.");
+        println!("\n2. From Sydney, never through China, which the direct way crosses. Landmarks give the alibi.");
         let receipt = self.receipt(sydney, "around", &["--never", "CN"])?;
-        ensure!(receipt["verdict"] == "proved" && landmark(&receipt).is_some(), "it should have gone around China");
+        ensure!(receipt["verdict"] == "proved" && !landmarks(&receipt).is_empty(), "it should have gone around China");
+        let timing = alibi_client::timing(false).name();
+        ensure!(receipt["timing"] == timing, "on this machine its timing should have been `{timing}`");
 
-        println!("\n3. From Sydney, never twice: no country may carry both the first leg and the last.");
-        let receipt = self.receipt(sydney, "twice", &["--never-twice"])?;
-        ensure!(receipt["verdict"] == "proved" && receipt["exit_rtt_us"].is_u64(), "both legs should have been timed");
+        println!("\n3. From Singapore, never twice: no country may carry both the first leg and the last.");
+        let receipt = self.receipt(singapore, "twice", &["--never-twice"])?;
+        ensure!(
+            receipt["verdict"] == "proved" && landmarks(&receipt).len() >= 2,
+            "two landmarks should have proved it"
+        );
 
-        println!("\n4. From Madrid again, but the reply is hijacked through Russia. It arrives, too late to prove.");
-        let receipt = self.hijacked("RU", || self.receipt(madrid, "hijacked", &["--never", "RU"]))?;
+        println!("\n4. From Madrid again, but the reply is hijacked through China. It arrives, too late to prove.");
+        let receipt = self.hijacked("CN", || self.receipt(madrid, "hijacked", &["--never", "CN"]))?;
         ensure!(receipt["verdict"] == "unproved", "a hijacked round trip must not be Proved");
 
         println!("\n5. From Madrid, never through France. No circuit could prove that, so nothing is sent.");
@@ -142,24 +157,24 @@ impl Demo<'_> {
     }
 
     /// Turns a client of the world into a reporter who has used an invitation.
-    fn join(&self, reporter: NodeId, place: &str) -> anyhow::Result<()> {
+    fn join(&self, reporter: NodeId, town: Option<&str>, steady: bool) -> anyhow::Result<()> {
         let (stage, member) = (self.stage, self.stage.cast.member(reporter));
         let invited = Member { key: member.key, name: member.name.clone(), role: Role::Invitation };
         stage.runtime.block_on(stage.admin.enrol(vec![invited]))?;
         let invitation = Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0));
-        let arguments = ["join", &invitation.to_string(), "--at", place, "--fixed"];
-        let joined = self.command(reporter, &arguments)?.output()?;
+        let mut join = self.command(reporter, &["join", &invitation.to_string()])?;
+        let joined = join.args(town.map(|town| format!("--at={town}"))).args(steady.then_some("--steady")).output()?;
         ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
         Ok(())
     }
 
-    /// Runs `step`, and hijacks every link from the moment that its request reaches the service.
+    /// Runs `step`, and hijacks all that the bureau sends from the moment that its request reaches the service.
     fn hijacked<T>(&self, country: &str, step: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T>
     where
         T: Send,
     {
-        let hijack =
-            Hijack { country: country.parse()?, share: 1.0, for_s: 0.0, within_km: None, from: None, to: None };
+        let (country, from) = (country.parse()?, Some(Node::Endpoint(0)));
+        let hijack = Hijack { country, share: 1.0, for_s: 0.0, within_km: None, from, to: None };
         let (stage, served) = (self.stage, self.stage.served.count());
         let reroute = |hijack| {
             stage.links.set_hijack(0, hijack);
@@ -193,11 +208,13 @@ impl Demo<'_> {
         let receipt: Value = serde_json::from_slice(&line).context("the log should hold one receipt of it")?;
         ensure!(sent.status.success() == (receipt["verdict"] == "proved"), "send's exit code disagrees with the log");
 
-        let times = [("rtt_us", "round trip"), ("entry_rtt_us", "entry leg"), ("exit_rtt_us", "exit leg")];
-        let time = |(field, name): (&str, &str)| Some(format!("{name} {:.1} ms", receipt[field].as_f64()? / 1e3));
-        let mut facts: Vec<_> = times.into_iter().filter_map(time).collect();
-        facts.extend(landmark(&receipt).map(|place| format!("by the landmark at {},{}", place["lat"], place["lon"])));
-        println!("     The log's receipt: {}, {}.", receipt["verdict"].as_str().unwrap_or_default(), facts.join(", "));
+        let each_us = receipt["stage_rtt_us"].as_array().into_iter().flatten().filter_map(Value::as_f64);
+        let stages = Vec::from_iter(each_us.map(|time_us| format!("{:.1} ms", time_us / 1e3))).join(", ");
+        let [verdict, timing] = ["verdict", "timing"].map(|field| receipt[field].as_str().unwrap_or_default());
+        println!("     The log's receipt: {verdict}, with timing `{timing}`. Its stages took {stages}.");
+        for place in landmarks(&receipt) {
+            println!("     It went by the landmark at {},{}.", place["lat"], place["lon"]);
+        }
         Ok(receipt)
     }
 
@@ -231,16 +248,17 @@ impl Demo<'_> {
 
     fn suggest(&self) -> anyhow::Result<()> {
         let cast = &self.stage.cast;
-        for (name, person) in [("madrid", cast.client(0)), ("sydney", cast.client(1)), ("editor", self.editor())] {
+        let people = [cast.client(0), cast.client(1), cast.client(2), self.editor()];
+        for (name, person) in ["madrid", "sydney", "singapore", "editor"].into_iter().zip(people) {
             self.write_script(name, person)?;
         }
         alibi_base::files::write_toml(&self.folder.join("network.toml"), &self.stage.network)?;
         println!(
             "\nThe network stays up until Ctrl-C. In another terminal, each of these scripts is `alibi` for one person:\n\n  \
              cd {}\n  \
-             ./madrid send 'Hello again' --service echo --never RU,BY --story mine\n  \
+             ./madrid send 'Hello again' --service echo --never CN --story mine\n  \
              ./sydney doctor --never CN\n  \
-             ./editor audit --story mine --never RU --export mine.jsonl\n  \
+             ./editor audit --story mine --never CN --export mine.jsonl\n  \
              ./editor verify mine.jsonl --network network.toml",
             quoted(self.folder)
         );
@@ -252,8 +270,9 @@ fn quoted(path: &Path) -> String {
     format!("'{}'", path.display().to_string().replace('\'', r"'\''"))
 }
 
-fn landmark(receipt: &Value) -> Option<&Value> {
-    receipt["circuit"].as_array()?.iter().map(|hop| &hop["landmark"]).find(|landmark| landmark.is_object())
+fn landmarks(receipt: &Value) -> Vec<&Value> {
+    let hops = receipt["circuit"].as_array().into_iter().flatten();
+    hops.map(|hop| &hop["landmark"]).filter(|landmark| landmark.is_object()).collect()
 }
 
 /// The folder is about to be deleted.

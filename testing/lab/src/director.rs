@@ -131,6 +131,7 @@ impl<'a> Director<'a> {
                 self.crews.change(Some(client), Change::Travel(traveller.address()));
             }
             Action::Hurry { .. } => anyhow::bail!("clients share their runner's clocks, so `hurry` needs `lab sim`"),
+            Action::Sleep { .. } => anyhow::bail!("no real process can be put to sleep, so `sleep` needs `lab sim`"),
             Action::Confirm { client } => {
                 let place = self.travellers.get(&client).unwrap_or(&stage.world.clients[client].place);
                 self.crews.change(Some(client), Change::Confirm(point(*place)));

@@ -10,6 +10,7 @@ pub struct Clock {
     slew_ppm: f64,
     /// When that slew began, and what earlier ones had added by then.
     slewed: (u64, i64),
+    asleep_ns: u64,
 }
 
 /// A moment at which the clock's rate changes.
@@ -22,13 +23,14 @@ struct Bend {
 
 impl Clock {
     pub fn new(drift_ppm: f64) -> Self {
-        Self { drift_ppm, bends: vec![Bend::default()], slew_ppm: 0.0, slewed: (0, 0) }
+        Self { drift_ppm, bends: vec![Bend::default()], slew_ppm: 0.0, slewed: (0, 0), asleep_ns: 0 }
     }
 
     pub fn read(&self, true_ns: u64) -> Stamp {
         let run_ns = self.run_ns(true_ns);
         let raw_ns = run_ns.saturating_add_signed((run_ns as f64 * self.drift_ppm / 1e6) as i64);
-        Stamp { raw_ns, boot_ns: raw_ns.saturating_add_signed(self.slewed_ns(raw_ns)), asleep_ns: 0 }
+        let awake_ns = raw_ns.saturating_add_signed(self.slewed_ns(raw_ns));
+        Stamp { raw_ns, boot_ns: awake_ns + self.asleep_ns, asleep_ns: self.asleep_ns }
     }
 
     /// A true time, just after the raw clock reaches a deadline.
@@ -49,6 +51,12 @@ impl Clock {
         let run_ns = self.run_ns(true_ns);
         self.bends.truncate(self.bends.partition_point(|bend| bend.true_ns <= true_ns));
         self.bends.extend([Bend { true_ns, run_ns }, Bend { true_ns: true_ns + for_ns, run_ns: run_ns + counted_ns }]);
+    }
+
+    /// A suspend, in which only the boot-time clock counts. Nothing may read the clocks until it ends.
+    pub fn sleep(&mut self, true_ns: u64, for_ns: u64) {
+        self.bend(true_ns, for_ns, 0);
+        self.asleep_ns += for_ns;
     }
 
     /// The first true time at which a raw clock without drift gave this reading, or a later one.

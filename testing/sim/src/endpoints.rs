@@ -74,6 +74,10 @@ impl Endpoint {
         }
     }
 
+    pub fn has_slept(&self) -> bool {
+        self.reception.has_slept()
+    }
+
     /// Returns its next deadline.
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
         match input {

@@ -3,11 +3,11 @@
 use alibi_base::BadInput;
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, Cue, Part, degrees, point};
-use alibi_world::{Action, Node, Which, World};
+use alibi_world::{Action, Node, Place, Which, World};
 
 use crate::clients;
 use crate::host::{Input, State};
-use crate::simulation::Simulation;
+use crate::simulation::{Program, Simulation};
 
 /// Refuses a world whose point would be lost here.
 pub fn check(world: &World) -> Result<(), BadInput> {
@@ -41,6 +41,11 @@ impl Simulation<'_> {
                 self.hosts[id as usize].clock.bend(now_ns, for_ns, for_ns + (ms * 1e6) as u64);
                 // Its deadlines have come nearer.
                 return self.give(id, Input::Wake);
+            }
+            Action::Sleep { node, for_s, to } => {
+                for id in scenery.cast.named(node) {
+                    if cue.ending { self.wake(id) } else { self.sleep(id, for_s, to) }
+                }
             }
             Action::Confirm { client } => self.change(client, Change::Confirm(point(self.homes[client].place))),
             Action::Freeze { .. } if cue.ending => {
@@ -134,6 +139,28 @@ impl Simulation<'_> {
                 self.applied(Action::Wipe(node));
                 self.start(id);
             }
+        }
+    }
+
+    /// What arrives meanwhile waits for it, as in a network card's buffer.
+    fn sleep(&mut self, id: NodeId, for_s: f64, to: Option<Place>) {
+        let now_ns = self.network.queue.now_ns;
+        self.pause(id);
+        self.applied(Action::Pause(self.node(id)));
+        self.hosts[id as usize].clock.sleep(now_ns, (for_s * 1e9) as u64);
+        to.into_iter().for_each(|to| self.scenery.earth.node(id).go(degrees(to), now_ns));
+        if let (Part::Client(client), Some(to)) = (self.scenery.cast.member(id).part, to) {
+            self.homes[client].place = to;
+        }
+    }
+
+    fn wake(&mut self, id: NodeId) {
+        self.applied(Action::Resume(self.node(id)));
+        self.resume(id);
+        // A real anchor that has slept executes itself afresh.
+        if self.programs[id as usize].as_ref().is_some_and(Program::has_slept) {
+            self.kill(id);
+            self.start(id);
         }
     }
 

@@ -39,6 +39,10 @@ impl Relay {
         }
     }
 
+    pub fn has_slept(&self) -> bool {
+        self.carrier.has_slept()
+    }
+
     /// Returns its next deadline.
     pub fn take(&mut self, id: NodeId, now: Stamp, input: Input, simulation: &mut Simulation<'_>) -> Stamp {
         match (input, &mut self.survey) {

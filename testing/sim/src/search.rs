@@ -1,6 +1,7 @@
 //! The search for false proofs: one hostile world for each seed, of a kind and shape that the seed draws.
 
-mod reporters;
+mod clocks;
+mod places;
 mod sides;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,7 +12,7 @@ use std::thread;
 use std::time::Instant;
 
 use alibi_judge::WholeRun;
-use alibi_world::{Action, Event, Hijack, Node, Options, Policy, World, WorldError};
+use alibi_world::{Action, Event, Hijack, Node, Options, World, WorldError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -24,9 +25,6 @@ const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
 const OFFERED_AS_AT_SCALE: f64 = 0.1;
 const DURATION_S: f64 = 60.0;
 const FLUTTER_EVERY_S: f64 = 0.02;
-/// Most stops of a clock are about as long as a detour, and a few are as long as a lease.
-const STOPS_MS: [f64; 8] = [3.0, 6.0, 10.0, 15.0, 25.0, 40.0, 80.0, 200.0];
-const LONG_STOP_MS: (f64, f64) = (0.002, 35_000.0);
 
 /// The world that a seed stands for, and its kind.
 fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
@@ -43,6 +41,8 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     {
         (client.place, client.endpoint, client.policy) = (wish.place, wish.endpoint, wish.policy);
     }
+    let virtual_share = one_of(&[0.3, 0.6, 0.9], random);
+    world.clients.iter_mut().for_each(|client| client.is_virtual = random.random_bool(virtual_share));
     world.settings.warmup_s = 2.0;
     // Links at the speed limit leave a detour the most room to hide in.
     let network = &mut world.settings.network;
@@ -55,12 +55,12 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
         flutter(&mut world, random);
     }
     match random.random_range(0..4) {
-        0 | 1 => reporters::bend_clocks(&mut world, random),
-        2 => stop_endpoints(&mut world, random),
+        0 | 1 => clocks::trouble_clients(&mut world, random),
+        2 if random.random() => clocks::stop_unsteady_anchors(&mut world, random),
         _ => {}
     }
     if random.random_bool(0.4) {
-        reporters::misplace(&mut world, random);
+        places::misplace(&mut world, random);
     }
     // A hijack's links follow from its place in the list, and reading a written world sorts that.
     world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
@@ -83,35 +83,10 @@ fn flutter(world: &mut World, random: &mut StdRng) {
     }
 }
 
-#[cfg(test)]
-fn stop_clients(world: &mut World, random: &mut StdRng) {
-    stutter((0..world.clients.len()).map(Node::Client), world, random);
-}
-
-fn stop_endpoints(world: &mut World, random: &mut StdRng) {
-    world.settings.infrastructure.steady_share = 0.0;
-    // What an endpoint times is the exit leg.
-    for client in world.clients.iter_mut().filter(|_| random.random()) {
-        client.policy = Policy { never: Default::default(), never_twice: true };
-    }
-    stutter((0..world.endpoints.len()).map(Node::Endpoint), world, random);
-}
-
-/// Stops each of these nodes and all its clocks, again and again. They are all at one end, since nothing can see both stop.
-fn stutter(nodes: impl Iterator<Item = Node>, world: &mut World, random: &mut StdRng) {
-    for node in nodes {
-        let (longest_gap_s, mut at_s) = (one_of(&[0.3, 2.0, 10.0], random), 0.0);
-        while at_s < DURATION_S {
-            at_s += random.random_range(0.001..longest_gap_s);
-            let stop_ms = if random.random_bool(LONG_STOP_MS.0) { LONG_STOP_MS.1 } else { one_of(&STOPS_MS, random) };
-            let (stop, until_s) = (Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms }, at_s + stop_ms / 1e3);
-            if until_s < DURATION_S {
-                let events = [(at_s, stop), (at_s, Action::Pause(node)), (until_s, Action::Resume(node))];
-                world.events.extend(events.map(|(at_s, action)| Event { at_s, action }));
-                at_s = until_s;
-            }
-        }
-    }
+/// The world's landmarks and endpoints.
+fn anchors(world: &World) -> impl Iterator<Item = Node> {
+    let landmarks = (0..world.relays.len()).filter(|&relay| world.relays[relay].landmark).map(Node::Relay);
+    landmarks.chain((0..world.endpoints.len()).map(Node::Endpoint))
 }
 
 fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
@@ -181,12 +156,12 @@ fn try_seed(seed: u64, out: &Path) -> anyhow::Result<(WholeRun, bool)> {
 mod tests {
     use super::*;
 
-    fn detours_with(stop: fn(&mut World, &mut StdRng), seed: u64) {
+    fn detours_with(trouble: fn(&mut World, &mut StdRng), seed: u64) {
         let options = Options { scale: 0.005, load: 6.0, seed, duration_s: Some(15.0), ..Options::default() };
         let (mut world, random) =
             (alibi_world::generate("flicker", &options).unwrap(), &mut StdRng::seed_from_u64(seed));
         flutter(&mut world, random);
-        stop(&mut world, random);
+        trouble(&mut world, random);
         world.events.retain(|event| event.at_s < 15.0);
         world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let findings = crate::simulate(&world, None).unwrap();
@@ -196,12 +171,17 @@ mod tests {
     }
 
     #[test]
-    fn no_stop_of_a_clients_clocks_hides_a_detour() {
-        detours_with(stop_clients, 1);
+    fn no_stop_leap_or_sleep_of_a_clients_clocks_hides_a_detour() {
+        detours_with(clocks::trouble_clients, 1);
     }
 
     #[test]
-    fn no_stop_of_an_endpoints_clocks_hides_a_detour() {
-        detours_with(stop_endpoints, 1);
+    fn no_wrong_town_hides_a_detour() {
+        detours_with(places::misplace, 1);
+    }
+
+    #[test]
+    fn no_stop_of_an_anchors_clocks_hides_a_detour() {
+        detours_with(clocks::stop_unsteady_anchors, 1);
     }
 }

@@ -53,6 +53,17 @@ pub enum Program {
     Client(Box<Client>),
 }
 
+impl Program {
+    /// Whether it is an anchor that has noticed a suspend.
+    pub fn has_slept(&self) -> bool {
+        match self {
+            Self::Relay(relay) => relay.has_slept(),
+            Self::Endpoint(endpoint) => endpoint.has_slept(),
+            Self::Client(_) => false,
+        }
+    }
+}
+
 pub struct Simulation<'a> {
     pub scenery: &'a Scenery,
     pub timeline: Timeline,

@@ -100,8 +100,8 @@ impl Reader {
                 Basis::Stages { timing: alibi_proof::Timing::Echo, .. } => Timing::Echo,
                 _ => Timing::Own,
             },
-            rtt_us: timings.map(|timings| timings.rtt_us),
-            stage_rtt_us: timings.as_ref().map_or(&[], |timings| &timings.stages),
+            rtt_us: timings.map(|timings| timings.rtt_us()),
+            stage_rtt_us: timings.as_ref().map_or(&[], |timings| timings.stages()),
         });
     }
 }

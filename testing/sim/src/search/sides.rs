@@ -1,11 +1,13 @@
 //! A world in which delay changes sides just as one end's clocks stop, and a never-twice leg is diverted.
 //!
-//! Chance would hardly bring those together. A stop makes one way seem slower and the other quicker, and here the links
-//! between the relays give up as much delay in the first as they gain in the second.
+//! Chance would hardly bring those together. A stop makes one way seem slower and the other quicker, and here the link
+//! between the landmarks gives up as much delay in the first as it gains in the second.
 
 use alibi_world::{Action, Client, Endpoint, Event, Hijack, Node, Place, Policy, Relay, World};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+use super::clocks::stop;
 
 /// The end that is stopped, and the other.
 const KYIV: Place = Place::new(50.45, 30.52);
@@ -13,8 +15,8 @@ const MADRID: Place = Place::new(40.42, -3.70);
 /// A way between the two by this country takes as much beyond the straight one as a stop lasts.
 const RESERVE: &str = "CV";
 const STOP_MS: f64 = 32.5;
-/// At each end. Those at one share an operator, but for the last two in Madrid, so a circuit crosses over once.
-const RELAYS: usize = 4;
+/// At each end, where there are two landmarks too.
+const VOLUNTEERS: usize = 4;
 const EVERY_S: f64 = 3.0;
 /// Cells that leave this long before a stop are diverted, so their exchanges hold all of it.
 const DIVERTED_S: f64 = 0.005;
@@ -31,7 +33,7 @@ fn stopping(seed: u64, duration_s: f64, stop_ms: f64, reserve: Option<&str>) -> 
     let (mut world, random) = (calm(seed, duration_s), &mut StdRng::seed_from_u64(seed));
     let stopped = match stops_clients(seed) {
         true => Vec::from_iter((0..world.clients.len()).map(Node::Client)),
-        false => vec![Node::Endpoint(0)],
+        false => vec![Node::Endpoint(1)],
     };
     let mut hijack = |at_s: f64, for_s: f64, country: &str, from: Node, to: Option<Node>| {
         let country = country.parse().expect("it is a country");
@@ -41,18 +43,15 @@ fn stopping(seed: u64, duration_s: f64, stop_ms: f64, reserve: Option<&str>) -> 
     let beats = (0..(duration_s / EVERY_S) as u32).map(|beat| f64::from(beat) * EVERY_S);
     let beats = Vec::from_iter(beats.map(|at_s| (at_s, at_s + EVERY_S * random.random_range(0.7..0.9))));
     for &(begins_s, stop_s) in &beats {
-        for (near, far) in (0..RELAYS).flat_map(|near| (RELAYS..2 * RELAYS).map(move |far| (near, far))) {
-            let Some(reserve) = reserve else { break };
-            let [own, other] = [near, far].map(Node::Relay);
+        if let Some(reserve) = reserve {
+            let [own, other] = [2 * VOLUNTEERS, 2 * VOLUNTEERS + 2].map(Node::Relay);
             hijack(begins_s, stop_s - begins_s, reserve, own, Some(other));
             hijack(stop_s, begins_s + EVERY_S - stop_s, reserve, other, Some(own));
         }
         stopped.iter().for_each(|&node| hijack(stop_s - DIVERTED_S, DIVERTED_S, "ES", node, None));
     }
     for (at_s, node) in beats.iter().flat_map(|&(_, at_s)| stopped.iter().map(move |&node| (at_s, node))) {
-        let stop = Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms };
-        let events = [(at_s, stop), (at_s, Action::Pause(node)), (at_s + stop_ms / 1e3, Action::Resume(node))];
-        world.events.extend(events.map(|(at_s, action)| Event { at_s, action }));
+        world.events.extend(stop(node, stop_ms).map(|(after_s, action)| Event { at_s: at_s + after_s, action }));
     }
     world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     world
@@ -64,20 +63,23 @@ fn calm(seed: u64, duration_s: f64) -> World {
     let network = &mut world.settings.network;
     (network.stretch, network.hop_ms, network.jitter_ms) = ([1.0, 1.0], 0.0, 0.0);
     (world.settings.seed, world.settings.warmup_s, world.settings.duration_s) = (seed, 0.0, duration_s);
-    world.settings.infrastructure.steady_share = 0.0;
+    // Of the two bureaus, which stand together, the second is not steady. Nor is every second landmark.
+    world.settings.infrastructure.steady_share = 0.5;
     let volunteer = |number: usize| {
-        let (place, operator) = if number < RELAYS { (KYIV, "near") } else { (MADRID, "far") };
-        let operator = if number < 2 * RELAYS - 2 { operator } else { "third" }.into();
-        Relay { operator, ..Relay::new(format!("r{number}"), place).with_capacity(100_000) }
+        Relay::new(format!("r{number}"), if number < VOLUNTEERS { KYIV } else { MADRID }).with_capacity(100_000)
     };
-    world.relays = (0..2 * RELAYS).map(volunteer).collect();
+    let landmarks =
+        (0..).zip([KYIV, KYIV, MADRID, MADRID]).map(|(number, at)| Relay::landmark(format!("lm{number}"), at));
+    world.relays = (0..2 * VOLUNTEERS).map(volunteer).chain(landmarks).collect();
     let (clients, bureau) = if stops_clients(seed) { (KYIV, MADRID) } else { (MADRID, KYIV) };
-    // A reply that left at once would follow its request's token, which is diverted too.
-    world.endpoints = vec![Endpoint { name: "bureau".into(), place: bureau, service_ms: 20.0 }];
+    world.endpoints =
+        ["steady", "paused"].map(|name| Endpoint { name: name.into(), place: bureau, service_ms: 20.0 }).into();
     let policy = Policy { never: Default::default(), never_twice: true };
     let client = |number| Client {
         max_unproved: Some(1_000),
         per_minute: 240.0,
+        endpoint: None,
+        is_virtual: true,
         ..Client::new(format!("c{number}"), clients, 0, policy)
     };
     world.clients = (0..150).map(client).collect();
@@ -99,13 +101,17 @@ mod tests {
         assert!(proved(calm(0, 6.0)) > 1_000);
     }
 
-    /// The stop is shorter than the circuit's RTT, so the endpoint's own readings stay possible.
+    /// The stop is shorter than the circuit's RTT, so that end's own readings stay possible. An endpoint that can be
+    /// stopped is given no payload to divert.
     #[test]
-    fn no_stop_of_the_endpoint_hides_a_diverted_exit_leg() {
-        let world = stopping(1, 12.0, 22.0, None);
-        let findings = crate::simulate(&world, None).unwrap();
-        let (counts, proved) = (findings.summary.whole_run(), findings.report(&world).unwrap().proved_saved);
-        assert_eq!(findings.summary.broken_promises(), [""; 0], "{counts}");
-        assert!(counts.detoured > 3 && proved > 1_000, "{counts}; {proved} Proved");
+    fn no_stop_of_an_end_hides_its_diverted_leg() {
+        for seed in 0..2 {
+            let world = stopping(seed, 12.0, 22.0, None);
+            let findings = crate::simulate(&world, None).unwrap();
+            let (counts, proved) = (findings.summary.whole_run(), findings.report(&world).unwrap().proved_saved);
+            assert_eq!(findings.summary.broken_promises(), [""; 0], "{counts}");
+            assert_eq!(counts.detoured > 3, stops_clients(seed), "{counts}");
+            assert!(proved > 1_000, "{counts}; {proved} Proved");
+        }
     }
 }

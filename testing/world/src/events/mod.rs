@@ -117,6 +117,13 @@ pub enum Action {
         ms: f64,
         for_s: f64,
     },
+    /// The machine of a client, a landmark or an endpoint is suspended, with its raw clock standing still. It may wake at
+    /// another place, with the same address and its old position still configured.
+    Sleep {
+        node: Node,
+        for_s: f64,
+        to: Option<Place>,
+    },
     /// Every node and client is paused at once.
     Freeze {
         for_s: f64,

@@ -12,6 +12,7 @@ const ARGUMENTS: &[(&str, &str)] = &[
     ("join leave confirm kill start pause resume wipe backup rollback power_loss corrupt", ""),
     ("move sneak twin travel", "lat lon"),
     ("displace", "lat lon ms"),
+    ("sleep", "for_s lat lon"),
     ("delay", "ms"),
     ("congest", "share for_s"),
     ("hijack", "share for_s from to"),
@@ -95,6 +96,11 @@ impl<'a> Names<'a> {
             Node::Client(client) => Ok(client),
             _ => wrong("a client"),
         };
+        let anchor = || match node()? {
+            node @ Node::Endpoint(_) => Ok(node),
+            node @ Node::Relay(relay) if self.world.relays[relay].landmark => Ok(node),
+            _ => wrong("an endpoint or a landmark").map(Node::Relay),
+        };
         let other = |key| args.text(key).map(|name| self.node(name)).transpose();
         let share = || args.needed("share", 0.0..=1.0);
         let for_s = || args.within("for_s", 0.0..=f64::MAX).map(|given| given.unwrap_or(LONGEST_S).min(LONGEST_S));
@@ -142,11 +148,13 @@ impl<'a> Names<'a> {
             "travel" => Action::Travel { client: client()?, to: args.place()? },
             "confirm" => Action::Confirm { client: client()? },
             "displace" => {
-                if !matches!(node()?, Node::Endpoint(_)) && !relay().is_ok_and(|at| self.world.relays[at].landmark) {
-                    wrong("an endpoint or a landmark")?;
-                }
-                Action::Displace { node: node()?, to: args.place()?, ms: args.delay_ms("ms")?.unwrap_or(0.0) }
+                Action::Displace { node: anchor()?, to: args.place()?, ms: args.delay_ms("ms")?.unwrap_or(0.0) }
             }
+            "sleep" => Action::Sleep {
+                node: client().map(Node::Client).or_else(|_| anchor())?,
+                for_s: args.needed("for_s", 0.0..=LONGEST_S)?,
+                to: args.text("lat").or(args.text("lon")).map(|_| args.place()).transpose()?,
+            },
             "clock" => Action::Clock {
                 node: node()?,
                 step_ms: args.within("step_ms", -1e13..=1e13)?.unwrap_or(0.0),
@@ -214,6 +222,9 @@ impl Event {
                 ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm} stop_ms={stop_ms}"))
             }
             Action::Hurry { client: index, ms, for_s } => ("hurry", client(index), format!("ms={ms} for_s={for_s}")),
+            Action::Sleep { node, for_s, to } => {
+                ("sleep", name(node), format!("for_s={for_s} {}", to.as_ref().map_or(none(), place)))
+            }
             Action::Freeze { for_s } => ("freeze", "*".into(), format!("for_s={for_s}")),
             Action::Kill(node) => ("kill", name(node), none()),
             Action::Start(node) => ("start", name(node), none()),
