@@ -1,0 +1,24 @@
+# Searching clocks and places
+
+**The problem.** The simulator's search had passed 0.6.0, and yet 0.6.0 had false proofs that people found by hand. The search only ever *stopped* a clock, and every client stood where her settings said.
+A search that cannot find the known faults says nothing for a new rule. So it was extended first, and run on 0.6.0's product code.
+
+## What it found in 0.6.0
+
+Commit a5edbd53 is 0.6.0 with the wider search, and no change to the product. `alibi lab search --seeds 60` there sent 2,311,550 round trips, of which 165,829 were detoured.
+
+| Worlds with | Broke a promise | Had a Proved round trip that crossed its forbidden country | Such round trips |
+|---|---|---|---|
+| Clients' clocks that stop and then leap or catch up, with every town right | 21 | 12 | 46 |
+| Clients who are not in their town, or who leave it | 11 | 11 | 7,774 |
+
+The other nine of the first row had receipts whose times beat light in fibre. The second row is no surprise, since 0.6.0 trusted her place by design. The first row is rare: about one in 50,000 round trips of the whole search.
+A stop must cover a detour, and the catching up must then fall in her wait before the next cell.
+
+## Choices
+
+- **One model of a clock.** It is a list of bends, with an even rate between them. A stop, a leap, catching up at any rate and a suspend are then the same operation. The former list of stops could only fall behind.
+- **A new event, `hurry`,** and not more arguments to `clock`. The search can then put a gap between a stop and its catching up, or make up three times what was lost.
+- **Only a virtual client's clock may stop or hurry.** A steady client is suspended instead, which her machine shows. A world that says otherwise is refused when it is read, since its false proofs would be the world's fault.
+- **A client never jumps with her address and her circuits while she runs.** The rule allows her 10 km in 30 s, so a jump would give false proofs that no real client can. She jumps with a new address, or while she is asleep.
+- **`steady_share` stays,** although every built-in world now leaves it at 1. With it the search stops the clocks of anchors that are not stated steady, and the judge objects if any payload passes one.
