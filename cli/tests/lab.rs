@@ -63,7 +63,8 @@ fn processes_in(folder: &Path) -> usize {
 fn the_demo_shows_proofs_a_hijack_and_a_refusal() {
     let said = ran(Path::new("."), "demo").ok();
     assert_eq!(said.matches("The log's receipt: proved").count(), 3, "{said}");
-    for words in ["by the landmark", "entry leg", "The log's receipt: unproved", "nothing was sent", "Audit passed"] {
+    for words in ["by the landmark", "timing `own`", "The log's receipt: unproved", "nothing was sent", "Audit passed"]
+    {
         assert!(said.contains(words), "no {words:?} in {said}");
     }
 }

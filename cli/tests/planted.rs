@@ -1,4 +1,5 @@
-//! The judge can fail: it catches each deliberate bug in the running product.
+//! The judge can fail: it catches each deliberate bug in the running product. Those that need real disks or sockets are
+//! here, and the rest are on virtual time, in `weakened`.
 //!
 //! `cargo test -p alibi --features planted --test planted`
 #![cfg(feature = "planted")]
@@ -13,8 +14,9 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use alibi_judge::Fault;
-use alibi_world::{Action, Client, Event, Hijack, Node, Place, Policy, Which, World};
-use lab_run::{broken, run, run_honestly, small};
+use alibi_world::{Action, Client, Event, Node, Place, Policy, Which, World};
+use lab_run::{run, run_honestly, small};
+use weakened::has;
 
 /// The same world runs with and without the bug. Only the first may break a promise, and must do so in this way.
 fn catches(plant: &str, world: &World, fault: Fault) {
@@ -25,12 +27,7 @@ fn catches(plant: &str, world: &World, fault: Fault) {
     assert!(has(&report, fault), "{plant} was not caught");
 }
 
-fn has(report: &serde_json::Value, fault: Fault) -> bool {
-    broken(report).iter().any(|line| line.starts_with(fault.describe()))
-}
-
 const LISBON: Place = Place::new(38.72, -9.14);
-const HIJACK_AT_S: f64 = 2.0;
 const PATIENT: u32 = 1_000;
 
 /// The demo's relays, and for each country a busy client in Lisbon who avoids it on the way to Paris.
@@ -48,56 +45,6 @@ fn lisbon_to_paris(countries: &[&str], max_unproved: u32, duration_s: f64) -> Wo
     world.events.clear();
     world.settings.duration_s = duration_s;
     world
-}
-
-/// Soon, all that the first client sends goes by China, and all that it receives comes straight.
-fn hijacked_one_way() -> World {
-    let mut world = lisbon_to_paris(&["CN"], 3, 6.0);
-    let (country, from) = ("CN".parse().unwrap(), Some(Node::Client(0)));
-    let hijack = Hijack { country, share: 1.0, for_s: 6.0, within_km: None, from, to: None };
-    world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Hijack(hijack) });
-    world
-}
-
-#[test]
-fn the_detour_counted_twice() {
-    catches("DoubledDetour", &hijacked_one_way(), Fault::CrossedForbidden);
-}
-
-/// The relays stand in Madrid, claim the Azores, and add the delay that this would take. When the hijack starts they
-/// stop adding it, and the detour hides in the time that their lie allows. Without the bug they are not believed.
-#[test]
-fn claimed_positions_trusted() {
-    let mut world = hijacked_one_way();
-    world.relays.retain(|relay| !relay.landmark);
-    world.settings.infrastructure.landmarks = 0;
-    for (index, relay) in world.relays.iter_mut().enumerate() {
-        (relay.place, relay.claimed, relay.added_delay_ms) = (Place::new(40.42, -3.70), Place::new(37.74, -25.67), 4.0);
-        world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Delay { node: Node::Relay(index), ms: 0.0 } });
-    }
-    assert!(has(&run(&world, "ClaimedPositions"), Fault::CrossedForbidden));
-    assert_eq!(broken(&run(&world, "")), [""; 0]);
-}
-
-/// Every relay slows down by degrees, so that each client's round trips creep past its bound.
-#[test]
-fn the_bound_rounded_up() {
-    let mut world = lisbon_to_paris(&["RU", "TR", "IR", "SA", "KZ", "EG", "UA", "IQ", "AF", "PK"], PATIENT, 10.0);
-    for step in 0..100 {
-        let (at_s, ms) = (f64::from(step) / 10.0, f64::from(step) / 14.0);
-        world.events.extend(
-            (0..world.relays.len()).map(|relay| Event { at_s, action: Action::Delay { node: Node::Relay(relay), ms } }),
-        );
-    }
-    catches("RoundedUp", &world, Fault::NeverOnceFails);
-}
-
-#[test]
-fn the_lease_ignored() {
-    let mut world = lisbon_to_paris(&["CN"], PATIENT, 36.0);
-    let action = Action::Cut { node: Node::Directory(Which::All), from: None, one_way: false };
-    world.events.push(Event { at_s: 0.0, action });
-    catches("IgnoreLease", &world, Fault::DirectoryUnreachable);
 }
 
 /// The bug stands for a revoked reporter's own program, which only the endpoint can stop.
@@ -127,24 +74,6 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
     assert!(!echoes_within(2), "the endpoint served her on a roster older than a lease");
     directory.iter().for_each(|replica| network.start_node(replica));
     assert!(echoes_within(60));
-}
-
-/// The anchors go back too. If one remembered more, or most had lost their disks, there would be no lease to tempt a client.
-#[test]
-fn an_older_snapshot_accepted() {
-    let mut world = small("rewind", 7);
-    let rollback = world.events.iter().position(|event| matches!(event.action, Action::Rollback(_))).unwrap();
-    let (at_s, relays) = (world.events[rollback].at_s, &world.relays);
-    let landmarks = (0..relays.len()).filter(|&relay| relays[relay].landmark).map(Node::Relay);
-    let anchors = landmarks.chain((0..world.endpoints.len()).map(Node::Endpoint));
-    let all = |at_s, action: fn(Node) -> Action| anchors.clone().map(move |node| Event { at_s, action: action(node) });
-    let (killed, rolled_back, copied) =
-        (all(at_s, Action::Kill), all(at_s, Action::Rollback), all(0.0, Action::Backup));
-    world.events.splice(rollback + 1..rollback + 1, rolled_back);
-    world.events.splice(rollback..rollback, killed);
-    world.events.splice(..0, copied);
-    world.events.retain(|event| !matches!(event.action, Action::Wipe(Node::Endpoint(_))));
-    catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 
 /// Only the log fails. A restarted log replica waits for the directory, whose own outage could hold back the bug.
@@ -182,9 +111,4 @@ fn a_vote_from_an_empty_disk() {
         (21.0, Action::Resume(paused)),
     ];
     catches("EmptyVote", &log_outage(24.0, &actions), Fault::ReceiptLost);
-}
-
-#[test]
-fn payload_after_the_count() {
-    catches("PayloadAfterCount", &hijacked_one_way(), Fault::PayloadAfterCount);
 }

@@ -1,31 +1,31 @@
-//! A short, seeded version of each built-in world, run as real processes and judged.
+//! A short, seeded version of each built-in world, run as real processes and on virtual time, and judged.
 
 mod lab_run;
 mod scratch;
 
-use alibi_world::{Action, Client, Event, Node, Place, Policy, Which, World};
-use lab_run::{run_honestly, small};
+use alibi_world::{Action, Client, Event, Node, Place, Which, World};
+use lab_run::{Run, broken, run_honestly, simulate, small};
 
-/// Runs a world, and checks that each of these counts in its report is above zero: that its danger really arose.
+/// Every promise must hold in both runs of a world. These counts, which show that its danger really arose, must be above
+/// zero in the simulated one, where they do not depend on the machine.
 fn holds(name: &str, seed: u64, shown: &[&str]) {
-    holds_in(name, &small(name, seed), shown);
-}
-
-fn holds_in(name: &str, world: &World, shown: &[&str]) {
-    let report = run_honestly(world);
-    for pointer in shown {
-        assert!(report.pointer(pointer).and_then(|count| count.as_u64()) > Some(0), "{name} has no {pointer}");
+    let world = small(name, seed);
+    let simulated = simulate(&world, "");
+    assert_eq!(broken(&simulated), [""; 0]);
+    let has = |run: &Run, pointer: &str| run.pointer(pointer).and_then(|count| count.as_u64()) > Some(0);
+    for pointer in shown.iter().chain([&"/proved_saved"]) {
+        assert!(has(&simulated, pointer), "{name} has no {pointer}");
+    }
+    // Real processes must meet the danger too, whatever they then prove.
+    let real = run_honestly(&world);
+    for pointer in shown.iter().filter(|pointer| !pointer.contains("proved") && !pointer.contains("echo")) {
+        assert!(has(&real, pointer), "{name} has no {pointer} on real processes");
     }
 }
 
 #[test]
 fn fenwater() {
-    // Its own never-twice clients have a millisecond or two to spare, which a busy machine takes. This one has over 15.
-    // The simulator's `fenwaters_own_never_twice_clients_prove` answers for the others.
-    let (mut world, twice) = (small("fenwater", 7), Policy { never: Default::default(), never_twice: true });
-    let roomy = Client::new("minneapolis".into(), Place::new(44.98, -93.26), 0, twice);
-    world.clients.push(Client { per_minute: 120.0, ..roomy });
-    holds_in("fenwater", &world, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
+    holds("fenwater", 7, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
 }
 
 #[test]
@@ -40,12 +40,12 @@ fn surge() {
 
 #[test]
 fn half_the_relays_hostile() {
-    holds("hostile", 7, &["/detoured"]);
+    holds("hostile", 7, &["/detoured", "/echo_detoured", "/echo_proved"]);
 }
 
 #[test]
 fn stuttering_landmarks_and_shifted_delay() {
-    holds("stages", 7, &["/proved_saved"]);
+    holds("stages", 7, &["/detoured", "/echo_detoured", "/echo_proved"]);
 }
 
 #[test]
@@ -75,7 +75,7 @@ fn failing_replicas() {
 
 #[test]
 fn clients_on_old_disks_travelling_and_slewed() {
-    holds("clients", 7, &["/refusal_reasons/Position"]);
+    holds("clients", 7, &["/detoured", "/echo_proved"]);
 }
 
 #[test]

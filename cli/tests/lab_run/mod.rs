@@ -33,8 +33,12 @@ pub fn run(world: &World, plant: &str) -> Run {
     run_by("run", world, plant)
 }
 
-/// The same, by this command of the lab's.
-pub fn run_by(command_name: &str, world: &World, plant: &str) -> Run {
+/// The same on virtual time, where no busy machine costs a proof.
+pub fn simulate(world: &World, plant: &str) -> Run {
+    run_by("sim", world, plant)
+}
+
+fn run_by(command_name: &str, world: &World, plant: &str) -> Run {
     let folder = Scratch::new();
     let (input, out) = (folder.path().join("world"), folder.path().join("run"));
     world.write(&input).unwrap();
@@ -57,11 +61,12 @@ pub fn broken(report: &Value) -> Vec<&str> {
     report["broken_promises"].as_array().unwrap().iter().map(|line| line.as_str().unwrap()).collect()
 }
 
-/// Runs a world in which every promise must hold. Refusing everything would hold them too, so something must prove.
+/// Runs a world in which every promise must hold. Refusing everything would hold them too, so something must prove
+/// at some time. Any other count of proofs depends on the machine, and belongs in a simulation.
 pub fn run_honestly(world: &World) -> Run {
     let report = run(world, "");
     assert_eq!(broken(&report), [""; 0]);
     assert_eq!(report["lab"]["crashed"], serde_json::json!([]));
-    assert!(report["proved_saved"].as_u64() > Some(0), "nothing was Proved");
+    assert!(report["proved_in_whole_run"].as_u64() > Some(0), "nothing was Proved");
     report
 }
