@@ -219,7 +219,13 @@ async fn an_index_finds_exactly_what_a_scan_does() {
             // Some clients have several sessions, and some keys differ only past what the index keeps of them.
             let mut client = PublicKey([number / 4; 32]);
             client.0[31] = number % 2;
-            Session { client, nonce: [number; 16], shard: 0, story: labels[usize::from(number) % 6].map(String::from) }
+            Session {
+                client,
+                nonce: [number; 16],
+                shard: 0,
+                story: labels[usize::from(number) % 6].map(String::from),
+                item: None,
+            }
         };
         for batch in 0..100 {
             // Most sessions have a record in few tiles.
