@@ -8,4 +8,5 @@ pub mod links;
 pub mod memory;
 pub mod quic;
 pub mod seam;
+pub mod suspend;
 pub mod udp;

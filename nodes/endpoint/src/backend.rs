@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use alibi_base::PublicKey;
+use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
 use alibi_log::Submitter;
 use alibi_net::clock;
@@ -15,11 +15,13 @@ use alibi_stream::Streams;
 use alibi_survey::Teller;
 use parking_lot::{Mutex, RwLock};
 
-use crate::comparing::Rounds;
-use crate::{Clocks, Question, Senders, Summary, lease, read_patience};
+use crate::{Question, Senders, Summary, lease, read_patience};
 
 pub struct Backend {
     pub key: PublicKey,
+    pub circuit_key: [u8; 32],
+    /// From before the circuit key was made.
+    pub started: Stamp,
     pub directory: Follower,
     pub log: Submitter,
     pub planners: Planners,
@@ -27,8 +29,6 @@ pub struct Backend {
     pub streams: Streams,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
-    pub clocks: Clocks,
-    pub rounds: Rounds,
     /// As the newest `network.toml` names them.
     pub replicas: RwLock<Vec<DirectoryReplica>>,
     pub registrar: Mutex<Registrar>,
@@ -47,16 +47,9 @@ impl Backend {
                 Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
             }
             Question::Lease(request) => {
-                let asked = clock::now();
-                // A stop that is yet to be found has left this circuit's leads too low, and her position too young.
-                let compared = async {
-                    while !self.clocks.has_heard_since(asked) {
-                        self.rounds.hasten().await;
-                    }
-                };
-                let read = async { tokio::join!(self.directory.refresh(), compared).0 };
-                match tokio::time::timeout(read_patience(&self.directory, asked), read).await {
-                    Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
+                let patience = read_patience(&self.directory, clock::now());
+                match tokio::time::timeout(patience, self.directory.refresh()).await {
+                    Ok(Ok(())) => lease(&self.key, &self.circuit_key, &self.directory, &request, clock::now()),
                     _ => Down::NoLease { nonce: request.nonce },
                 }
             }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey};
 use alibi_directory::View;
 use alibi_onion::endpoint::Hello;
@@ -56,13 +57,19 @@ impl Caller {
     }
 
     /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,
-    /// which its lease alone would let it use for some seconds more.
+    /// which its lease alone would let it use for some seconds more. An endpoint that is not steady carries no payload.
     pub fn may_stay(&self, endpoint: &PublicKey, view: &View) -> Result<(), Dismissal> {
         if !self.guest && !view.roster.is_client(&self.key) {
             return Err(Dismissal::NotEnrolled);
         }
-        let listed = [endpoint].into_iter().chain(&self.landmarks).all(|key| view.anchors.get(key).is_some());
-        if self.sender.is_some() && !listed { Err(Dismissal::AnchorGone) } else { Ok(()) }
+        if self.sender.is_none() {
+            return Ok(());
+        }
+        let own = view.anchors.get(endpoint).ok_or(Dismissal::AnchorGone)?;
+        if !own.is_steady() && !planted(Fault::UnsteadyCarries) {
+            return Err(Dismissal::Unsteady);
+        }
+        self.landmarks.iter().all(|key| view.anchors.get(key).is_some()).then_some(()).ok_or(Dismissal::AnchorGone)
     }
 
     /// Notes which of these relays are landmarks now.

@@ -53,6 +53,7 @@ pub(crate) enum Answer {
 /// `None` if the message gets no answer.
 pub(crate) fn answer(
     endpoint: &PublicKey,
+    circuit_key: &[u8; 32],
     directory: &impl Directory,
     caller: &mut Caller,
     message: Up,
@@ -66,7 +67,7 @@ pub(crate) fn answer(
         }
         Up::Redeem(_) => Some(Answer::Now(Down::Redeemed { accepted: false }, Duration::ZERO)),
         _ if caller.guest => None,
-        Up::Lease(request) => lease(endpoint, directory, caller, request, now),
+        Up::Lease(request) => lease(endpoint, circuit_key, directory, caller, request, now),
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
@@ -76,6 +77,7 @@ pub(crate) fn answer(
 
 fn lease(
     endpoint: &PublicKey,
+    circuit_key: &[u8; 32],
     directory: &impl Directory,
     caller: &mut Caller,
     request: LeaseRequest,
@@ -89,7 +91,7 @@ fn lease(
         return later(caller, request.answer_within_ms, Question::Lease(request));
     }
     let within = Duration::from_millis(request.answer_within_ms.into());
-    Some(Answer::Now(leases::lease(endpoint, directory, &request, now), within))
+    Some(Answer::Now(leases::lease(endpoint, circuit_key, directory, &request, now), within))
 }
 
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::{Follower, View};
 use alibi_proof::LEASE_MS;
-use alibi_protocol::{Down, Lease, LeaseRequest};
+use alibi_protocol::{Down, Lease, LeaseRequest, Moment};
 
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const BRIEF_PATIENCE: Duration = Duration::from_millis(250);
@@ -47,8 +47,14 @@ pub fn read_patience(directory: &impl Directory, asked: Stamp) -> Duration {
 
 /// A lease on the newest read, unless that read is too old to prove anything.
 ///
-/// The client adds the time since she asked, so any `now` that was read after her request arrived is late enough.
-pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRequest, now: Stamp) -> Down {
+/// Under `own` the client adds the time since she asked, so any `now` that was read after her request arrived is late enough.
+pub fn lease(
+    endpoint: &PublicKey,
+    circuit_key: &[u8; 32],
+    directory: &impl Directory,
+    request: &LeaseRequest,
+    now: Stamp,
+) -> Down {
     let lease = || {
         let (begun, view) = (directory.read_begun()?, directory.view());
         let age_ms = now.at_most_since(begun).as_nanos().div_ceil(1_000_000);
@@ -62,7 +68,7 @@ pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRe
             nonce: request.nonce,
             head,
             read_age_ms,
-            read_begun_ms: (begun.raw_ns + begun.asleep_ns) / 1_000_000,
+            read_begun: Moment::new(circuit_key, begun.raw_ns / 1000),
             open_shards: view.roster.open_shards(),
             anchors,
             unlisted,
@@ -88,11 +94,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_cut_off_endpoint_whose_clocks_were_stopped_serves_nobody_a_lease_later() {
-        let clock = |true_s: u64, stopped_s: u64| Stamp::default() + Duration::from_secs(true_s - stopped_s);
-        let directory = CutOffSince(clock(100, 0));
-        assert!(knows_roster(&directory, clock(129, 0)) && !knows_roster(&directory, clock(131, 0)));
-        assert!(!knows_roster(&directory, clock(3_705, 3_600)), "a known issue");
+    fn a_cut_off_endpoint_serves_nobody_a_lease_later_even_if_it_slept_meanwhile() {
+        let begun = Stamp::default() + Duration::from_secs(100);
+        let knows = |now| knows_roster(&CutOffSince(begun), now);
+        assert!(knows(begun + Duration::from_secs(29)) && !knows(begun + Duration::from_secs(31)));
+        assert!(!knows(Stamp { asleep_ns: 3_600_000_000_000, ..begun + Duration::from_secs(5) }));
     }
 }

@@ -6,8 +6,6 @@
 mod backend;
 mod caller;
 mod checkup;
-mod clocks;
-mod comparing;
 mod config;
 mod control;
 mod errands;
@@ -23,7 +21,6 @@ mod shares;
 mod summary;
 mod worker;
 
-pub use clocks::{Clocks, Comparison};
 pub use config::{Config, Protocol, Service};
 pub use control::Question;
 pub use leases::{Directory, lease, read_patience};

@@ -6,12 +6,11 @@ use std::thread;
 use alibi_base::Home;
 use alibi_directory::Follower;
 use alibi_log::Submitter;
-use alibi_net::clock;
 use alibi_net::udp::{self, Socket};
+use alibi_net::{clock, suspend};
 use alibi_onion::NodeKeys;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
-use alibi_protocol::ClockId;
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
@@ -24,7 +23,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::backend::Backend;
-use crate::{Clocks, Config, checkup, comparing, worker};
+use crate::{Config, checkup, worker};
 
 /// One thread for calls to the cooperative keeps up with about this many that carry circuits.
 const WORKERS_FOR_EACH_CALLER: usize = 4;
@@ -38,7 +37,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     if let Some(doubt) = udp::wrong_host(config.listen, sockets[0].local_addr()) {
         tracing::warn!("{doubt}");
     }
-    let keys = NodeKeys::new(&identity, &mut rand::rng());
+    let (started, keys) = (clock::now(), NodeKeys::new(&identity, &mut rand::rng()));
     let descriptor = Descriptor {
         port: sockets[0].local_addr().port(),
         ipv6: None,
@@ -58,6 +57,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         let backend = Arc::new(Backend {
             key: identity.public(),
+            circuit_key: keys.circuit_key(),
+            started,
             log: Submitter::new(node.clone(), directory.clone(), &home.data()),
             planners: Planners::new(node.clone(), directory.clone()),
             teller: Teller::start(home, identity.clone(), &network, directory.clone()),
@@ -65,14 +66,11 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
-            clocks: Clocks::starting(ClockId::new(&identity.public(), &clock::boot_id()?)),
-            rounds: Default::default(),
             replicas: network.directory.clone().into(),
             registrar: Mutex::new(registrar),
             confirmation,
             summary: Arc::default(),
         });
-        tokio::spawn(comparing::keep_comparing(node.clone(), backend.clone()));
         checkup::serve(&node, backend.clone(), config.services.clone());
         let follower = backend.clone();
         network.follow_file(home, move |network| {
@@ -85,7 +83,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             workers.spawn_blocking(move || worker::run(backend, keys, &socket, &services, index == 0));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
-        Ok(workers.join_next().await.context("no thread carries circuits")???)
+        workers.join_next().await.context("no thread carries circuits")???;
+        tracing::warn!("the machine was suspended, so the endpoint starts afresh");
+        Err(suspend::start_afresh()).context("cannot start afresh")
     });
     runtime.shutdown_background();
     ended

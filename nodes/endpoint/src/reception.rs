@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::caller::Caller;
-use crate::clocks::{Check, Clocks, SinceStop};
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
@@ -58,11 +57,11 @@ pub struct Waiting {
 /// The circuits that arrive on one socket.
 pub struct Reception {
     key: PublicKey,
+    circuit_key: [u8; 32],
     circuits: Endpoint<Caller>,
     services: ServiceList,
-    clocks: Clocks,
-    /// When the last stop of the clocks was found. No circuit is from before.
-    stopped: Option<Stamp>,
+    /// The wall clock, for welcomes.
+    date: Duration,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
     senders: Senders,
@@ -76,16 +75,16 @@ pub struct Reception {
 }
 
 impl Reception {
-    pub fn new(key: PublicKey, keys: NodeKeys, clocks: Clocks, random: &mut impl CryptoRng) -> Self {
+    pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
         let (senders, running, retries, look_at) = Default::default();
-        let peers = Peers::new(&keys);
+        let (peers, circuit_key) = (Peers::new(&keys), keys.circuit_key());
         let circuits = Endpoint::new(keys, Limits::default(), random);
         Self {
             key,
+            circuit_key,
             circuits,
             services: ServiceList::default(),
-            clocks,
-            stopped: None,
+            date: Duration::ZERO,
             checked_under: Hash::ZERO,
             senders,
             peers,
@@ -108,10 +107,15 @@ impl Reception {
         self.circuits.stand(in_place, rise_us);
     }
 
-    /// See [`Endpoint::see_date`]. It also looks whether the clocks have stopped.
+    /// Takes the wall clock. Call it as the endpoint starts, and often after that.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
-        self.circuits.see_date(date, now);
-        self.heed_clocks(now);
+        self.date = date;
+        self.circuits.see_time(now);
+    }
+
+    /// See [`Endpoint::see_time`].
+    pub fn has_slept(&self) -> bool {
+        self.circuits.has_slept()
     }
 
     /// Has it tell each client what it serves, so that one which may use any bureau can go on to another.
@@ -127,9 +131,6 @@ impl Reception {
         let decide = |hello: Hello<'_>| {
             let (read, view) = (directory.read_begun(), directory.view());
             let caller = Caller::admit(&hello, &self.key, &view, &self.senders);
-            // With no clock that other endpoints know, a welcome would end her position.
-            let leads = self.clocks.leads(arrived);
-            let caller = caller.and_then(|it| leads.is_some().then_some(it).ok_or(Dismissal::NotReady));
             let within_share = |it: Caller| self.shares.open(it.key).then_some(it).ok_or(Dismissal::OverShare);
             match caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share) {
                 Ok(data) => {
@@ -137,7 +138,7 @@ impl Reception {
                         self.peers.pulse.lock().opened(hello.link);
                     }
                     let record = data.sender.as_ref().map_or(0, |sender| sender.record);
-                    let welcome = Welcome { record, leads: leads.unwrap_or_default(), services: self.services.clone() };
+                    let welcome = Welcome { record, date_s: self.date.as_secs(), services: self.services.clone() };
                     Decision::Accept { data, welcome: welcome.encode() }
                 }
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
@@ -168,23 +169,8 @@ impl Reception {
         }
     }
 
-    /// A circuit that spans a stop must never say that it was checked: its times, and its client's lease, may be too short.
-    fn heed_clocks(&mut self, now: Stamp) {
-        let Check { stopped, until } = self.clocks.check(now);
-        if std::mem::replace(&mut self.stopped, stopped) != stopped {
-            self.dismiss(|_, _| Some(Dismissal::Paused));
-        }
-        self.circuits.see_check(until);
-    }
-
-    /// See [`Endpoint::awaits_check`].
-    pub fn awaits_check(&self) -> bool {
-        self.circuits.awaits_check()
-    }
-
     /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
     pub fn next_errand(&mut self, now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        let directory = &SinceStop(directory, self.stopped);
         loop {
             let errand = match self.circuits.next_event()? {
                 Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
@@ -239,7 +225,6 @@ impl Reception {
 
     /// Hands out the packets to send. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        self.heed_clocks(now);
         if self.look_at <= now {
             self.look_at = now + RETRY_LOOK;
             self.senders.sweep(now);
@@ -252,13 +237,18 @@ impl Reception {
             });
         }
         self.circuits.transmit(now, out);
-        self.peers.transmit(now, out);
+        if !self.has_slept() {
+            self.peers.transmit(now, out);
+        }
     }
 
     /// When to call [`Self::transmit`] at the latest.
     pub fn deadline(&self) -> Option<Stamp> {
         let retry = (!self.retries.is_empty()).then_some(self.look_at);
-        [self.circuits.deadline(), retry, self.peers.deadline()].into_iter().flatten().min()
+        [self.circuits.deadline(), retry, self.peers.deadline().filter(|_| !self.has_slept())]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
@@ -290,7 +280,7 @@ impl Reception {
             let past_grid = Duration::from_nanos((now + within).raw_ns % GRID_NS);
             now + within.saturating_sub(past_grid)
         };
-        match control::answer(&self.key, directory, caller, message, now)? {
+        match control::answer(&self.key, &self.circuit_key, directory, caller, message, now)? {
             Answer::Now(answer, within) => {
                 self.tell(circuit, &answer, due(within));
                 None

@@ -35,7 +35,6 @@ enum Done {
     Reply(Asker, Reply),
     Control(Waiting, Option<Down>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
-    Hastened,
 }
 
 struct Worker {
@@ -49,11 +48,10 @@ struct Worker {
     /// Streams that have something to fetch, each with its circuit.
     rung: mpsc::UnboundedReceiver<(Handle, u64)>,
     bells: mpsc::UnboundedSender<(Handle, u64)>,
-    /// Whether an errand is hastening the check of the clocks.
-    is_hastening: bool,
 }
 
-/// Runs until the socket fails, on a thread inside a tokio runtime. The first worker of an endpoint registers it.
+/// Runs until the socket fails or the machine has slept, on a thread inside a tokio runtime. The first worker of an
+/// endpoint registers it.
 pub fn run(
     backend: Arc<Backend>,
     keys: NodeKeys,
@@ -66,7 +64,7 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
-        circuits: Reception::new(backend.key, keys, backend.clocks.clone(), &mut rand::rng())
+        circuits: Reception::new(backend.key, keys, &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
@@ -75,12 +73,11 @@ pub fn run(
         errands: Errands::new()?,
         rung,
         bells,
-        is_hastening: false,
     };
-    worker.circuits.see_date(clock::wall(), clock::now());
+    worker.circuits.see_date(clock::wall(), worker.backend.started);
     worker.follow(worker.backend.directory.subscribe());
     let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
-    loop {
+    while !worker.circuits.has_slept() {
         worker.wait(socket, next_tick, &mut ready)?;
         if ready[0] {
             socket.receive(&mut inbox, Some(Duration::ZERO))?;
@@ -99,6 +96,7 @@ pub fn run(
         worker.transmit(socket);
         worker.write_services();
     }
+    Ok(())
 }
 
 fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>) {
@@ -181,7 +179,6 @@ impl Worker {
                 Done::Reply(asker, reply) => self.circuits.reply(asker, &reply),
                 Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
                 Done::Control(_, None) => {}
-                Done::Hastened => self.is_hastening = false,
                 Done::Directory { updates, roster_changed } => {
                     self.recheck(roster_changed);
                     self.follow(updates);
@@ -201,14 +198,6 @@ impl Worker {
         let out = &mut |packet: Outgoing<'_>| self.outbox.push(packet.to, None, packet.tag, packet.bytes);
         self.circuits.transmit(now, out);
         socket.send(&mut self.outbox);
-        if self.circuits.awaits_check() && !std::mem::replace(&mut self.is_hastening, true) {
-            let backend = self.backend.clone();
-            self.errands.start(async move {
-                backend.rounds.hasten().await;
-                Done::Hastened
-            });
-            self.errands.bell.wake();
-        }
     }
 
     fn serve(&mut self, asker @ (circuit, _): Asker, client: PublicKey, request: Request, now: Stamp) {

@@ -1,10 +1,13 @@
 //! All that a relay does with packets and time, with no I/O: its circuits, its uplink and its registration.
 
+use std::time::Duration;
+
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Identity, Stamp};
 use alibi_net::udp::Outbox;
 use alibi_onion::relay::Limits;
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
+use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay, has_slept};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
@@ -23,6 +26,8 @@ pub struct Carrier<H> {
     pub(crate) registrar: Registrar,
     /// Whether the network's nodes, and so its surveyors, use IPv4.
     has_ipv4: bool,
+    /// The first time that it was given.
+    started: Option<Stamp>,
     pub hook: H,
 }
 
@@ -51,12 +56,30 @@ impl<H: Hook> Carrier<H> {
             keys,
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
+            started: None,
             hook,
         }
     }
 
+    /// Whether it is a landmark whose machine [has slept](has_slept). It then serves no more, and must be made anew.
+    pub fn has_slept(&self) -> bool {
+        self.registrar.is_anchor() && self.started.is_some_and(|started| has_slept(self.uplink.now, started))
+    }
+
+    /// Returns whether it may go on.
+    pub(crate) fn see_time(&mut self, now: Stamp) -> bool {
+        (self.uplink.now, self.started) = (now, self.started.or(Some(now)));
+        let is_steady = self.registrar.is_anchor().then(|| self.registrar.is_steady());
+        let is_unsaid =
+            std::mem::replace(&mut self.uplink.is_steady, is_steady) == Some(true) && is_steady != Some(true);
+        if self.has_slept() || (is_unsaid && !planted(Fault::UnsteadyCarries)) {
+            self.relay.clear();
+        }
+        !self.has_slept()
+    }
+
     pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
-        self.uplink.now = now;
+        self.see_time(now).then_some(())?;
         self.uplink.count(packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
@@ -86,7 +109,10 @@ impl<H: Hook> Carrier<H> {
 
     /// Does what is due. Returns whether it asked to be registered.
     pub fn tick(&mut self, now: Stamp) -> bool {
-        (self.uplink.now, self.uplink.local) = (now, None);
+        if !self.see_time(now) {
+            return false;
+        }
+        self.uplink.local = None;
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
         let requests = self.registrar.poll(now);
@@ -102,6 +128,9 @@ impl<H: Hook> Carrier<H> {
 
     /// When the next tick is due, if the hook wants none sooner.
     pub fn deadline(&self) -> Stamp {
+        if self.has_slept() {
+            return self.uplink.now + Duration::from_secs(1);
+        }
         let locating = self.uplink.neighbourhood.as_ref().map(Neighbourhood::deadline);
         self.relay.deadline().into_iter().chain(locating).fold(self.registrar.deadline(), Stamp::min)
     }

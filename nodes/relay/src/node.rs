@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
 use alibi_net::udp::{self, Datagram, Inbox, Socket};
-use alibi_net::{clock, links};
+use alibi_net::{clock, links, suspend};
 use alibi_onion::relay::Host;
 use alibi_onion::{Incoming, Outgoing, Purpose};
 use alibi_protocol::signpost::Signpost;
@@ -59,7 +59,9 @@ impl<H: Hook> Node<H> {
             tracing::warn!("{doubt}");
         }
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
+        let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
+        carrier.see_time(started);
         if carrier.uplink.scope == Scope::Public {
             let near =
                 carrier.uplink.neighbourhood.insert(Neighbourhood::new(&network, links::addresses, rand::random()));
@@ -78,7 +80,7 @@ impl<H: Hook> Node<H> {
             signpost: Signpost::default(),
             key: identity.public(),
             status_query: status::query(&identity).to_vec(),
-            started: clock::now(),
+            started,
             challenged: None,
             registering: None,
             next_report: Stamp::default(),
@@ -112,7 +114,10 @@ impl<H: Hook> Node<H> {
         loop {
             self.wait(&mut inbox)?;
             let (now, bytes_before) = (clock::now(), self.carrier.uplink.totals.bytes);
-            self.carrier.uplink.now = now;
+            if !self.carrier.see_time(now) {
+                tracing::warn!("the machine was suspended, so the landmark starts afresh");
+                return Err(suspend::start_afresh()).context("cannot start afresh");
+            }
             self.receive_all(now, &mut inbox);
             self.run_timers(now);
             if let Some(month) = &mut self.month {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::admission::Admission;
 use alibi_base::Stamp;
+use alibi_base::planted::{Fault, planted};
 use alibi_net::udp::Outbox;
 use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
@@ -54,6 +55,8 @@ pub struct Uplink {
     /// For a landmark's answers to challenges.
     pub rise_us: u32,
     pub clock_us: u64,
+    /// `None` for a volunteer. For a landmark, whether the operator has stated it steady.
+    pub is_steady: Option<bool>,
     pub offered_per_s: u32,
     rate: Option<Pacer>,
     pub scope: Scope,
@@ -76,6 +79,7 @@ impl Uplink {
             shedding: false,
             rise_us: 0,
             clock_us: 0,
+            is_steady: None,
             totals: Totals::default(),
             offered_per_s: config.offered_per_s(),
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
@@ -126,6 +130,13 @@ impl Host for Uplink {
 
     /// A circuit without payload is light, and a client needs one to find any other, so load never bars it.
     fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause> {
+        let is_unfit = match self.is_steady {
+            None => application.stamps,
+            Some(is_steady) => !is_steady && (application.stamps || application.carries_payload),
+        };
+        if is_unfit && !planted(Fault::UnsteadyCarries) {
+            return Err(Cause::Unsteady);
+        }
         let is_safe = |near: &mut Neighbourhood| near.allows(now, application.next) == Some(true);
         if !self.scope.allows(application.next) || !self.neighbourhood.as_mut().is_none_or(is_safe) {
             return Err(Cause::ForbiddenAddress);
