@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::Kept;
-use alibi_client::core::DriverState;
+use alibi_client::engine::DriverState;
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};
@@ -51,6 +51,17 @@ pub enum Program {
     Relay(Box<Relay>),
     Endpoint(Box<Endpoint>),
     Client(Box<Client>),
+}
+
+impl Program {
+    /// Whether it is an anchor that has noticed a suspend.
+    pub fn has_slept(&self) -> bool {
+        match self {
+            Self::Relay(relay) => relay.has_slept(),
+            Self::Endpoint(endpoint) => endpoint.has_slept(),
+            Self::Client(_) => false,
+        }
+    }
 }
 
 pub struct Simulation<'a> {

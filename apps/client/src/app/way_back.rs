@@ -1,0 +1,68 @@
+//! Getting back in when no volunteer or no instance that she knows is left.
+
+use std::time::Duration;
+
+use alibi_base::PublicKey;
+use alibi_net::clock;
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_protocol::{Contacts, signpost};
+use alibi_records::snapshot::Entry;
+use anyhow::ensure;
+
+use crate::platform::address;
+use crate::{Refusal, Reporter};
+
+/// Each landmark gets this long before the next is asked, so that few see her address.
+const ROUND: Duration = Duration::from_millis(400);
+const ROUNDS: usize = 30;
+
+/// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
+pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::Result<Contacts> {
+    ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
+    let landmarks = Vec::from_iter(contacts.landmarks.iter().map(|(landmark, _)| landmark.address));
+    let is_reachable = landmarks.iter().any(|&landmark| address::toward(landmark) == landmark);
+    ensure!(is_reachable, "this network has only IPv6, and landmarks are reached over IPv4; try another");
+
+    let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
+    let (nonce, mut entries, mut is_answered) = (rand::random(), Vec::<Entry>::new(), false);
+    // One that is cut off from the directory names old hosts, so another try starts from another.
+    for &landmark in landmarks.iter().cycle().skip(rand::random_range(0..landmarks.len())).take(ROUNDS) {
+        (0..signpost::SIGNS).for_each(|number| outbox.push(landmark, None, 0, &signpost::question(nonce, number)));
+        socket.send(&mut outbox);
+        let until = clock::now() + ROUND;
+        while clock::now() < until {
+            socket.receive(&mut inbox, Some(clock::until(until)))?;
+            let answers =
+                inbox.datagrams().inspect(|datagram| is_answered |= signpost::is_answer(datagram.bytes, nonce));
+            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, snapshot_keys)) {
+                entries.retain(|known| known.key != entry.key);
+                entries.push(entry);
+            }
+        }
+        let Contacts { volunteers, mut bureaus, .. } = Contacts::sample(entries.iter(), 0);
+        if !volunteers.is_empty() && !bureaus.is_empty() {
+            let is_unnamed = |name: &str| entries.iter().all(|entry| entry.endpoint_name() != Some(name));
+            bureaus.extend(contacts.bureaus.iter().filter(|known| is_unnamed(&known.name)).cloned());
+            return Ok(Contacts { volunteers, bureaus, landmarks: contacts.landmarks.clone() });
+        }
+    }
+    ensure!(is_answered, "no landmark answers either, so this network is down or blocks UDP; try another");
+    ensure!(!entries.is_empty(), Refusal::UnknownSigner);
+    let lacking = if entries.iter().any(Entry::is_anchor) { "volunteer's relay" } else { "bureau" };
+    anyhow::bail!("the network has no {lacking} in service; tell the operator")
+}
+
+impl Reporter {
+    /// Runs [`find_hosts`], and keeps what it finds before what she knew.
+    pub fn find_hosts(&self) -> anyhow::Result<()> {
+        let known = self.all_contacts()?;
+        let mut found = find_hosts(&known, &self.network.snapshot_keys)?;
+        // The landmark may be cut off from the directory, and know less than she does.
+        let named =
+            found.volunteers.iter().map(|(relay, _)| relay.key).chain(found.bureaus.iter().map(|it| it.peer.key));
+        let named = Vec::from_iter(named);
+        found.volunteers.extend(known.volunteers.into_iter().filter(|(relay, _)| !named.contains(&relay.key)));
+        found.bureaus.extend(known.bureaus.into_iter().filter(|bureau| !named.contains(&bureau.peer.key)));
+        self.start_from(&found)
+    }
+}

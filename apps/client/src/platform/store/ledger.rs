@@ -1,0 +1,259 @@
+//! The store's files: append-only lists of commits, one file for each running program.
+//!
+//! `send` must work while `proxy` runs on the same home, so each program writes a file of its own, and holds a lock
+//! on it. A program that starts reads them all, and takes over those whose program has ended. None ever waits for
+//! another, which may be stopped.
+
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use alibi_base::{Hash, PublicKey, codec, files};
+use anyhow::Context;
+use foldhash::HashMap;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+use serde_bytes::{ByteBuf, Bytes};
+
+use super::others::Others;
+use super::{Changes, Slot};
+use crate::Refusal;
+
+const HEADER: &[u8] = b"alibi client ledger 1\n";
+const EXTENSION: &str = "ledger";
+const CHECK_BYTES: usize = 8;
+/// A file is written anew once it is this much longer than twice its first commit.
+const SLACK_BYTES: usize = 1 << 20;
+/// The room that is set aside on the disk, for the claims of round trips that are under way when it fills.
+const RESERVE_BYTES: u64 = 64 << 10;
+
+pub type Values = HashMap<(PublicKey, Slot), Vec<u8>>;
+
+pub struct Ledger {
+    folder: PathBuf,
+    /// How the names of its files begin.
+    program: String,
+    values: Values,
+    /// The files that the next rewrite replaces, each with its lock. Commits go to the last.
+    held: Vec<(PathBuf, File)>,
+    /// The bytes until the next rewrite is due. `None` after a failed write, whose remains would hide later commits.
+    room: Option<usize>,
+    /// What is left of the room that was set aside.
+    reserve: u64,
+}
+
+impl Ledger {
+    pub fn open(folder: &Path) -> anyhow::Result<Self> {
+        let name = |path: &Path| path.display().to_string();
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        made.with_context(|| name(folder)).context(Refusal::Storage)?;
+        let program = format!("{:016x}", rand::random::<u64>());
+        let mut ledger = Self {
+            folder: folder.to_owned(),
+            program,
+            values: Values::default(),
+            held: Vec::new(),
+            room: None,
+            reserve: 0,
+        };
+        // NFS locks only a file that is open for writing.
+        let opened = open_all(folder, true).with_context(|| name(folder)).context(Refusal::Storage)?;
+        for (path, mut file) in opened {
+            let ended = claim(&path, &file).with_context(|| name(&path))?;
+            let values =
+                replay(&mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
+            ledger.merge(values, ended);
+            ledger.held.extend(ended.then_some((path, file)));
+        }
+        // Taking the files over at once would cost a start two fsyncs. The first commit does it.
+        Ok(ledger)
+    }
+
+    pub fn others(&self) -> Others {
+        Others::new(&self.folder, &self.program)
+    }
+
+    pub fn values(&self) -> &Values {
+        &self.values
+    }
+
+    fn merge(&mut self, values: Values, with_runs: bool) {
+        for (key, value) in values.into_iter().filter(|((_, slot), _)| with_runs || !matches!(slot, Slot::Run(_))) {
+            let value = combined(key.1, self.values.remove(&key), value);
+            self.values.insert(key, value);
+        }
+    }
+
+    /// Makes the changes durable. If that fails, the next commit includes them.
+    pub fn commit(&mut self, mut changes: Changes) -> io::Result<()> {
+        changes.retain(|key, value| value.as_ref() != self.values.get(key));
+        if changes.is_empty() && self.room.is_some() {
+            return Ok(());
+        }
+        let frame = frame(changes.iter().map(|(key, value)| (key, value.as_deref())));
+        changes.into_iter().for_each(|(key, value)| apply(&mut self.values, key, value));
+        // However long the file is: the room that was set aside is in it, and a full disk has none for another.
+        match self.held.last_mut().zip(self.room.take()) {
+            Some(((_, file), room)) => {
+                file.write_all(&frame)?;
+                file.sync_data()?;
+                self.room = Some(room.saturating_sub(frame.len()));
+                self.reserve = self.reserve.saturating_sub(frame.len() as u64);
+                Ok(())
+            }
+            None => self.rewrite(),
+        }
+    }
+
+    /// Fails unless the disk has room for what payload may leave to write.
+    pub fn reserve(&mut self) -> io::Result<()> {
+        if self.room == Some(0) {
+            self.rewrite()?;
+        }
+        if let Some((_, file)) = self.held.last().filter(|_| self.reserve < RESERVE_BYTES / 2) {
+            self.reserve = set_aside(file)?;
+        }
+        Ok(())
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
+        let (path, mut file) = loop {
+            let path = self.folder.join(format!("{}{:08x}.{EXTENSION}", self.program, rand::random::<u32>()));
+            let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+            // A program that starts just now may take the empty file over.
+            if claim(&path, &file)? {
+                break (path, file);
+            }
+        };
+        let frame = frame(self.values.iter().map(|(key, value)| (key, Some(&value[..]))));
+        let mut write = || {
+            file.write_all(&[HEADER, &frame].concat())?;
+            file.sync_data()?;
+            File::open(&self.folder)?.sync_all()?;
+            // A file that still takes commits gives way only to one that has its room.
+            if self.room.is_some() { set_aside(&file) } else { Ok(0) }
+        };
+        // A full disk must not gather a file for every attempt.
+        let reserve = write().inspect_err(|_| drop(fs::remove_file(&path)))?;
+        (self.room, self.reserve) = (Some(frame.len() + SLACK_BYTES), reserve);
+        let replaced = std::mem::replace(&mut self.held, vec![(path, file)]);
+        replaced.into_iter().try_for_each(|(path, _)| fs::remove_file(path))
+    }
+}
+
+/// Sets room aside after a file's end, and returns how much.
+fn set_aside(file: &File) -> io::Result<u64> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(RESERVE_BYTES),
+        Err(why) => Err(why.into()),
+    }
+}
+
+/// Locks a file, and returns whether it is this program's: no other holds it, or has removed it.
+fn claim(path: &Path, file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => path.try_exists(),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(why)) => Err(why),
+    }
+}
+
+/// What stands of a value that one program wrote after another did.
+fn combined(slot: Slot, earlier: Option<Vec<u8>>, later: Vec<u8>) -> Vec<u8> {
+    let number = |value: &[u8]| codec::decode::<u64>(value).ok();
+    match (slot, earlier) {
+        (Slot::Snapshot, Some(earlier)) if number(&earlier) >= number(&later) => earlier,
+        _ => later,
+    }
+}
+
+/// One value as the home's programs have written it. No file is taken over.
+pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<Vec<u8>>> {
+    let written = peek_all(folder)?.into_iter().filter_map(|mut values| values.remove(&(client, slot)));
+    Ok(written.fold(None, |newest, value| Some(combined(slot, newest, value))))
+}
+
+/// What each of the home's programs has written, the latest last.
+pub fn peek_all(folder: &Path) -> io::Result<Vec<Values>> {
+    let files = if folder.try_exists()? { open_all(folder, false)? } else { Vec::new() };
+    files.into_iter().filter_map(|(_, mut file)| replay(&mut file).transpose()).collect()
+}
+
+pub fn names(folder: &Path) -> io::Result<Vec<OsString>> {
+    let mut names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    names.retain(|name| Path::new(name).extension().is_some_and(|extension| extension == EXTENSION));
+    Ok(names)
+}
+
+/// The folder's ledgers, the most recently written last.
+pub fn open_all(folder: &Path, write: bool) -> io::Result<Vec<(PathBuf, File)>> {
+    let open = |name: &OsString| {
+        let path = folder.join(name);
+        File::options().read(true).write(write).open(&path).map(|file| (path, file))
+    };
+    loop {
+        let listed = names(folder)?;
+        match listed.iter().map(open).collect::<io::Result<Vec<_>>>() {
+            // It was replaced by one that the list may lack.
+            Err(why) if why.kind() == io::ErrorKind::NotFound && names(folder)? != listed => {}
+            opened => {
+                let mut opened = opened?;
+                opened.sort_by_cached_key(|(_, file)| file.metadata().and_then(|facts| facts.modified()).ok());
+                return Ok(opened);
+            }
+        }
+    }
+}
+
+fn apply(values: &mut Values, key: (PublicKey, Slot), value: Option<Vec<u8>>) {
+    match value {
+        Some(value) => values.insert(key, value),
+        None => values.remove(&key),
+    };
+}
+
+fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
+    *Hash::of_parts(&[body]).0.first_chunk().expect("a hash is longer")
+}
+
+fn frame<'a>(changes: impl Iterator<Item = (&'a (PublicKey, Slot), Option<&'a [u8]>)>) -> Vec<u8> {
+    let body = codec::encode(&changes.map(|(key, value)| (key, value.map(Bytes::new))).collect::<Vec<_>>());
+    codec::encode(&(check(&body), Bytes::new(&body)))
+}
+
+/// The values after the last whole commit, or `None` if the file has another format.
+fn replay(file: &mut File) -> io::Result<Option<Values>> {
+    let mut replay = Replay::default();
+    file.read_to_end(&mut replay.unread)?;
+    Ok(replay.advance())
+}
+
+/// Reads a file that may still be growing.
+#[derive(Default)]
+pub struct Replay {
+    pub unread: Vec<u8>,
+    is_past_header: bool,
+}
+
+impl Replay {
+    /// What the whole commits among the unread bytes have set, or `None` if the file has another format. A damaged
+    /// file reads as an old one, which is safe: a client trusts no disk to be current.
+    pub fn advance(&mut self) -> Option<Values> {
+        let (bytes, mut values) = (&self.unread[..], Values::default());
+        let Some(mut rest) = bytes.strip_prefix(if self.is_past_header { &HEADER[..0] } else { HEADER }) else {
+            return (!bytes.starts_with(&HEADER[..HEADER.len() - 2]) || bytes.len() < HEADER.len()).then_some(values);
+        };
+        while let Ok(((sum, body), after)) = codec::decode_prefix::<([u8; CHECK_BYTES], ByteBuf)>(rest)
+            && sum == check(&body)
+        {
+            for (key, value) in codec::decode::<Vec<(_, Option<ByteBuf>)>>(&body).ok()? {
+                apply(&mut values, key, value.map(ByteBuf::into_vec));
+            }
+            rest = after;
+        }
+        (self.unread, self.is_past_header) = (rest.to_vec(), true);
+        Some(values)
+    }
+}
