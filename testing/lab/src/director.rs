@@ -132,6 +132,7 @@ impl<'a> Director<'a> {
             }
             Action::Hurry { .. } => anyhow::bail!("clients share their runner's clocks, so `hurry` needs `lab sim`"),
             Action::Sleep { .. } => anyhow::bail!("no real process can be put to sleep, so `sleep` needs `lab sim`"),
+            Action::Clone { .. } => anyhow::bail!("a node is one process here, so `clone` needs `lab sim`"),
             Action::Confirm { client } => {
                 let place = self.travellers.get(&client).unwrap_or(&stage.world.clients[client].place);
                 self.crews.change(Some(client), Change::Confirm(point(*place)));

@@ -32,8 +32,6 @@ pub enum Input {
 /// What outlasts a client's program.
 pub struct Home {
     pub reporter: Reporter,
-    /// Where she truly is.
-    pub place: alibi_world::Place,
     pub disk: Kept,
     pub backup: Kept,
 }

@@ -1,21 +1,14 @@
 //! Performing a world's events.
 
-use alibi_base::BadInput;
+use std::time::Duration;
+
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, Cue, Part, degrees, point};
-use alibi_world::{Action, Node, Place, Which, World};
+use alibi_world::{Action, Node, Which};
 
 use crate::clients;
 use crate::host::{Input, State};
-use crate::simulation::{Program, Simulation};
-
-/// Refuses a world whose point would be lost here.
-pub fn check(world: &World) -> Result<(), BadInput> {
-    match world.events.iter().any(|event| matches!(event.action, Action::Displace { .. })) {
-        true => Err(BadInput::new("the simulator's anchors do not check their places, so `displace` needs `lab run`")),
-        false => Ok(()),
-    }
-}
+use crate::simulation::Simulation;
 
 impl Simulation<'_> {
     pub fn perform(&mut self, cue: Cue) {
@@ -33,7 +26,7 @@ impl Simulation<'_> {
             Action::Travel { client, to } => {
                 let traveller = scenery.earth.node(scenery.cast.client(client));
                 traveller.travel(degrees(to));
-                self.homes[client].place = to;
+                self.hosts[scenery.cast.client(client) as usize].place = to;
                 self.change(client, Change::Travel(traveller.address()));
             }
             Action::Hurry { client, ms, for_s } => {
@@ -47,7 +40,21 @@ impl Simulation<'_> {
                     if cue.ending { self.wake(id) } else { self.sleep(id, for_s, to) }
                 }
             }
-            Action::Confirm { client } => self.change(client, Change::Confirm(point(self.homes[client].place))),
+            Action::Displace { node, to, ms } => {
+                for id in scenery.cast.named(node) {
+                    scenery.earth.node(id).set_added_delay(Duration::from_secs_f64(ms / 1e3));
+                    self.reboot(id, to);
+                }
+            }
+            Action::Clone { node, at, .. } => {
+                for id in scenery.cast.named(node) {
+                    if cue.ending { self.restore_original(id) } else { self.boot_clone(id, at) }
+                }
+            }
+            Action::Confirm { client } => {
+                let place = self.hosts[scenery.cast.client(client) as usize].place;
+                self.change(client, Change::Confirm(point(place)));
+            }
             Action::Freeze { .. } if cue.ending => {
                 std::mem::take(&mut self.frozen).into_iter().for_each(|id| self.resume(id))
             }
@@ -142,40 +149,18 @@ impl Simulation<'_> {
         }
     }
 
-    /// What arrives meanwhile waits for it, as in a network card's buffer.
-    fn sleep(&mut self, id: NodeId, for_s: f64, to: Option<Place>) {
-        let now_ns = self.network.queue.now_ns;
-        self.pause(id);
-        self.applied(Action::Pause(self.node(id)));
-        self.hosts[id as usize].clock.sleep(now_ns, (for_s * 1e9) as u64);
-        to.into_iter().for_each(|to| self.scenery.earth.node(id).go(degrees(to), now_ns));
-        if let (Part::Client(client), Some(to)) = (self.scenery.cast.member(id).part, to) {
-            self.homes[client].place = to;
-        }
-    }
-
-    fn wake(&mut self, id: NodeId) {
-        self.applied(Action::Resume(self.node(id)));
-        self.resume(id);
-        // A real anchor that has slept executes itself afresh.
-        if self.programs[id as usize].as_ref().is_some_and(Program::has_slept) {
-            self.kill(id);
-            self.start(id);
-        }
-    }
-
-    fn kill(&mut self, id: NodeId) {
+    pub fn kill(&mut self, id: NodeId) {
         (self.hosts[id as usize].state, self.programs[id as usize]) = (State::Down, None);
     }
 
-    fn pause(&mut self, id: NodeId) {
+    pub fn pause(&mut self, id: NodeId) {
         let host = &mut self.hosts[id as usize];
         if host.is_running() {
             host.state = State::Paused(Vec::new());
         }
     }
 
-    fn resume(&mut self, id: NodeId) {
+    pub fn resume(&mut self, id: NodeId) {
         let host = &mut self.hosts[id as usize];
         if let State::Paused(waiting) = &mut host.state {
             let waiting = std::mem::take(waiting);
@@ -194,11 +179,11 @@ impl Simulation<'_> {
         self.order(client, clients::Input::Change(change));
     }
 
-    fn applied(&mut self, action: Action) {
+    pub fn applied(&mut self, action: Action) {
         self.recorder.judge.applied(self.timeline.micros(self.network.queue.now_ns), &action);
     }
 
-    fn node(&self, id: NodeId) -> Node {
+    pub fn node(&self, id: NodeId) -> Node {
         self.scenery.cast.node(id).expect("no event names a runner")
     }
 

@@ -8,6 +8,7 @@ use alibi_directory::View;
 use alibi_earth::NodeId;
 use alibi_net::seam::Frame;
 use alibi_records::snapshot::Delta;
+use alibi_world::Place;
 
 use crate::clock::Clock;
 use crate::network::{Due, Network};
@@ -35,6 +36,10 @@ pub struct Feed {
 pub struct Host {
     id: NodeId,
     pub clock: Clock,
+    /// Where it truly is, if it is an anchor's or a client's.
+    pub place: Place,
+    /// No other boot of this node has the same number.
+    pub boot: u32,
     /// Counts its program's starts, so that nothing meant for one run reaches the next.
     pub run: u32,
     pub state: State,
@@ -50,8 +55,8 @@ pub enum State {
 }
 
 impl Host {
-    pub fn new(id: NodeId, clock: Clock) -> Self {
-        Self { id, clock, run: 0, state: State::Down, wake_ns: u64::MAX }
+    pub fn new(id: NodeId, clock: Clock, place: Place) -> Self {
+        Self { id, clock, place, boot: 0, run: 0, state: State::Down, wake_ns: u64::MAX }
     }
 
     pub fn start(&mut self) {

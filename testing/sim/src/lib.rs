@@ -13,6 +13,7 @@ mod events;
 mod groups;
 mod host;
 mod log;
+mod machines;
 mod network;
 mod packets;
 mod planners;
@@ -52,7 +53,6 @@ pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Find
 
 /// The same, as if on several hosts.
 pub fn simulate_split(world: &World, transit: Transit, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
-    events::check(world)?;
     let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
     let Output { kept, history, export } = match out {
         Some((folder, keep_clients)) => Output::create(&scenery, folder, keep_clients)?,

@@ -1,5 +1,6 @@
 //! The search for false proofs: one hostile world for each seed, of a kind and shape that the seed draws.
 
+mod anchors;
 mod clocks;
 mod places;
 mod sides;
@@ -12,7 +13,7 @@ use std::thread;
 use std::time::Instant;
 
 use alibi_judge::WholeRun;
-use alibi_world::{Action, Event, Hijack, Node, Options, World, WorldError};
+use alibi_world::{Action, Event, Hijack, Options, World, WorldError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -59,6 +60,9 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
         2 if random.random() => clocks::stop_unsteady_anchors(&mut world, random),
         _ => {}
     }
+    if world.settings.infrastructure.steady_share == 1.0 && random.random_bool(0.3) {
+        anchors::unsettle(&mut world, random);
+    }
     if random.random_bool(0.4) {
         places::misplace(&mut world, random);
     }
@@ -81,12 +85,6 @@ fn flutter(world: &mut World, random: &mut StdRng) {
         let hijack = Hijack { country, share: 0.3, for_s, within_km, from: None, to: None };
         world.events.push(Event { at_s: f64::from(beat) * FLUTTER_EVERY_S, action: Action::Hijack(hijack) });
     }
-}
-
-/// The world's landmarks and endpoints.
-fn anchors(world: &World) -> impl Iterator<Item = Node> {
-    let landmarks = (0..world.relays.len()).filter(|&relay| world.relays[relay].landmark).map(Node::Relay);
-    landmarks.chain((0..world.endpoints.len()).map(Node::Endpoint))
 }
 
 fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
@@ -173,6 +171,11 @@ mod tests {
     #[test]
     fn no_stop_leap_or_sleep_of_a_clients_clocks_hides_a_detour() {
         detours_with(clocks::trouble_clients, 1);
+    }
+
+    #[test]
+    fn no_anchor_that_is_elsewhere_hides_a_detour() {
+        detours_with(anchors::unsettle, 1);
     }
 
     #[test]

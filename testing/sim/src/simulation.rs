@@ -23,6 +23,7 @@ use crate::directory::Directory;
 use crate::endpoints::Endpoint;
 use crate::host::{Host, Input, State};
 use crate::log::Log;
+use crate::machines::Original;
 use crate::network::{Due, Network};
 use crate::planners::Planners;
 use crate::processor::Processor;
@@ -85,6 +86,9 @@ pub struct Simulation<'a> {
     pub deposed: HashMap<Node, Vec<NodeId>>,
     /// Those that the world's freeze has paused.
     pub frozen: Vec<NodeId>,
+    /// How many reboots there have been.
+    pub boots: u32,
+    pub originals: HashMap<NodeId, Original>,
 
     /// By client.
     pub homes: Vec<Home>,
@@ -101,12 +105,8 @@ impl<'a> Simulation<'a> {
         let timeline = Timeline::through(nanos(UPTIME + OPENING + RAMP + SETTLING), -world.settings.warmup_s);
         recorder.timeline = timeline;
         let scored_ns = timeline.raw_ns(0.0)..timeline.raw_ns(world.settings.duration_s);
-        let home = |index: usize| Home {
-            reporter: scenery.reporter(index),
-            place: world.clients[index].place,
-            disk: Kept::default(),
-            backup: Kept::default(),
-        };
+        let home =
+            |index: usize| Home { reporter: scenery.reporter(index), disk: Kept::default(), backup: Kept::default() };
         Self {
             scenery,
             timeline,
@@ -123,7 +123,7 @@ impl<'a> Simulation<'a> {
             recorded: Ok(()),
             hosts: (0..)
                 .zip(&scenery.cast.members)
-                .map(|(id, member)| Host::new(id, clock(member.part, &mut random)))
+                .map(|(id, member)| Host::new(id, clock(member.part, &mut random), member.place))
                 .collect(),
             programs: (0..nodes).map(|_| None).collect(),
             directory: Directory::new(scenery),
@@ -132,6 +132,8 @@ impl<'a> Simulation<'a> {
             claimed: world.relays.iter().map(|relay| relay.claimed).collect(),
             deposed: HashMap::default(),
             frozen: Vec::new(),
+            boots: 0,
+            originals: HashMap::default(),
             homes: (0..world.clients.len()).map(home).collect(),
             shared: DriverState::new(scenery.network.snapshot_keys.clone(), StdRng::from_rng(&mut random)),
             contacts: Vec::new(),

@@ -95,6 +95,7 @@ pub fn lasts_s(action: &Action) -> Option<f64> {
         | Action::SlowDisk { for_s, .. }
         | Action::FullDisk { for_s, .. }
         | Action::Sleep { for_s, .. }
+        | Action::Clone { for_s, .. }
         | Action::Freeze { for_s } => Some(for_s),
         Action::Hijack(ref hijack) => Some(hijack.for_s),
         _ => None,

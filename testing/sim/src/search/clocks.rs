@@ -4,7 +4,7 @@ use alibi_world::{Action, Event, Node, Policy, World};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::{one_of, places};
+use super::{anchors, one_of, places};
 
 /// Most stops of a clock are about as long as a detour, and a few are as long as a lease.
 const STOPS_MS: [f64; 8] = [3.0, 6.0, 10.0, 15.0, 25.0, 40.0, 80.0, 200.0];
@@ -41,7 +41,7 @@ pub(super) fn stop_unsteady_anchors(world: &mut World, random: &mut StdRng) {
     for client in world.clients.iter_mut().filter(|_| random.random_bool(0.25)) {
         client.policy = Policy { never: Default::default(), never_twice: true };
     }
-    for node in Vec::from_iter(super::anchors(world).filter(|&node| !world.is_steady(node))) {
+    for node in Vec::from_iter(anchors::all(world).filter(|&node| !world.is_steady(node))) {
         again_and_again(world, random, |_, _, stop_ms| (stop(node, stop_ms).into(), stop_ms / 1e3));
     }
 }

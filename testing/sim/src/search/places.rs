@@ -1,9 +1,10 @@
 //! Clients who are not where their settings say.
 
 use alibi_atlas::{Outline, cities};
-use alibi_world::{Action, Event, Place, Town, World};
+use alibi_world::{Action, Countries, Event, Place, Town, World};
 use rand::Rng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 
 use super::one_of;
 
@@ -34,18 +35,22 @@ pub(super) fn misplace(world: &mut World, random: &mut StdRng) {
 /// Any city, a place out of town, or one in a country that she forbids, where it is the least out of her way.
 pub(super) fn elsewhere(world: &World, client: usize, random: &mut StdRng) -> Place {
     let client = &world.clients[client];
-    let (town, never) = (client.place, Vec::from(client.policy.never));
-    let bureau = world.endpoints[client.endpoint.unwrap_or(0)].place;
-    let around = |place: Place, km: f64, random: &mut StdRng| {
-        place.travel(random.random_range(0.0..360.0), random.random_range(0.0..km) * 1e3).rounded()
-    };
+    let (town, bureau) = (client.place, world.endpoints[client.endpoint.unwrap_or(0)].place);
     match random.random_range(0..4) {
         0 => cities()[random.random_range(0..cities().len())].place,
         1 => around(town, 1_500.0, random),
-        _ if never.is_empty() => around(bureau, 1_500.0, random),
         _ => {
-            let border = Outline::of(one_of(&never, random)).via(town, bureau).unwrap_or(town);
-            around(border, one_of(&[5.0, 100.0], random), random)
+            just_inside(client.policy.never, [town, bureau], random).unwrap_or_else(|| around(bureau, 1_500.0, random))
         }
     }
+}
+
+pub(super) fn around(place: Place, km: f64, random: &mut StdRng) -> Place {
+    place.travel(random.random_range(0.0..360.0), random.random_range(0.0..km) * 1e3).rounded()
+}
+
+/// A place about where the shortest way between two others touches one of these countries, if it would not anyway.
+pub(super) fn just_inside(countries: Countries, [from, to]: [Place; 2], random: &mut StdRng) -> Option<Place> {
+    let border = Outline::of(*Vec::from(countries).choose(random)?).via(from, to)?;
+    Some(around(border, one_of(&[5.0, 100.0], random), random))
 }

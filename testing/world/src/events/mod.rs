@@ -96,7 +96,7 @@ pub enum Action {
     Confirm {
         client: usize,
     },
-    /// An endpoint or landmark restarts at a new place, with its old position still listed.
+    /// An endpoint or landmark reboots at a new place, with its old position still listed.
     Displace {
         node: Node,
         to: Place,
@@ -123,6 +123,13 @@ pub enum Action {
         node: Node,
         for_s: f64,
         to: Option<Place>,
+    },
+    /// A copy of a landmark's or an endpoint's disk boots at another place, and has its address for a while. The
+    /// original hears nothing meanwhile, and then carries on.
+    Clone {
+        node: Node,
+        at: Place,
+        for_s: f64,
     },
     /// Every node and client is paused at once.
     Freeze {

@@ -12,7 +12,7 @@ const ARGUMENTS: &[(&str, &str)] = &[
     ("join leave confirm kill start pause resume wipe backup rollback power_loss corrupt", ""),
     ("move sneak twin travel", "lat lon"),
     ("displace", "lat lon ms"),
-    ("sleep", "for_s lat lon"),
+    ("sleep clone", "for_s lat lon"),
     ("delay", "ms"),
     ("congest", "share for_s"),
     ("hijack", "share for_s from to"),
@@ -150,6 +150,7 @@ impl<'a> Names<'a> {
             "displace" => {
                 Action::Displace { node: anchor()?, to: args.place()?, ms: args.delay_ms("ms")?.unwrap_or(0.0) }
             }
+            "clone" => Action::Clone { node: anchor()?, at: args.place()?, for_s: for_s()? },
             "sleep" => Action::Sleep {
                 node: client().map(Node::Client).or_else(|_| anchor())?,
                 for_s: args.needed("for_s", 0.0..=LONGEST_S)?,
@@ -225,6 +226,7 @@ impl Event {
             Action::Sleep { node, for_s, to } => {
                 ("sleep", name(node), format!("for_s={for_s} {}", to.as_ref().map_or(none(), place)))
             }
+            Action::Clone { node, at, for_s } => ("clone", name(node), format!("for_s={for_s} {}", place(at))),
             Action::Freeze { for_s } => ("freeze", "*".into(), format!("for_s={for_s}")),
             Action::Kill(node) => ("kill", name(node), none()),
             Action::Start(node) => ("start", name(node), none()),
