@@ -72,7 +72,7 @@ impl Drop for Turn<'_> {
 #[cfg(test)]
 mod tests {
     use alibi_base::Identity;
-    use alibi_proof::{Disc, Point, Policy};
+    use alibi_proof::Policy;
     use alibi_protocol::advice::{Goal, Request};
     use tokio::sync::Semaphore;
 
@@ -95,8 +95,7 @@ mod tests {
                 async move { leave.acquire().await.ok().and(ANSWER).map(|it| (it, Duration::from_secs(60))) }
             },
         );
-        let place = Disc::new(Point::from_degrees(50.0, 8.0).unwrap(), 0);
-        let goal = Goal { client: place.into(), endpoint: client, policy: Policy::new([], true) };
+        let goal = Goal { town: None.into(), endpoint: client, policy: Policy::new([], true) };
         let call = async { accounts.call(client, node.clone(), planner.peer(), Ask(Request::new(goal))).await? };
         (accounts.within_share(client, call).await, [node, planner])
     }

@@ -54,8 +54,8 @@ pub fn own_and_others(roster: &Roster, instance: &PublicKey) -> [Vec<Peer>; 2] {
 /// Some planners in the order in which to ask them about a goal, by rendezvous hashing. When one dies, only the goals
 /// for which it comes first change hands.
 pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
-    // Most of the geometry is the client's ways to the landmarks, which its goals share whatever their endpoint.
-    let goal = Hash::of("alibi planner goal", &(goal.client, &goal.policy.never));
+    // The geometry follows the forbidden countries. Her town and her bureau spread a policy that many ask for.
+    let goal = Hash::of("alibi planner goal", &(goal.town.ok_or(goal.endpoint), &goal.policy.never));
     planners.sort_by_cached_key(|planner| Reverse(Hash::of_parts(&[&goal.0, &planner.key.0])));
     planners
 }
@@ -165,9 +165,9 @@ mod tests {
         let planner = |number| Peer { key: PublicKey([number; 32]), address: ([127, 0, 0, 1], 1).into() };
         let four: Vec<Peer> = (0..4).map(planner).collect();
         let mut shares = [0; 4];
-        for radius_m in 0..4000 {
-            let client = Disc::new(Point::from_degrees(50.0, 8.0).unwrap(), radius_m);
-            let goal = Goal { client: client.into(), endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
+        for number in 0..4000 {
+            let town = Point::from_degrees(50.0, f64::from(number) / 100.0).ok();
+            let goal = Goal { town: town.into(), endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
             let (before, after) = (ranked(&goal, four.clone()), ranked(&goal, four[..3].to_vec()));
             shares[usize::from(before[0].key.0[0])] += 1;
             assert_eq!(after[0], before[usize::from(before[0] == four[3])]);

@@ -204,9 +204,10 @@ impl Chooser {
                 self.trouble.clone().unwrap_or(Cause::ProbesFail)
             }
             Some(Answer::Scout(scouts)) => {
+                // Silent relays are named again, and each such round takes its whole wait.
+                self.scouting_rounds += if scouts.iter().all(|scout| self.scouts.contains(scout)) { 3 } else { 1 };
                 self.pending = Some(Step::Scout(scouts.clone()));
                 (self.scouts, self.tries_left) = (scouts, 0);
-                self.scouting_rounds += 1;
                 return;
             }
             // The plan in hand has given one circuit that works, so it is kept.
@@ -493,7 +494,7 @@ impl Chooser {
             Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. }
             | Cause::NoLandmarkNearClient
             | Cause::NoLandmarkNearEndpoint => leaping(2),
-            Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => leaping(1),
+            Cause::TooSlow { .. } | Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. } => leaping(1),
             _ => doubled(self.refusals.min(6)),
         };
         let wait = match wait {
@@ -507,8 +508,8 @@ impl Chooser {
             wait => self.jittered(wait),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
-        let rests_on_pings =
-            pings_met_queues || matches!(refusal.cause, Cause::SlowLastMile { .. }) && self.refusals > 1;
+        let rests_on_pings = pings_met_queues
+            || matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
         self.pending = Some(Step::Refuse { refusal, until: now + wait });
         if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();

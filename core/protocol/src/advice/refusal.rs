@@ -37,6 +37,10 @@ pub enum Cause {
     SlowLastMile {
         adds_us: u32,
     },
+    /// Her quickest relay is this far off. Without her town, pings cannot tell distance from a slow connection.
+    FarFromRelays {
+        rtt_us: u32,
+    },
     /// Never-twice, with no landmark that the client reaches soon enough.
     NoLandmarkNearClient,
     /// Never-twice, with no landmark that reaches the endpoint soon enough.
@@ -68,7 +72,8 @@ impl Cause {
                 "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
             }
             Self::TooFewRelays => "tell the operator where more relays are needed",
-            Self::NoLandmarkNearClient | Self::NoLandmarkNearEndpoint => "tell the operator where one is needed",
+            Self::NoLandmarkNearClient | Self::NoLandmarkNearEndpoint => "tell the operator where they are needed",
+            Self::FarFromRelays { .. } => "name your town with `alibi position` to learn which",
             Self::UnsteadyEndpoint => "tell the operator",
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
@@ -128,7 +133,16 @@ impl fmt::Display for Cause {
             Self::SlowLastMile { adds_us } => {
                 write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
             }
-            Self::NoLandmarkNearClient => write!(out, "never-twice needs a landmark nearer to you than there is"),
+            Self::FarFromRelays { rtt_us } => {
+                write!(
+                    out,
+                    "your quickest relay is {:.1} ms away, by distance or by your own connection, which is too far",
+                    ms(rtt_us)
+                )
+            }
+            Self::NoLandmarkNearClient => {
+                write!(out, "never-twice needs a volunteer's relay and a landmark nearer to you than there are")
+            }
             Self::NoLandmarkNearEndpoint => {
                 write!(out, "never-twice needs a landmark nearer to the bureau than there is")
             }

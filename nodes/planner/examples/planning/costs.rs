@@ -26,7 +26,7 @@ fn cpu_time() -> Duration {
 }
 
 pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
-    let mut network = Network::new(world, true)?;
+    let mut network = Network::new(world)?;
     network.survey_for(SURVEY_S);
     let request = |client| Request { may_scout: true, ..Request::new(network.goal(client)) };
     let requests: Vec<Request> = world.clients.iter().filter(|client| client.per_minute > 0.0).map(request).collect();

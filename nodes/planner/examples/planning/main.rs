@@ -11,7 +11,7 @@ mod siting;
 use std::path::PathBuf;
 
 use alibi_planner::Settings;
-use alibi_world::{Options, World};
+use alibi_world::{Options, Town, World};
 use clap::{Parser, ValueEnum};
 
 #[derive(Parser)]
@@ -34,9 +34,9 @@ struct Arguments {
     /// For `shares`: a refused client goes on to the bureaus that the refusal names.
     #[arg(long)]
     any_bureau: bool,
-    /// Let no landmark end a stage.
+    /// What clients say of their towns, if not what the world has them say.
     #[arg(long)]
-    unsteady: bool,
+    towns: Option<Towns>,
     /// Keep only this many clients. For `sites`, the busiest of each world.
     #[arg(long)]
     clients: Option<usize>,
@@ -58,6 +58,13 @@ enum Task {
     Sites,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Towns {
+    None,
+    /// Each names another client's.
+    Wrong,
+}
+
 impl Arguments {
     fn world(&self) -> anyhow::Result<World> {
         let Self { scale, seed, clients, .. } = *self;
@@ -67,6 +74,14 @@ impl Arguments {
             None => alibi_world::generate(&self.world, &options)?,
         };
         world.clients.truncate(clients.unwrap_or(usize::MAX));
+        let places = Vec::from_iter(world.clients.iter().map(|client| client.place));
+        for (client, &other) in world.clients.iter_mut().zip(places.iter().rev()) {
+            client.town = match self.towns {
+                None => client.town,
+                Some(Towns::None) => Town::Unset,
+                Some(Towns::Wrong) => Town::Wrong(other),
+            };
+        }
         Ok(world)
     }
 }

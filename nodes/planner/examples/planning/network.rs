@@ -27,8 +27,6 @@ const LATE_DECAY: f64 = 1.15;
 pub struct Network<'a> {
     pub world: &'a World,
     pub entries: Vec<Entry>,
-    /// Whether landmarks end stages.
-    pub steady: bool,
     pub map: Map,
     pub now: Stamp,
     pub random: StdRng,
@@ -64,11 +62,11 @@ pub fn number(address: SocketAddr) -> usize {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(world: &'a World, steady: bool) -> anyhow::Result<Self> {
+    pub fn new(world: &'a World) -> anyhow::Result<Self> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
-                true => Kind::Landmark { surveyed: surveyed(relay.place), steady, root: None },
+                true => Kind::Landmark { surveyed: surveyed(relay.place), steady: true, root: None },
                 false => Kind::Volunteer { claimed: point(relay.claimed), ipv6: None },
             };
             (&relay.name, &relay.operator, relay.claimed_capacity, kind)
@@ -77,7 +75,7 @@ impl<'a> Network<'a> {
             let kind = Kind::Endpoint {
                 name: endpoint.name.clone(),
                 surveyed: surveyed(endpoint.place),
-                steady: false,
+                steady: true,
                 root: None,
             };
             (&endpoint.name, &endpoint.name, u32::MAX, kind)
@@ -97,7 +95,7 @@ impl<'a> Network<'a> {
         };
         let surveyors = entries.iter().filter(|entry| entry.is_anchor()).map(surveyor).collect();
         let (links, random) = (Links::new(&world.settings)?, StdRng::seed_from_u64(world.settings.seed));
-        Ok(Self { world, entries, steady, map, now, random, links, surveyors, steps: 0 })
+        Ok(Self { world, entries, map, now, random, links, surveyors, steps: 0 })
     }
 
     pub fn endpoint_of(&self, client: &Client) -> usize {
@@ -108,7 +106,7 @@ impl<'a> Network<'a> {
         let never = client.policy.never.iter().map(|country| country.to_string().parse().expect("an ISO code"));
         let policy = Policy::new(never, client.policy.never_twice);
         Goal {
-            client: Disc::coarse(point(client.place)).into(),
+            town: client.hint().map(|town| Disc::coarse(point(town)).centre).into(),
             endpoint: self.entries[self.endpoint_of(client)].key,
             policy,
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alibi_planner::{Planning, Settings};
-use alibi_proof::{Borders, Landmark, Terms};
+use alibi_proof::{Borders, Stage, Terms};
 use alibi_protocol::advice::{Answer, Ping, RelayId, Request};
 use alibi_records::snapshot::Entry;
 use alibi_world::{Client, LastMile, World};
@@ -16,9 +16,9 @@ use crate::best::Best;
 use crate::network::{Network, last_mile_us, number, two_jitters};
 
 /// As a client does: the rounds of scouting, its pings to each relay, and the plans and circuits that it tries.
-const ROUNDS: usize = 3;
+const ROUNDS: usize = 6;
 const PINGS: usize = 2;
-const PLANS: usize = 3;
+const PLANS: usize = 6;
 const TRIES: usize = 3;
 /// It keeps a circuit that proves this share.
 const CONTENT: f64 = 0.9;
@@ -30,6 +30,7 @@ struct Outcome {
     best: f64,
     planned: f64,
     pings: f64,
+    rounds: f64,
     circuits: f64,
     landmarks: f64,
     refusal: Option<String>,
@@ -37,7 +38,7 @@ struct Outcome {
 }
 
 pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyhow::Result<()> {
-    let mut network = Network::new(world, !arguments.unsteady)?;
+    let mut network = Network::new(world)?;
     network.survey_for(arguments.survey_s);
     let (best, planning) = (Best::new(&network), Planning::new(settings));
     let play = |(seed, client): (usize, &Client)| {
@@ -64,10 +65,11 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
         let clients: f64 = outcomes().map(|it| it.clients).sum();
         let mean = |part: fn(&Outcome) -> f64| outcomes().map(part).sum::<f64>() / clients;
         println!(
-            "{name}: {:.1}% proves, of {:.1}% at best; a client pings {:.1} relays, builds {:.2} circuits and uses {:.2} landmarks",
+            "{name}: {:.1}% proves, of {:.1}% at best; a client pings {:.1} relays in {:.1} rounds, builds {:.2} circuits and uses {:.2} landmarks",
             100.0 * mean(|it| it.planned),
             100.0 * mean(|it| it.best),
             mean(|it| it.pings),
+            mean(|it| it.rounds),
             mean(|it| it.circuits),
             mean(|it| it.landmarks),
         );
@@ -92,18 +94,23 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
         let pinged: Vec<usize> = match planning.answer(&network.map, &request, random) {
             Answer::Scout(relays) => {
                 (rounds, outcome.pings) = (rounds + 1, outcome.pings + relays.len() as f64);
+                outcome.rounds += 1.0;
                 relays.iter().map(|relay| number(relay.address)).collect()
             }
             Answer::Plan(plan) => {
                 let mut entries = Vec::new();
                 for hops in plan.routes.iter().filter_map(|route| plan.hops(route)).take(TRIES) {
-                    let share = if outcome.planned < CONTENT { share(network, client, hops) } else { break };
+                    let share = if outcome.planned < CONTENT { share(network, client, &hops) } else { break };
                     if share > outcome.planned {
                         (outcome.planned, outcome.landmarks) =
                             (share, hops.iter().filter(|hop| hop.is_anchor()).count() as f64);
                     }
                     outcome.circuits += 1.0;
                     entries.push(number(hops[0].address));
+                    // A plan that guessed her first link gets one try.
+                    if request.pings.iter().all(|ping| ping.relay != RelayId::from(&hops[0].key)) {
+                        break;
+                    }
                 }
                 plans += 1;
                 entries
@@ -128,40 +135,33 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
 }
 
 /// The share of a client's round trips that a circuit would prove.
-fn share(network: &Network, client: &Client, hops: [&Entry; 3]) -> f64 {
-    let (goal, endpoint, relays) =
-        (network.goal(client), network.endpoint_of(client), hops.map(|hop| number(hop.address)));
-    let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
-    let (landmarks, far_end) = (Vec::from_iter(hops.iter().filter_map(landmark)), network.entries[endpoint].surveyed());
-    let terms = Terms::staged(Borders::current(), &goal.policy, *goal.client, &landmarks, far_end.expect("an anchor"));
-    let terms = terms.expect("it was planned");
+fn share(network: &Network, client: &Client, hops: &[&Entry]) -> f64 {
+    let (endpoint, relays) = (network.endpoint_of(client), Vec::from_iter(hops.iter().map(|hop| number(hop.address))));
+    let anchors = Vec::from_iter(hops.iter().copied().chain([&network.entries[endpoint]]).filter_map(Entry::surveyed));
+    let terms = Terms::new(Borders::current(), &network.goal(client).policy, &anchors).expect("it was planned");
 
-    let places = [
-        client.place,
-        network.place(relays[0]),
-        network.place(relays[1]),
-        network.place(relays[2]),
-        network.place(endpoint),
-    ];
+    let nodes = relays.iter().chain([&endpoint]).map(|&node| network.place(node));
+    let places = Vec::from_iter([client.place].into_iter().chain(nodes));
     let added_us = |hop: usize| relays.get(hop).map_or(0.0, |&relay| 1e3 * network.world.relays[relay].added_delay_ms);
-    let link_us = |link: usize| {
+    // Each stage's links, and their mean time.
+    let mut stages = vec![(0, 0.0)];
+    for (link, ends) in places.windows(2).enumerate() {
         let own_us = if link == 0 { last_mile_us(client) } else { added_us(link - 1) };
-        network.mean_links_us(places[link], &[places[link + 1]])[0] + own_us + added_us(link)
-    };
-    let (mut share, mut stages, mut links, mut time_us) = (1.0, terms.stages().iter().enumerate(), 0, 0.0);
-    for link in 0..4 {
-        let crossings = if goal.policy.never_twice && link % 3 == 0 { 2 } else { 1 };
-        (links, time_us) = (links + crossings, time_us + crossings as f64 * link_us(link));
-        if hops.get(link).is_none_or(|hop| hop.is_steady()) {
-            let (index, stage) = stages.next().expect("each steady landmark ends one");
-            let slack_us = stage.max_rtt_us().map_or(f64::MAX, f64::from) - time_us;
-            share *= network.share_in_time(slack_us, links, (index == 0).then_some(client));
-            (links, time_us) = (0, 0.0);
-        }
+        let (links, time_us) = stages.last_mut().expect("there is a stage");
+        *links += 1;
+        *time_us += network.mean_links_us(ends[0], &ends[1..])[0] + own_us + added_us(link);
+        stages.extend(hops.get(link).filter(|hop| hop.is_anchor()).map(|_| (0, 0.0)));
     }
-    let by_way = |way: &alibi_proof::LegLimits| {
-        network.share_in_time(f64::from(way.entry_rtt_us) - link_us(0), 1, Some(client))
-            * network.share_in_time(f64::from(way.exit_rtt_us) - link_us(3), 1, None)
+    let within = |outer_us: [u32; 2]| -> f64 {
+        let share = |(index, (&(links, time_us), stage)): (usize, (&(usize, f64), &Stage))| {
+            let twice_us = [0, stages.len() - 1].into_iter().zip(outer_us).filter(|it| it.0 == index).map(|it| it.1);
+            let limit_us = twice_us.chain(stage.max_rtt_us()).min().unwrap_or(u32::MAX);
+            network.share_in_time(f64::from(limit_us) - time_us, links, (index == 0).then_some(client))
+        };
+        stages.iter().zip(terms.stages()).enumerate().map(share).product()
     };
-    share * terms.leg_limits().map_or(1.0, |ways| ways.iter().map(by_way).fold(0.0, f64::max))
+    match terms.leg_limits() {
+        Some(ways) => ways.iter().map(|way| within([way.entry_rtt_us, way.exit_rtt_us])).fold(0.0, f64::max),
+        None => within([u32::MAX; 2]),
+    }
 }

@@ -61,7 +61,7 @@ fn demands_of(mut world: World, sites: &[Relay], arguments: &Arguments) -> anyho
     world.clients.sort_by(|a, b| b.per_minute.total_cmp(&a.per_minute));
     world.clients.truncate(arguments.clients.unwrap_or(usize::MAX));
     let load: f64 = world.clients.iter().map(|client| client.per_minute).sum();
-    let network = Network::new(&world, !arguments.unsteady)?;
+    let network = Network::new(&world)?;
     let best = Best::new(&network);
     let demand = |client: &Client| Demand {
         share: client.per_minute / load / arguments.folders.len() as f64,

@@ -26,8 +26,8 @@ pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
-pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward};
-use alibi_protocol::advice::{Heard, Outcome, RelayId, Timing};
+pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward, end_time};
+use alibi_protocol::advice::{Heard, Hops, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
 const WITNESSES: usize = 2;
@@ -145,18 +145,18 @@ impl Map {
     /// Takes what a client learned of a circuit.
     pub fn heard(&mut self, report @ Report { feedback, .. }: &Report) {
         self.tables = Tables::default();
-        if let Some(pings_us) = feedback.pings_us {
-            (0..2).for_each(|hop| self.pinged(feedback.relays[hop], feedback.relays[hop + 1], &pings_us[hop..]));
+        for (relays, pings_us) in feedback.relays.windows(2).zip(feedback.pings_us.windows(2)) {
+            self.pinged(relays[0], relays[1], pings_us);
         }
         // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it. A landmark
         // spoils nothing on purpose, and its surveyors see whatever else is wrong with it.
         let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.blame.suspicion() };
-        let mut priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
+        let mut priors = Hops::from_iter(feedback.relays.iter().map(|&id| self.node(id).map_or(1.0, prior)));
         // Each stage is timed by itself, so a late one clears the relays of the others.
         let mut stage = 0;
         for (id, prior) in feedback.relays.iter().zip(&mut priors) {
             *prior *= f32::from(feedback.late_stage.is_none_or(|late| late == stage));
-            stage += u8::from(self.node(*id).is_some_and(|node| node.entry.is_steady()));
+            stage += u8::from(self.node(*id).is_some_and(|node| node.entry.is_anchor()));
         }
         // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
         let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());

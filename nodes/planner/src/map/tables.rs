@@ -1,7 +1,7 @@
 //! What many requests have in common: the least time from each place onward to an endpoint.
 //!
-//! These are made when first wanted, and dropped when the map changes. They ignore operators and limits on the outer
-//! legs, so they never overestimate.
+//! These are made when first wanted, and dropped when the map changes. They ignore operators, so they never
+//! overestimate.
 
 use std::sync::{Arc, OnceLock};
 
@@ -26,17 +26,13 @@ pub(crate) struct Toward {
     pub endpoint: usize,
     pub traffic: Traffic,
     pub outlook: Outlook,
-    /// How many times a round trip crosses each outer leg.
-    pub crossings: Ticks,
 }
 
 type Onward = Arc<OnceLock<Arc<[Ticks]>>>;
 
-impl Toward {
-    /// What an entry or an exit adds to a round trip: its outer link, and its delay for each packet that it sends.
-    pub fn end_time(&self, link: Ticks, delay: Ticks) -> Ticks {
-        link.saturating_add(delay).saturating_mul(self.crossings).saturating_add(delay)
-    }
+/// What an entry or an exit adds to a round trip: its outer link, and its delay each way.
+pub(crate) fn end_time(link: Ticks, delay: Ticks) -> Ticks {
+    link.saturating_add(delay).saturating_add(delay)
 }
 
 impl Map {
@@ -46,7 +42,7 @@ impl Map {
         let make = || {
             let last = self.places.row(toward.endpoint, toward.outlook);
             let exits = last.iter().zip(&self.supply(toward.traffic).least_delays);
-            let exits: Vec<Ticks> = exits.map(|(&link, &delay)| toward.end_time(link, delay)).collect();
+            let exits: Vec<Ticks> = exits.map(|(&link, &delay)| end_time(link, delay)).collect();
             self.extend(toward.outlook, &exits, MANY_PLACES).into()
         };
         slot.get_or_init(make).clone()

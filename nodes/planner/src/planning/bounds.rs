@@ -1,128 +1,152 @@
-//! The geometry behind plans. No volunteer enters it, so no churn can make it stale.
+//! The proof's limits on stages. They depend only on a policy and on anchors, so they serve every client, and no churn
+//! of volunteers can make them stale.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_base::{Hash, InUse};
-use alibi_proof::{Borders, Country, Disc, Policy, Reason, Regions, Terms};
+use alibi_proof::{Borders, Country, Disc, LegLimits, Margin, Policy, Reason, Regions, Stage, Terms};
 
 use crate::map::{NEVER, TICK_US, Ticks};
-use alibi_protocol::advice::{Cause, Goal};
 
 /// The limit of a time that the policy does not limit.
-pub(super) const UNLIMITED: i32 = 1 << 20;
-/// More than a cell of the border set is wide, by which a gap and a detour may disagree.
-const CELL_M: f32 = 20_000.0;
-/// The proof's lengths are about this share of the true ones.
-const PROOFS_SHARE: f32 = 0.997;
+const UNLIMITED: i32 = 1 << 20;
 /// A search this long follows an edge that is about equally far all along, so what it has by then is nearly exact.
 const MOST_STEPS: usize = 4096;
 /// Each takes a few hundred bytes at most, however long its policy is.
-const KEPT_GOALS: usize = 100_000;
-const KEPT_LEGS: usize = 1_000_000;
+const KEPT_BUREAUS: usize = 10_000;
+const KEPT_WAYS: usize = 100_000;
+const KEPT_STAGES: usize = 1_000_000;
 /// What no request needs for one to two times this long is forgotten.
 const IDLE_S: u32 = 180;
 
-/// Remembers the geometry that is most in use.
+/// Limits on the first stage and on the last, any one pair of which meets never-twice. The first limit falls.
+pub(super) type Ways = Arc<[[i32; 2]]>;
+
+/// Remembers the geometry that is most in use. Each hash is of all in a policy that the result depends on.
 pub(super) struct Geometry {
-    goals: InUse<(Hash, Disc, Disc), Arc<Bounds>>,
-    /// Most start or end at an anchor, so that many goals share them.
-    legs: InUse<(Hash, Disc, Disc), Leg>,
-}
-
-/// One client, endpoint and policy. Limits are in ticks.
-#[derive(Debug)]
-pub(super) struct Bounds {
-    /// Why no relays at all could help.
-    pub hopeless: Option<Cause>,
-    /// On the RTT of a circuit with no landmark.
-    pub direct: i32,
-    /// For the client and the endpoint, what going to the nearest forbidden region and back adds. No leg from there has
-    /// more room.
-    pub most_extras: [i32; 2],
-    /// The ways to meet never-twice, each a limit on the entry leg and on the exit leg.
-    pub ways: Vec<[i32; 2]>,
-    /// Of all in its policy that a leg depends on.
-    forbidden: Hash,
-    metres_per_tick: f32,
-}
-
-/// The way from one waypoint to the next, as the time that the proof allows for it, in ticks.
-///
-/// A stage's never-once limit is the sum of its legs' `straight` and the least of their `extra`. That is how
-/// [`Terms`] works it out too, but legs can be shared among the thousands of circuits that a planner weighs.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Leg {
-    /// There and back.
-    pub straight: f32,
-    /// What touching a forbidden region would add.
-    pub extra: f32,
-}
-
-impl Leg {
-    /// It adds nothing to another, and by itself limits nothing.
-    pub const NONE: Self = Self { straight: 0.0, extra: UNLIMITED as f32 };
-
-    pub fn then(self, next: Self) -> Self {
-        Self { straight: self.straight + next.straight, extra: self.extra.min(next.extra) }
-    }
-
-    pub fn limit(self) -> i32 {
-        ((self.straight + self.extra) as i32).min(UNLIMITED)
-    }
-}
-
-impl Bounds {
-    /// About the least that the proof allows for a way between two waypoints, there and back.
-    pub fn straight(&self, from: Disc, to: Disc) -> i32 {
-        let way_m = PROOFS_SHARE * from.centre.approx_distance_m(to.centre) as f32;
-        (2.0 * (way_m - from.radius_m as f32 - to.radius_m as f32) / self.metres_per_tick) as i32
-    }
+    /// By a stage's ends, of which the first stage has only one.
+    stages: InUse<(Hash, Option<Disc>, Disc), i32>,
+    /// By the first landmark, the last, and the endpoint.
+    ways: InUse<(Hash, [Disc; 3]), Ways>,
+    /// The countries that hold an endpoint.
+    countries: InUse<Disc, Arc<[Country]>>,
 }
 
 impl Geometry {
     pub fn new() -> Self {
-        Self { goals: InUse::new(KEPT_GOALS), legs: InUse::new(KEPT_LEGS) }
+        Self { stages: InUse::new(KEPT_STAGES), ways: InUse::new(KEPT_WAYS), countries: InUse::new(KEPT_BUREAUS) }
     }
 
     pub fn forget_idle(&self, now_s: u32) {
-        self.goals.enter_period(now_s / IDLE_S);
-        self.legs.enter_period(now_s / IDLE_S);
+        self.stages.enter_period(now_s / IDLE_S);
+        self.ways.enter_period(now_s / IDLE_S);
+        self.countries.enter_period(now_s / IDLE_S);
+    }
+}
+
+/// One policy and one endpoint. Limits are in ticks.
+pub(super) struct Bounds<'a> {
+    geometry: &'a Geometry,
+    endpoint: Disc,
+    margin: Margin,
+    once: Option<Excluded>,
+    twice: Option<Twice>,
+}
+
+/// Regions that a stage must exclude.
+struct Excluded {
+    regions: Regions<'static>,
+    hash: Hash,
+}
+
+struct Twice {
+    /// The policy, less what it forbids outright.
+    policy: Policy,
+    hash: Hash,
+    /// The endpoint's country and its allies. No last stage excludes them, so the first must.
+    bureau_side: Excluded,
+}
+
+impl Excluded {
+    fn new(policy: &Policy) -> Result<Self, Reason> {
+        let hash = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
+        Ok(Self { regions: Borders::current().regions(policy)?, hash })
+    }
+}
+
+impl<'a> Bounds<'a> {
+    pub fn new(geometry: &'a Geometry, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
+        let margin = policy.check()?;
+        let once = policy.never_once().then(|| Excluded::new(policy)).transpose()?;
+        let twice = policy.never_twice.then(|| Twice::new(geometry, policy, endpoint)).transpose()?;
+        Ok(Self { geometry, endpoint, margin, once, twice })
     }
 
-    pub fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
-        let Goal { client, policy, .. } = goal;
-        let key = (Hash::of("alibi plan policy", policy), **client, endpoint);
-        self.goals.get_or_insert_with(&key, || {
-            let terms = Terms::new(Borders::current(), policy, **client, &[], endpoint)?;
-            let ways: Vec<[i32; 2]> = match terms.leg_limits() {
-                Some(ways) => ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us].map(limit)).collect(),
-                None => vec![[UNLIMITED; 2]],
+    pub fn forbids(&self, disc: Disc) -> bool {
+        self.once.as_ref().is_some_and(|once| once.regions.touches(disc))
+    }
+
+    /// Whether never-twice takes this for one side with the endpoint.
+    pub fn is_beside_bureau(&self, disc: Disc) -> bool {
+        self.twice.as_ref().is_some_and(|twice| twice.bureau_side.regions.touches(disc))
+    }
+
+    /// The never-once limit on the stage from an anchor, or from the client, to the next.
+    pub fn stage(&self, from: Option<Disc>, to: Disc) -> i32 {
+        self.once.as_ref().map_or(UNLIMITED, |once| self.excluding(once, from, to))
+    }
+
+    /// No first stage that ends here is allowed more, whatever follows it.
+    pub fn most_first(&self, anchor: Disc) -> i32 {
+        let twice = self.twice.as_ref().map_or(UNLIMITED, |twice| self.excluding(&twice.bureau_side, None, anchor));
+        self.stage(None, anchor).min(twice)
+    }
+
+    /// The ways to meet never-twice with these as the first landmark and the last.
+    pub fn ways(&self, first: Disc, last: Disc) -> Option<Ways> {
+        let (twice, anchors) = (self.twice.as_ref()?, [first, last, self.endpoint]);
+        let ways = self.geometry.ways.get_or_insert_with(&(twice.hash, anchors), || {
+            let terms = Terms::new(Borders::current(), &twice.policy, &anchors)?;
+            let limits = |way: &LegLimits| [way.entry_rtt_us, way.exit_rtt_us].map(limit);
+            Ok::<Ways, Reason>(terms.leg_limits().unwrap_or_default().iter().rev().map(limits).collect())
+        });
+        Some(ways.unwrap_or_default())
+    }
+
+    fn excluding(&self, Excluded { regions, hash }: &Excluded, from: Option<Disc>, to: Disc) -> i32 {
+        let (from, to) = from.map_or((None, to), |from| (Some(from.min(to)), from.max(to)));
+        self.geometry.stages.get(&(*hash, from, to)).unwrap_or_else(|| {
+            let stage = match from {
+                None => Stage::first(to, Some(regions.gap(to.centre)), self.margin),
+                Some(from) => {
+                    let direct = Borders::current().distance(from.centre, to.centre);
+                    let detour = regions.rough_detour(from.centre, to.centre, MOST_STEPS);
+                    Stage::between([from, to], direct, Some(detour), self.margin)
+                }
             };
-            let hopeless = (inside(policy, **client)?.map(Cause::ClientInside))
-                .or(inside(policy, endpoint)?.map(Cause::EndpointInside))
-                .or(ways.is_empty().then_some(Cause::SameCountry));
-            let metres_per_tick = policy.check()?.reach(1_000_000).metres() as f32 / 1e6 * TICK_US as f32;
-            let direct = terms.max_rtt_us().map_or(UNLIMITED, limit);
-            let regions = Borders::current().regions(policy)?;
-            let most_extra = |end: Disc| 2.0 * (regions.gap(end.centre).metres() as f32 + CELL_M) / metres_per_tick;
-            let most_extras = [**client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
-            let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
-            Ok(Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick }))
+            let limit = stage.max_rtt_us().map_or(UNLIMITED, limit);
+            self.geometry.stages.insert((*hash, from, to), limit);
+            limit
         })
     }
+}
 
-    pub fn leg(&self, bounds: &Bounds, forbidden: &Regions, from: Disc, to: Disc) -> Leg {
-        let key = (bounds.forbidden, from.min(to), from.max(to));
-        self.legs.get(&key).unwrap_or_else(|| {
-            let detour_m = forbidden.rough_detour(key.1.centre, key.2.centre, MOST_STEPS).metres();
-            let direct_m = Borders::current().distance(from.centre, to.centre).metres();
-            let extra_m = detour_m.saturating_sub(direct_m);
-            let straight_m = 2.0 * (direct_m as f32 - from.radius_m as f32 - to.radius_m as f32);
-            let leg =
-                Leg { straight: straight_m / bounds.metres_per_tick, extra: extra_m as f32 / bounds.metres_per_tick };
-            self.legs.insert(key, leg);
-            leg
-        })
+impl Twice {
+    fn new(geometry: &Geometry, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
+        let (alliances, margin_ppm) = (policy.alliances.clone(), policy.margin_ppm);
+        let policy = Policy { alliances, margin_ppm, ..Policy::new([], true) };
+        let holding = || Ok::<_, Reason>(Borders::current().countries_at(endpoint.centre).into());
+        let holding = geometry.countries.get_or_insert_with(&endpoint, holding)?;
+        let mut side = BTreeSet::from_iter(holding.iter().copied());
+        for alliance in &policy.alliances {
+            Borders::current().regions(&Policy::new(alliance.members.iter().copied(), false))?;
+            if holding.iter().any(|country| alliance.members.contains(country)) {
+                side.extend(&alliance.members);
+            }
+        }
+        let bureau_side = Excluded::new(&Policy { margin_ppm, ..Policy::new(side, false) })?;
+        Ok(Self { hash: Hash::of("alibi plan alliances", &policy), policy, bureau_side })
     }
 }
 
@@ -135,9 +159,10 @@ fn limit(time_us: u32) -> i32 {
     (time_us / TICK_US as u32).min(UNLIMITED as u32) as i32
 }
 
-/// The forbidden countries that an end touches, if it touches anything forbidden.
-fn inside(policy: &Policy, end: Disc) -> Result<Option<Vec<Country>>, Reason> {
-    let touches = |policy: &Policy| Borders::current().regions(policy).map(|regions| regions.touches(end));
-    let countries = policy.never.iter().copied().filter(|&country| touches(&Policy::new([country], false)) == Ok(true));
-    Ok(touches(policy)?.then(|| countries.collect()))
+/// The forbidden countries that a disc touches.
+pub(super) fn countries_touched(policy: &Policy, disc: Disc) -> Vec<Country> {
+    let touches = |country: &Country| {
+        Borders::current().regions(&Policy::new([*country], false)).is_ok_and(|regions| regions.touches(disc))
+    };
+    policy.never.iter().copied().filter(touches).collect()
 }

@@ -7,8 +7,9 @@ use super::scene::Scene;
 use super::score::{FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
 use super::setting::Setting;
+use super::whereabouts::Whereabouts;
 use super::{Planning, REFUSAL_KEPT_S};
-use crate::map::{Map, Node, Outlook, Spot, Traffic};
+use crate::map::{Map, Node, Outlook, Traffic};
 use alibi_protocol::advice::Request;
 
 const MOST_TRIED: usize = 16;
@@ -18,12 +19,18 @@ const SHUFFLE: f32 = 2.0;
 
 impl Planning {
     /// A client who is refused by one bureau after another gets the same ranking each time.
-    pub(super) fn other_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
-        let Request { goal, pings, jitter_us, ipv6_only, any_bureau, .. } = request;
+    pub(super) fn other_bureaus(
+        &self,
+        map: &Map,
+        request: &Request,
+        her: Whereabouts,
+        random: &mut impl Rng,
+    ) -> Vec<String> {
+        let Request { goal, pings, jitter_us, ipv6_only, any_bureau, echo, .. } = request;
         let key =
-            Hash::of("alibi plan bureaus", &(&goal.client, &goal.policy, pings, jitter_us, ipv6_only, any_bureau));
+            Hash::of("alibi plan bureaus", &(her.point, &goal.policy, pings, jitter_us, ipv6_only, any_bureau, echo));
         let key = (key, map.now_s() / REFUSAL_KEPT_S);
-        let ranked = self.bureaus.get(&key).unwrap_or_else(|| self.ranked_bureaus(map, request, random));
+        let ranked = self.bureaus.get(&key).unwrap_or_else(|| self.ranked_bureaus(map, request, her, random));
         if !map.is_sparse() {
             self.bureaus.insert(key, ranked.clone());
         }
@@ -34,17 +41,18 @@ impl Planning {
     /// Those that are safe come first, roughly by nearness, and then the others by their slack. A client who tries them by herself,
     /// or has pinged nothing, is expected to find a first link that is faster than most, as a few pings usually do. One who
     /// is only told of them gets none without a route, and no close call, which her next pings may reverse, beside a safe one.
-    fn ranked_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
-        let client = Spot::from(request.goal.client.centre);
-        let mut bureaus: Vec<&Node> = map.endpoints().filter(|node| node.missed_by.is_empty()).collect();
+    fn ranked_bureaus(&self, map: &Map, request: &Request, her: Whereabouts, random: &mut impl Rng) -> Vec<String> {
+        let mut bureaus: Vec<&Node> =
+            map.endpoints().filter(|node| node.entry.is_steady() && node.missed_by.is_empty()).collect();
         bureaus.sort_by_key(|node| node.entry.endpoint_name());
         bureaus.dedup_by_key(|node| node.entry.endpoint_name());
-        bureaus.sort_by_cached_key(|node| (client.floor_us(&node.spot) * random.random_range(1.0..SHUFFLE)) as u32);
+        bureaus.sort_by_cached_key(|node| (her.spot.floor_us(&node.spot) * random.random_range(1.0..SHUFFLE)) as u32);
 
         let outlook = if request.any_bureau || request.pings.is_empty() { Outlook::Hopeful } else { Outlook::Sure };
         let (mut first, mut named) = (None, Vec::new());
         for endpoint in bureaus.into_iter().take(MOST_TRIED) {
-            let Ok(setting) = Setting::new(self, Traffic::Present, map, request, endpoint) else { continue };
+            let setting = Setting::new(self, Traffic::Present, map, request, her, endpoint);
+            let Some(setting) = setting.ok().filter(|setting| setting.hopeless().is_none()) else { continue };
             let first = first.get_or_insert_with(|| setting.first_links(outlook));
             let scene = Scene::from(&setting, Outlook::Sure, first.clone());
             let search = Search::new(&scene);

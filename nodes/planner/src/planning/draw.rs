@@ -18,6 +18,7 @@ const WANDER: i32 = 50_000 / TICK_US;
 
 /// What a draw asks of a circuit and of each of its volunteers, beyond its shape.
 pub(super) struct Draw<'d, 'a> {
+    pub field: &'d Field<'a>,
     pub weighed_slack: i32,
     pub takes: &'d dyn Fn(&Node) -> bool,
     /// Circuits that are not wanted again.
@@ -52,27 +53,13 @@ impl Spare {
 
 impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
-    pub fn from(&self, shapes: &[(&Field<'a>, Shape<'a>)], random: &mut impl Rng) -> Option<Forecast<'a>> {
-        // Most time that is spent raises a never-twice leg, but a longer leg at the other end does not.
-        let is_raised = shapes.iter().any(|(_, shape)| shape.raised != [0; 2]);
-        self.attempt(shapes, true, random).or_else(|| is_raised.then(|| self.attempt(shapes, false, random))?)
-    }
-
-    fn attempt(
-        &self,
-        shapes: &[(&Field<'a>, Shape<'a>)],
-        straight: bool,
-        random: &mut impl Rng,
-    ) -> Option<Forecast<'a>> {
-        let fastest = shapes.iter().map(|(_, shape)| shape.rtt()).min()?;
-        let longest = fastest + WANDER;
-        let shapes = shapes.iter().filter(|(_, shape)| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
+    pub fn from(&self, shapes: &[Shape<'a>], random: &mut impl Rng) -> Option<Forecast<'a>> {
+        let (field, longest) = (self.field, shapes.iter().map(Shape::rtt).min()? + WANDER);
+        let shapes = shapes.iter().filter(|shape| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
         let mut begun = Vec::new();
-        for &&(field, shape) in &shapes {
-            let mut stages = shape.stages.spares(shape.least, self.weighed_slack);
-            let rooms = if straight { shape.rooms(field.leg_limits) } else { [WANDER; 2] };
-            stages[0] = stages[0].min(rooms[0]);
-            let spare = Spare { stages, whole: (longest - shape.rtt()).min(rooms[1]) };
+        for &&shape in &shapes {
+            let spare =
+                Spare { stages: shape.stages.spares(shape.least, self.weighed_slack), whole: longest - shape.rtt() };
             let begin = |(middle, spent)| Begun { field, shape, middle, spare: spare.less(0, spent) };
             match shape.landmarks {
                 [Some(middle), _] => begun.push(begin((middle, 0))),
@@ -137,8 +124,6 @@ impl<'f, 'a> Begun<'f, 'a> {
 struct Volunteers<'f, 'a> {
     field: &'f Field<'a>,
     hop: usize,
-    /// How many times a round trip waits for a relay at that hop.
-    waits: i32,
     spare: i32,
     places: Vec<Place>,
     drawn: Vec<RelayId>,
@@ -158,8 +143,7 @@ impl<'f, 'a> Volunteers<'f, 'a> {
         let place =
             |(number, time): (usize, Ticks)| Place { number, weight: weights[number], spent: i32::from(time) - least };
         let places = times.enumerate().filter(|&(_, time)| time <= most).map(place).collect();
-        let waits = if hop == 1 { 2 } else { 1 + i32::from(field.scene.toward.crossings) };
-        Self { field, hop, waits, spare, places, drawn: Vec::new() }
+        Self { field, hop, spare, places, drawn: Vec::new() }
     }
 
     /// A volunteer that suits, and what it takes beyond the least.
@@ -170,7 +154,8 @@ impl<'f, 'a> Volunteers<'f, 'a> {
             let (index, _) = by_weight(&self.places, |place| place.weight, random)?;
             let place = &mut self.places[index];
             let least_delay = setting.least_delays(self.hop)[place.number];
-            let spent = |delay: Ticks| place.spent + self.waits * i32::from(delay - least_delay);
+            // A round trip waits for a relay once each way.
+            let spent = |delay: Ticks| place.spent + 2 * i32::from(delay - least_delay);
             let offers = setting.supply.offers(place.number);
             let offers = &offers[..offers.partition_point(|offer| spent(offer.delay) <= self.spare)];
             let is_open = |offer: &Offer| setting.may_take(self.hop, offer) && !self.drawn.contains(&offer.relay);

@@ -1,6 +1,6 @@
 //! Answering a request from the map.
 //!
-//! The costly part, geometry, depends only on the ends, the policy and the landmarks, and is kept. The part that
+//! The costly part, geometry, depends only on the policy and the anchors, and is kept. The part that
 //! depends on volunteers is a few passes over the places, cheap enough to do afresh for every request. So no
 //! plan is ever stale, and each client gets a draw of its own.
 
@@ -14,8 +14,9 @@ mod score;
 mod scouting;
 mod search;
 mod setting;
+mod whereabouts;
 
-use alibi_base::{Hash, InUse};
+use alibi_base::{Hash, InUse, Peer};
 use alibi_proof::Reason;
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -25,9 +26,10 @@ use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
 use self::scene::{Forecast, Scene};
-use self::score::{FAIR_SLACK, LEAST_SLACK, ROOMY_SLACK, SAFE_SLACK};
+use self::score::{FAIR_SLACK, LEAST_SLACK, ROOMY_SLACK};
 use self::search::Search;
 use self::setting::Setting;
+use self::whereabouts::{Basis, Whereabouts};
 use crate::map::{Map, Node, Outlook, TICK_US, Traffic};
 use alibi_protocol::advice::{Answer, Cause, Plan, Refusal, Request, Route};
 
@@ -85,17 +87,22 @@ impl Planning {
         self.refusals.enter_period(period);
         self.bureaus.enter_period(period);
         self.geometry.forget_idle(map.now_s());
-        let key = (Hash::of("alibi plan request", request), period);
-        let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, random), Err) {
+        if !request.is_within_limits() {
+            return Answer::Refused(Cause::BadPolicy(Reason::PastLimits).into());
+        }
+        let (key, her) = ((Hash::of("alibi plan request", request), period), Whereabouts::new(map, request));
+        let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, her, random), Err) {
             Ok(answer) => return answer,
             Err(cause) => cause,
         };
-        if !map.is_sparse() && matches!(cause, Cause::TooSlow { .. } | Cause::NoNearRelay | Cause::NoSteadyAnchor) {
+        let is_slow =
+            matches!(cause, Cause::TooSlow { .. } | Cause::NoLandmarkNearClient | Cause::NoLandmarkNearEndpoint);
+        if is_slow && !map.is_sparse() {
             self.refusals.insert(key, cause.clone());
         }
-        let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_));
+        let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_)) && her.basis != Basis::Nothing;
         let wanted = elsewhere && (request.any_bureau || self.has_time_to_advise(map.now_s()));
-        let bureaus = if wanted { self.other_bureaus(map, request, random) } else { Vec::new() };
+        let bureaus = if wanted { self.other_bureaus(map, request, her, random) } else { Vec::new() };
         Answer::Refused(Refusal { cause, bureaus })
     }
 
@@ -107,21 +114,30 @@ impl Planning {
 
     /// Tries what is sure, then what a few pings could make sure, then, among few relays, what might work if the links
     /// between volunteers are fast.
-    fn advise(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Result<Answer, Cause> {
-        if !request.is_within_limits() {
-            return Err(Cause::BadPolicy(Reason::PastLimits));
-        }
+    fn advise(
+        &self,
+        map: &Map,
+        request: &Request,
+        her: Whereabouts,
+        random: &mut impl CryptoRng,
+    ) -> Result<Answer, Cause> {
         let endpoint = map.find(&request.goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
-        let setting = &Setting::new(self, Traffic::Present, map, request, endpoint.ok_or(Cause::UnknownEndpoint)?)?;
+        let setting =
+            &Setting::new(self, Traffic::Present, map, request, her, endpoint.ok_or(Cause::UnknownEndpoint)?)?;
+        let ask_for = |scouts: Vec<Peer>| (!scouts.is_empty()).then_some(Answer::Scout(scouts));
+        if let Some(cause) = setting.hopeless() {
+            // Which other bureau would do depends on where she is.
+            return (request.may_scout && request.any_bureau)
+                .then(|| scouting::finders(setting))
+                .and_then(ask_for)
+                .ok_or(cause);
+        }
         let sure = Scene::new(setting, Outlook::Sure);
         let search = Search::new(&sure);
         let routes = search.routes(LEAST_SLACK, random);
         let best = routes.iter().map(|route| route.weighed_slack).max();
-        if best < Some(SAFE_SLACK) && setting.request.may_scout {
-            let scouts = scouting::scouts(&sure, best);
-            if !scouts.is_empty() {
-                return Ok(Answer::Scout(scouts));
-            }
+        if let Some(answer) = request.may_scout.then(|| scouting::scouts(&sure, best)).and_then(ask_for) {
+            return Ok(answer);
         }
         if !routes.is_empty() {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
@@ -164,7 +180,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     };
     let micros = |ticks: i32| (ticks * TICK_US) as u32;
     let route = |route: &Forecast<'a>| Route {
-        hops: route.hops.map(&mut index_of),
+        hops: route.hops.into_iter().map(&mut index_of).collect(),
         rtt_us: micros(route.rtt),
         slack_us: micros(scene.setting.plain_slack(route.weighed_slack)),
         crowded: route.hops.iter().any(|node| node.is_nearly_full()),

@@ -4,7 +4,6 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use super::score::Jitter;
 use super::setting::Setting;
 use crate::map::{Node, Outlook, Ticks, Toward};
 use alibi_protocol::advice::{RelayId, may_share_circuit};
@@ -45,7 +44,7 @@ impl std::ops::Deref for First {
 pub(super) struct Forecast<'a> {
     pub hops: [&'a Node; 3],
     pub rtt: i32,
-    /// The least of any stage or outer leg, after each is weighed by its own jitter.
+    /// The least of any stage, after each is weighed by its own jitter.
     pub weighed_slack: i32,
 }
 
@@ -56,7 +55,7 @@ impl<'a> Scene<'a> {
 
     pub fn from(setting: &'a Setting<'a>, outlook: Outlook, first: First) -> Self {
         let endpoint = setting.endpoint.place;
-        let toward = Toward { endpoint, traffic: setting.traffic, outlook, crossings: setting.crossings() };
+        let toward = Toward { endpoint, traffic: setting.traffic, outlook };
         Self { setting, toward, first, last: setting.map.places.row(endpoint, outlook), after_middle: OnceCell::new() }
     }
 
@@ -85,22 +84,17 @@ impl<'a> Scene<'a> {
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
     pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
         let (setting, [entry, middle, exit]) = (self.setting, hops);
-        let stopped = setting.request.shunned.contains(&RelayId::of_circuit(hops.map(Node::id)));
+        let stopped = setting.request.shunned.contains(&RelayId::of_circuit(&hops.map(Node::id)));
         if stopped || !setting.may_enter(entry) || !may_share_circuit(&hops.map(|node| &node.entry)) {
             return None;
         }
-        let (delays, crossings) = (hops.map(|node| self.delay(node)), i32::from(self.toward.crossings));
-        let legs = [i32::from(self.first[entry.place]) + delays[0], i32::from(self.last[exit.place]) + delays[2]];
-        let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
-        let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
-
+        let link =
+            |link: Ticks, relays: &[&Node]| i32::from(link) + relays.iter().map(|it| self.delay(it)).sum::<i32>();
+        let inner = |end: &Node| link(self.row(middle.place)[end.place], &[middle, end]);
+        let parts =
+            [link(self.first[entry.place], &[entry]) + inner(entry), inner(exit), link(self.last[exit.place], &[exit])];
         let landmarks = [middle, exit].map(|node| node.entry.is_anchor().then_some(node));
-        let (legs, jitters) = (setting.raised_legs(landmarks, parts, legs), setting.leg_jitters());
-        let by_way = |way: &[i32; 2]| [0, 1].map(|end| (way[end] - legs[end], jitters[end]));
-        let weigh = |(slack, jitter): (i32, Jitter)| jitter.weigh(slack);
-        let way = setting.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
-        let stages = setting.stages(landmarks);
-        let weighed_slack = stages.slacks(parts).chain(way).map(weigh).min()?;
+        let weighed_slack = setting.stages(landmarks).map(|stages| stages.weighed_slack(parts)).max()?;
         Some(Forecast { hops, rtt: parts.iter().sum(), weighed_slack })
     }
 }

@@ -2,8 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::bounds::Leg;
-use crate::map::{Node, TICK_US};
+use crate::map::{TICK_US, ticks};
 use alibi_protocol::advice::LEAST_US;
 
 /// Slack is weighed against the jitter of a whole circuit on quiet links, with no landmark.
@@ -12,6 +11,9 @@ const USUAL_JITTER_US: f32 = 566.0;
 const JITTER_RISK: (f32, f32) = (0.43, 490.0);
 /// The same for the stalls of busy hosts.
 const STALL_RISK: (f32, f32) = (0.01, 4_000.0);
+/// What a client takes to answer a cell, and the deviations by which the worse of two times is over their mean.
+const TURNAROUND_US: f32 = 100.0;
+const WORSE_OF_TWO: f32 = 0.56;
 /// Landmarks are few and the cooperative's, so each must spare this share to be worth taking.
 const LANDMARK_RISK: f32 = 0.0025;
 /// The weighed slacks at which circuits are sought, in microseconds. The steps shrink as each comes to matter more.
@@ -85,12 +87,16 @@ impl Deviations {
     }
 }
 
-/// The jitter of a stage or an outer leg, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
+/// The jitter of a stage, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
 /// everywhere, so that part is not weighed.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Jitter(f32);
 
 impl Jitter {
+    fn deviation_us(self) -> f32 {
+        self.0 * USUAL_JITTER_US
+    }
+
     pub fn weigh(self, slack: i32) -> i32 {
         let safe = self.needs(SAFE_SLACK);
         if slack < safe { (slack as f32 / self.0).floor() as i32 } else { SAFE_SLACK + slack - safe }
@@ -105,7 +111,7 @@ impl Jitter {
 /// What a round trip takes from the client to the middle, from there to the exit, and from there to the endpoint.
 pub(super) type Parts = [i32; 3];
 
-/// The limits on a circuit's times. Each steady landmark ends a stage.
+/// The limits on a circuit's times. Each landmark ends a stage.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Stages {
     /// The stage that each of the [`Parts`] is in.
@@ -114,22 +120,33 @@ pub(super) struct Stages {
 }
 
 impl Stages {
-    /// Takes the middle and the exit if they are landmarks, each with the leg that leads to it, and then the leg to the
-    /// endpoint. A round trip crosses each outer link `crossings` times.
-    pub fn new(landmarks: [Option<(&Node, Leg)>; 2], last: Leg, crossings: i32, deviations: Deviations) -> Self {
-        let [middle, exit] = landmarks.map(|landmark| landmark.map(|(node, leg)| (leg, node.entry.is_steady())));
-        let parts = [(1 + crossings, middle), (1, exit), (crossings, Some((last, true)))];
+    /// Takes, for each of the [`Parts`], the limit on the stage that it ends, if it ends one. The last always does.
+    pub fn new(ends: [Option<i32>; 3], deviations: Deviations) -> Self {
         let mut stages = Self { of_part: [0; 3], limits: Default::default() };
-        let (mut stage, mut links, mut way) = (0, 0, Leg::NONE);
-        for (part, (more_links, waypoint)) in parts.into_iter().enumerate() {
+        let (mut stage, mut links) = (0, 0);
+        for (part, (more_links, limit)) in [2, 1, 1].into_iter().zip(ends).enumerate() {
             (stages.of_part[part], links) = (stage, links + more_links);
-            way = waypoint.map_or(way, |(leg, _)| way.then(leg));
-            if waypoint.is_some_and(|(_, ends_stage)| ends_stage) {
-                stages.limits[stage] = (way.limit(), deviations.over(links, if stage == 0 { crossings } else { 0 }));
-                (stage, links, way) = (stage + 1, 0, Leg::NONE);
+            if let Some(limit) = limit {
+                stages.limits[stage] = (limit, deviations.over(links, (stage == 0).into()));
+                (stage, links) = (stage + 1, 0);
             }
         }
         stages
+    }
+
+    /// The same, with no more than these limits on the first stage and the last.
+    pub fn within(mut self, outer: [i32; 2]) -> Self {
+        for (stage, most) in [0, self.of_part[2]].into_iter().zip(outer) {
+            self.limits[stage].0 = self.limits[stage].0.min(most);
+        }
+        self
+    }
+
+    /// The same under `echo`, which times the first stage twice a round trip, with her turnaround in it.
+    pub fn echoed(mut self) -> Self {
+        let (limit, jitter) = &mut self.limits[0];
+        *limit -= i32::from(ticks(TURNAROUND_US + WORSE_OF_TWO * jitter.deviation_us()));
+        self
     }
 
     /// Each stage's slack, with the jitter that it is weighed against.

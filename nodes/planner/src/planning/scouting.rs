@@ -1,15 +1,34 @@
-//! Choosing the volunteers that a client should ping, when only an unusually fast first link would do.
+//! Choosing the volunteers that a client should ping: to find where she is, or a first link that is fast enough.
+//!
+//! Each ping shows her address to a relay, so she is asked for few, and only when no circuit is safe without them.
 
 use alibi_base::Peer;
+use alibi_protocol::advice::{GOOD_US, Request};
 
 use super::bounds::capped;
 use super::field::{Field, Shape};
-use super::scene::Scene;
+use super::scene::{First, Scene};
+use super::score::SAFE_SLACK;
 use super::search::Search;
+use super::setting::Setting;
+use super::whereabouts::{Basis, fixes};
 use crate::map::{MANY_PLACES, NEVER, Outlook, Spot, TICK_US, Ticks};
-use alibi_protocol::advice::GOOD_US;
 
 const MOST_SCOUTS: usize = 16;
+/// She pings for a fast link until she has pinged so many in all.
+const MOST_PINGED: usize = 48;
+/// About so many go to finding her without her town, and do not count.
+const SPENT_FINDING: usize = 20;
+/// A long shot is tried on so many relays at once, until she has pinged so many in all.
+const LONG_SHOTS: (usize, usize) = (4, 12);
+/// Pings that her town leaves this far from explained suggest a journey, and a circuit from there would be a long way round.
+const LONGEST_USUAL_LAST_MILE_US: f32 = 35_000.0;
+/// Her place is checked by this many of the relays that are nearest to it.
+const NEAREST: usize = 3;
+/// She is sought in places this far apart: at most, as a share of her fastest ping, and at least.
+const WIDEST_MESH_US: f32 = 35_000.0;
+const MESH_SHARE: f32 = 0.5;
+const FINEST_MESH_US: f32 = 2_000.0;
 /// Areas that are only this share of their distance apart are mostly reached by the same route.
 const SAME_ROUTE: f32 = 0.1;
 /// The weighed slack that pings must stand to gain.
@@ -17,51 +36,135 @@ const WORTH_SCOUTING: i32 = 300 / TICK_US;
 /// Even a link that a surveyor has timed may be this far from what the client would find.
 const LEAST_DOUBT: i32 = 400 / TICK_US;
 
-/// One volunteer in each of the areas where a fast first link is likeliest to beat the best weighed slack so far.
+/// Whom she should ping before she makes do with the best weighed slack so far, or is refused.
 pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
-    let (setting, map) = (sure.setting, sure.setting.map);
-    let mut covered: Vec<Spot> = setting.pings_us().map(|(node, _)| node.spot).collect();
-    let scout = |(_, place): (f32, usize)| {
-        let spot = map.places.all()[place].spot;
-        let near_us = SAME_ROUTE * setting.ends[0].floor_us(&spot);
-        covered.iter().all(|other| other.area != spot.area && other.floor_us(&spot) > near_us).then_some(())?;
-        let offers = setting.offers(0, place).filter_map(|offer| map.node(offer.relay));
-        let node = offers.filter(|node| setting.allows(node)).take(MOST_SCOUTS).max_by_key(|node| node.weight())?;
-        covered.push(spot);
-        node.entry.as_entry(setting.request.ipv6_only)
-    };
-    promising(sure, best.unwrap_or(0) + WORTH_SCOUTING).into_iter().filter_map(scout).take(MOST_SCOUTS).collect()
+    let (setting, slack) = (sure.setting, best.unwrap_or(0) + WORTH_SCOUTING);
+    let by_town = setting.her.is_her_town();
+    let pinged = setting.request.pings.len().saturating_sub(if by_town { 0 } else { SPENT_FINDING });
+    let mut scouts = Scouts::new(setting);
+    let has_travelled = by_town && setting.evident_last_mile_us() > LONGEST_USUAL_LAST_MILE_US;
+    if has_travelled
+        || !by_town && best.is_none_or(|best| ((best - SAFE_SLACK) * TICK_US) as f32 <= setting.her.doubt_us())
+    {
+        scouts.find_her();
+    }
+    if best >= Some(SAFE_SLACK) {
+        return scouts.chosen;
+    }
+    if scouts.chosen.is_empty() && pinged < MOST_PINGED {
+        scouts.try_luck(promising(sure, setting.first_links(Outlook::Lucky), slack), MOST_SCOUTS);
+    }
+    // Her routes may be faster than any that a surveyor has, and her town may be wrong. No refusal rests on either guess.
+    if scouts.chosen.is_empty() && best.is_none() {
+        if pinged < LONG_SHOTS.1 {
+            scouts.try_luck(promising(sure, setting.straight_links(), 0), LONG_SHOTS.0);
+        }
+        scouts.find_her();
+    }
+    scouts.chosen
 }
 
-/// The places from which a lucky first link would leave this weighed slack, each with the share of its luck that it could
-/// do without. The likeliest come first.
-fn promising(sure: &Scene, slack: i32) -> Vec<(f32, usize)> {
-    let lucky = sure.with_first(sure.setting.first_links(Outlook::Lucky));
-    let (search, mut rooms) = (Search::new(&lucky), vec![i32::MIN; lucky.first.len()]);
-    for class in sure.setting.likely_classes() {
-        search.fitting(class, slack, |shapes| {
-            shapes.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).for_each(|shapes| widen(&mut rooms, shapes, slack));
-        });
+/// Those that would show where she is, unless her pings have.
+pub(super) fn finders(setting: &Setting) -> Vec<Peer> {
+    let mut scouts = Scouts::new(setting);
+    scouts.find_her();
+    scouts.chosen
+}
+
+struct Scouts<'a> {
+    setting: &'a Setting<'a>,
+    /// Where she has pinged, or is about to.
+    covered: Vec<Spot>,
+    chosen: Vec<Peer>,
+}
+
+impl<'a> Scouts<'a> {
+    fn new(setting: &'a Setting<'a>) -> Self {
+        Self { setting, covered: setting.pings_us().map(|(node, _)| node.spot).collect(), chosen: Vec::new() }
     }
-    let margin = (GOOD_US / TICK_US - slack).max(0);
+
+    /// Takes a place's best volunteer, unless its area is covered or another within this RTT is.
+    fn take(&mut self, place: usize, apart_us: f32) {
+        let (setting, spot) = (self.setting, self.setting.map.places.all()[place].spot);
+        let is_apart = |other: &Spot| other.area != spot.area && other.floor_us(&spot) > apart_us;
+        if self.chosen.len() >= MOST_SCOUTS || !self.covered.iter().all(is_apart) {
+            return;
+        }
+        let offers = setting.offers(0, place).filter_map(|offer| setting.map.node(offer.relay));
+        let best = offers.filter(|node| setting.allows(node)).take(MOST_SCOUTS).max_by_key(|node| node.weight());
+        if let Some(peer) = best.and_then(|node| node.entry.as_entry(setting.request.ipv6_only)) {
+            self.covered.push(spot);
+            self.chosen.push(peer);
+        }
+    }
+
+    fn try_luck(&mut self, places: Vec<usize>, most: usize) {
+        for place in places {
+            if self.chosen.len() < most {
+                let spot = &self.setting.map.places.all()[place].spot;
+                self.take(place, SAME_ROUTE * self.setting.her.spot.floor_us(spot));
+            }
+        }
+    }
+
+    /// Checks her town by the relays nearest to it. Failing that, it lays a mesh over all the places that her pings allow,
+    /// which grows finer as her fastest ping falls.
+    fn find_her(&mut self) {
+        let Setting { map, request, her, .. } = *self.setting;
+        if her.basis == Basis::Shown || request.pings.len() >= Request::MOST_PINGS {
+            return;
+        }
+        let (all, fixes) = (map.places.all(), fixes(map, request));
+        let mut places = Vec::from_iter((0..all.len()).filter(|&place| self.setting.least_delays(0)[place] < NEVER));
+        places.sort_by_cached_key(|&place| her.spot.nearness(&all[place].spot));
+        let mesh_us =
+            fixes.first().map_or(WIDEST_MESH_US, |fix| MESH_SHARE * fix.rtt_us).clamp(FINEST_MESH_US, WIDEST_MESH_US);
+        if her.basis != Basis::Nothing {
+            let mut nearest = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new() };
+            for &place in &places {
+                if nearest.chosen.len() < NEAREST {
+                    nearest.take(place, 0.0);
+                    if nearest.covered.last().is_some_and(|last| last.area == all[place].spot.area) {
+                        self.take(place, if her.is_her_town() { 0.0 } else { SAME_ROUTE * mesh_us });
+                    }
+                }
+            }
+            if her.is_her_town() && (fixes.is_empty() || !self.chosen.is_empty()) && request.pings.len() < NEAREST {
+                return;
+            }
+        }
+        for place in places.into_iter().filter(|&place| fixes.iter().all(|fix| fix.allows(&all[place].spot))) {
+            self.take(place, mesh_us);
+        }
+    }
+}
+
+/// The places from which these lucky first links would leave this weighed slack. Those that could do without the greater
+/// share of their luck come first.
+fn promising(sure: &Scene, lucky: First, slack: i32) -> Vec<usize> {
+    let lucky = sure.with_first(lucky);
+    let search = Search::new(&lucky);
+    let shapes = Vec::from_iter(sure.setting.likely_classes().flat_map(|class| search.fitting(class, slack)));
+    if shapes.is_empty() {
+        return Vec::new();
+    }
+    let (rooms, margin) = (rooms(&search.field, &shapes, slack), (GOOD_US / TICK_US - slack).max(0));
     let odds = |place: usize| {
         let doubt = i32::from(sure.first[place]) - i32::from(lucky.first[place]);
         (rooms[place] - margin) as f32 / doubt.max(LEAST_DOUBT) as f32
     };
     let mut places: Vec<_> = (0..rooms.len()).filter(|&place| rooms[place] >= 0).map(|it| (odds(it), it)).collect();
     places.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
-    places
+    places.into_iter().map(|(_, place)| place).collect()
 }
 
-/// Raises each place's room to how much slower its first link could be, in one of these shapes of one field.
-fn widen(rooms: &mut [i32], shapes: &[(&Field, Shape)], slack: i32) {
-    let field = shapes[0].0;
+/// How much slower the first link to each place could be, in one of these shapes.
+fn rooms(field: &Field, shapes: &[Shape], slack: i32) -> Vec<i32> {
     let scene = field.scene;
     // By the middle's place: what the first stage takes from there on, less all that it may take.
-    let mut onward = vec![NEVER; rooms.len()];
-    for (_, shape) in shapes {
-        let most =
-            capped(shape.least[0] + shape.stages.spares(shape.least, slack)[0].min(shape.rooms(field.leg_limits)[0]));
+    let mut onward = vec![NEVER; scene.first.len()];
+    for shape in shapes {
+        let most = capped(shape.least[0] + shape.stages.spares(shape.least, slack)[0]);
         match shape.landmarks {
             [Some(middle), _] => {
                 let time = middle.delay(scene.toward.traffic).saturating_sub(most);
@@ -75,9 +178,6 @@ fn widen(rooms: &mut [i32], shapes: &[(&Field, Shape)], slack: i32) {
         }
     }
     let after_entry = scene.setting.map.extend(scene.toward.outlook, &onward, MANY_PLACES);
-    for (place, room) in rooms.iter_mut().enumerate().filter(|&(place, _)| field.ends[0][place] < NEVER) {
-        let in_stage = -(i32::from(field.ends[0][place]) + i32::from(after_entry[place]));
-        let in_leg = i32::from(field.leg_limits[0]) - i32::from(scene.first[place]);
-        *room = in_stage.div_euclid(scene.toward.crossings.into()).min(in_leg).max(*room);
-    }
+    let room = |(&entry, after): (&Ticks, Ticks)| if entry < NEVER { -i32::from(entry) - i32::from(after) } else { -1 };
+    field.ends[0].iter().zip(after_entry).map(room).collect()
 }

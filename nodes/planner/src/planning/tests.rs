@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_proof::{Borders, Landmark, Terms};
+use alibi_proof::{Borders, Terms, Timings};
 use alibi_records::snapshot::{Entry, Kind};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -10,7 +10,9 @@ use rand::{Rng, SeedableRng};
 
 use super::score::{Class, GRADES, Grade};
 use super::*;
-use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, steady_landmark, survey, volunteer};
+use crate::tests::{
+    ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, unsteady_landmark, volunteer,
+};
 use alibi_protocol::advice::{Heard, RelayId, Timing};
 
 const CITIES: [(f64, f64); 12] = [
@@ -27,7 +29,8 @@ const CITIES: [(f64, f64); 12] = [
     (38.0, 23.7),
     (44.4, 26.1),
 ];
-const FORBIDDEN: [&[&str]; 7] = [&[], &["RU"], &["CH"], &["GB"], &["DE"], &["TR", "BY"], &["AT"]];
+const FORBIDDEN: [&[&str]; 10] =
+    [&[], &["IR"], &["EG"], &["CN"], &["RU"], &["CH"], &["GB"], &["DE"], &["TR", "BY"], &["AT"]];
 
 /// Each circuit's RTT and slack.
 type Circuits = BTreeMap<[RelayId; 3], (i32, i32)>;
@@ -58,7 +61,7 @@ fn charted_map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
 }
 
 fn any_relay(number: u32, random: &mut StdRng) -> Entry {
-    let make = [landmark, steady_landmark, volunteer][random.random_range(0..8).min(2)];
+    let make = [unsteady_landmark, landmark, landmark, volunteer][random.random_range(0..10).min(3)];
     let mut relay = Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) };
     if let (Kind::Volunteer { ipv6, .. }, 0) = (&mut relay.kind, number % 3) {
         *ipv6 = "2001:db8::1".parse().ok();
@@ -69,7 +72,7 @@ fn any_relay(number: u32, random: &mut StdRng) -> Entry {
 fn any_request(random: &mut StdRng) -> Request {
     let never = FORBIDDEN[random.random_range(0..FORBIDDEN.len())];
     let goal = goal(city(random), never, never.is_empty() || random.random_ratio(1, 4));
-    Request { jitter_us: [0, 0, 1_400][random.random_range(0..3)], ..Request::new(goal) }
+    Request { jitter_us: [0, 0, 1_400][random.random_range(0..3)], echo: random.random(), ..Request::new(goal) }
 }
 
 fn risk(route: &Forecast) -> f32 {
@@ -78,20 +81,23 @@ fn risk(route: &Forecast) -> f32 {
     GRADES.iter().find(holds).unwrap().risk
 }
 
+fn setting<'a>(planning: &'a Planning, map: &'a Map, request: &'a Request) -> Setting<'a> {
+    let (her, endpoint) = (Whereabouts::new(map, request), map.node(id(ENDPOINT)).unwrap());
+    Setting::new(planning, Traffic::Present, map, request, her, endpoint).unwrap()
+}
+
 /// Every ordered triple that is predicted to prove and has no relay in a forbidden region.
 fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Graded {
     let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
     let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
-    let all = Setting::new(planning, Traffic::Present, map, request, map.node(id(ENDPOINT)).unwrap()).map(|setting| {
-        let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
-        let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
-        let least = if outlook == Outlook::Sure { LEAST_SLACK } else { FAIR_SLACK };
-        let nodes = || nodes.iter().copied();
-        let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
-        let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
-        provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
-    });
-    all.unwrap_or_default()
+    let setting = setting(planning, map, request);
+    let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
+    let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
+    let least = if outlook == Outlook::Sure { LEAST_SLACK } else { FAIR_SLACK };
+    let nodes = || nodes.iter().copied();
+    let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
+    let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
+    provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
 }
 
 /// A plan's circuits, after checking each against the proof's own terms.
@@ -101,16 +107,29 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
     let circuit = |route: &Route| {
         let hops = plan.hops(route).expect("three operators");
         assert!(hops[0].as_entry(request.ipv6_only).is_some());
-        let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
-        let landmarks: Vec<Landmark> = hops.iter().filter_map(landmark).collect();
-        let terms = Terms::staged(Borders::current(), &goal.policy, *goal.client, &landmarks, endpoint).unwrap();
-        let setting = Setting::new(planning, Traffic::Present, map, request, map.node(id(ENDPOINT)).unwrap()).unwrap();
-        let stages = setting.stages([1, 2].map(|hop| map.find(&hops[hop].key).filter(|it| it.entry.is_anchor())));
-        assert!(terms.attainable() && stages.slacks([0; 3]).count() == terms.stages().len());
-        for ((limit, _), stage) in stages.slacks([0; 3]).zip(terms.stages()) {
-            assert!(stage.max_rtt_us().is_none_or(|us| us.abs_diff((limit * TICK_US) as u32) <= 2 * TICK_US as u32));
+        let anchors = Vec::from_iter(hops.iter().filter_map(|hop| hop.surveyed()).chain([endpoint]));
+        let terms = Terms::new(Borders::current(), &goal.policy, &anchors).unwrap();
+        assert!(hops.iter().all(|hop| hop.is_steady() || !hop.is_anchor()));
+        let request = Request { echo: false, ..request.clone() };
+        let landmarks = [1, 2].map(|hop| map.find(&hops[hop].key).filter(|it| it.entry.is_anchor()));
+        for stages in setting(planning, map, &request).stages(landmarks) {
+            // Its limits are in time, and none could be two ticks longer.
+            let limits_us = Vec::from_iter(stages.slacks([0; 3]).map(|(limit, _)| (limit * TICK_US) as u32));
+            let is_late = |times_us: &[u32]| {
+                matches!(
+                    terms.judge(&Timings::summed(times_us), 0).reason(),
+                    Some(Reason::TooSlow | Reason::LegTooSlow)
+                )
+            };
+            assert!(limits_us.len() == terms.stages().len() && !is_late(&limits_us));
+            for stage in (0..limits_us.len()).filter(|_| !goal.policy.never_twice) {
+                let mut times_us = limits_us.clone();
+                times_us[stage] += 2 * TICK_US as u32;
+                assert!(is_late(&times_us));
+            }
         }
-        (hops.map(|hop| RelayId::from(&hop.key)), (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
+        let ids = [0, 1, 2].map(|hop| RelayId::from(&hops[hop].key));
+        (ids, (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
     };
     plan.routes.iter().map(circuit).collect()
 }
@@ -126,14 +145,11 @@ fn plans_for_a_client_with_only_ipv6_match_brute_force_too() {
 }
 
 fn match_brute_force(ipv6_only: bool) {
-    let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
+    let (mut refused, mut by_landmark, mut direct, mut twice) = (0, 0, 0, 0);
     for seed in 0..3000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let planning = Planning::new(Settings::default());
-        let mut bureau = endpoint(ENDPOINT, "bureau", city(random));
-        if let Kind::Endpoint { steady, .. } = &mut bureau.kind {
-            *steady |= seed >= 2000;
-        }
+        let bureau = endpoint(ENDPOINT, "bureau", city(random));
         let mut map = charted_map_of([&bureau]);
         (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
         survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
@@ -149,10 +165,11 @@ fn match_brute_force(ipv6_only: bool) {
         assert!(least_risk(&mut offered.keys()) <= least_risk(&mut all.keys()) + 0.002, "seed {seed}");
         let is_direct = |ids: &[RelayId; 3]| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
         refused += u32::from(all.is_empty());
+        twice += u32::from(request.goal.policy.never_twice && !offered.is_empty());
         direct += u32::from(offered.keys().any(is_direct));
         by_landmark += u32::from(!all.is_empty() && !all.keys().any(is_direct));
     }
-    assert!(refused > 50 && by_landmark > 20 && direct > 50, "{refused} {by_landmark} {direct}");
+    assert!(refused > 50 && by_landmark > 20 && direct > 50 && twice > 20, "{refused} {by_landmark} {direct} {twice}");
 }
 
 #[test]
@@ -161,7 +178,7 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
     let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", CITIES[2])]);
     (0..9).for_each(|number| map.list(&volunteer(number, CITIES[number as usize])));
     survey(&mut map, |_| 0);
-    let request = Request::new(goal(CITIES[0], &["TR"], false));
+    let request = Request::new(goal(CITIES[0], &["IR"], false));
     let all = brute_force(&planning, &map, &request, Outlook::Sure);
     let drawn: BTreeSet<_> = (0..3000).flat_map(|_| planned(&planning, &map, &request, random).into_keys()).collect();
     let ample: BTreeSet<_> =
@@ -173,18 +190,15 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
 /// What a plan is drawn from: for each outlook and grade, the least times by way of each choice of landmarks.
 fn fastest(planning: &Planning, map: &Map, request: &Request) -> BTreeSet<impl Ord + std::fmt::Debug + use<>> {
     let mut found = BTreeSet::new();
-    let endpoint = map.node(id(ENDPOINT)).unwrap();
-    let Ok(setting) = Setting::new(planning, Traffic::Present, map, request, endpoint) else { return found };
+    let setting = setting(planning, map, request);
     for (number, outlook) in [Outlook::Sure, Outlook::Hopeful].into_iter().enumerate() {
         let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
         let search = Search::new(&scene);
         for grade in GRADES.iter() {
-            search.fitting(grade.class, grade.slack, |shapes| {
-                for (_, shape) in shapes {
-                    let landmarks = shape.landmarks.map(|hop| hop.map(Node::id));
-                    found.insert((number, grade.slack, landmarks, shape.least, shape.weighed_slack));
-                }
-            });
+            for shape in search.fitting(grade.class, grade.slack) {
+                let landmarks = shape.landmarks.map(|hop| hop.map(Node::id));
+                found.insert((number, grade.slack, landmarks, shape.least, shape.weighed_slack));
+            }
         }
     }
     found

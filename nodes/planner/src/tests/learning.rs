@@ -3,7 +3,7 @@ use rand::Rng;
 
 use super::*;
 use crate::Report;
-use alibi_protocol::advice::{Cause, Feedback, Outcome, Ping, Refusal};
+use alibi_protocol::advice::{Cause, Feedback, Hops, Outcome, Ping, Refusal};
 
 fn refusal(answer: Answer) -> Refusal {
     match answer {
@@ -61,9 +61,11 @@ fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
     let spoilers: Vec<RelayId> = (0..10).map(id).collect();
     for client in 0..1000 {
         let plan = network.plan();
-        let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
+        let relays = Hops::from_iter(plan.hops(&plan.routes[0]).unwrap().iter().map(|hop| RelayId::from(&hop.key)));
         let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
-        network.map.heard(&Report::new(&key(client), Feedback { relays, outcome, pings_us: None, late_stage: None }));
+        network
+            .map
+            .heard(&Report::new(&key(client), Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None }));
     }
     assert!(network.share_of(0..10) < 0.01);
     assert!((0.09..0.13).contains(&network.share_of(10..20)));
@@ -159,60 +161,77 @@ fn a_landmark_leads_around_a_country_and_is_used_only_then() {
 fn a_landmark_is_never_the_entry_nor_pinged_even_if_nothing_else_is_in_reach() {
     let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
     let mut network = Iberia::new(|_, _| {});
-    network.map.list(&landmark(200, almaty));
-    let request = Request { may_scout: true, guards: vec![id(200)], ..Request::new(goal(bishkek, &[], true)) };
-    assert_eq!(refusal(network.answer(&request)).cause, Cause::NoNearRelay);
-    network.map.list(&volunteer(201, almaty));
-    assert!(!matches!(network.answer(&request), Answer::Refused(_)));
+    [landmark(200, almaty), landmark(201, PARIS)].iter().for_each(|it| network.map.list(it));
+    let request = Request { guards: vec![id(200)], ..Request::new(goal(bishkek, &[], true)) };
+    let Answer::Scout(scouts) = network.answer(&Request { may_scout: true, ..request.clone() }) else { panic!() };
+    assert!(scouts.iter().all(|scout| !network.map.find(&scout.key).unwrap().entry.is_anchor()));
+    assert_eq!(refusal(network.answer(&request)).cause, Cause::NoLandmarkNearClient);
+    network.map.list(&volunteer(202, almaty));
+    assert!(matches!(network.answer(&request), Answer::Plan(_)));
 }
 
 #[test]
-fn with_relays_at_both_ends_of_a_slow_way_never_twice_is_refused_for_want_of_a_steady_anchor() {
-    const HELSINKI: (f64, f64) = (60.17, 24.94);
-    let answer = |is_steady: bool| {
-        let mut bureau = endpoint(ENDPOINT, "helsinki", HELSINKI);
-        if let Kind::Endpoint { steady, .. } = &mut bureau.kind {
-            *steady = is_steady;
-        }
-        let mut map = map_of([&bureau]);
-        (0..6).for_each(|number| map.list(&volunteer(number, if number < 3 { LISBON } else { HELSINKI })));
-        survey(&mut map, |entry| if entry.place() == point(LISBON) { 10_000 } else { 0 });
-        let pings = (0..3).map(|number| Ping { relay: id(number), rtt_us: 500 }).collect();
-        let request = Request { pings, ..Request::new(goal(LISBON, &[], true)) };
-        Planning::new(Settings::default()).answer(&map, &request, &mut StdRng::seed_from_u64(1))
+fn never_twice_takes_a_steady_landmark_at_each_end_and_a_refusal_says_which_is_missing() {
+    let answer = |landmarks: &[Entry]| {
+        let mut network = Iberia::new(|_, _| {});
+        [volunteer(100, LISBON)].iter().chain(landmarks).for_each(|it| network.map.list(it));
+        network.answer(&Request::new(goal(LISBON, &[], true)))
     };
-    let refused = refusal(answer(false));
-    assert!(refused.cause == Cause::NoSteadyAnchor && refused.to_string().contains("a steady bureau"), "{refused}");
-    assert!(matches!(answer(true), Answer::Plan(_)));
+    let [hers, theirs] = [landmark(200, LISBON), landmark(201, PARIS)];
+    assert_eq!(refusal(answer(&[hers.clone()])).cause, Cause::NoLandmarkNearEndpoint);
+    assert_eq!(refusal(answer(&[unsteady_landmark(200, LISBON), theirs.clone()])).cause, Cause::NoLandmarkNearClient);
+    let Answer::Plan(plan) = answer(&[hers.clone(), theirs.clone()]) else { panic!("no plan") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[1..] == [&hers, &theirs]));
 }
 
-/// Only the way from Lisbon to Madrid passes near Morocco, and only that on to Paris is slow.
 #[test]
-fn a_steady_landmark_keeps_a_slow_link_from_using_up_another_legs_room() {
-    let bears_us = |make: fn(u32, (f64, f64)) -> Entry| {
-        let proves = |&extra_us: &u32| {
-            let mut network = Iberia::new(|_, entry| entry.kind = volunteer(0, MADRID).kind);
-            network.map.list(&make(200, MADRID));
-            let slow = Heard::Far { rtt_us: fibre_us(point(PARIS), point(MADRID)) + extra_us };
-            network.map.surveyed(&key(ENDPOINT), &[Timing { node: id(200), heard: slow }; 5]);
-            let pings = vec![Ping { relay: id(0), rtt_us: fibre_us(point(LISBON), point(MADRID)) - 500 }];
-            let request = Request { pings, ..Request::new(goal(LISBON, &["MA"], false)) };
-            matches!(network.answer(&request), Answer::Plan(_))
-        };
-        (0..10_000).step_by(250).take_while(proves).last()
+fn an_unsteady_bureau_is_refused_as_such_and_never_advised() {
+    let mut network = Iberia::new(|_, _| {});
+    let mut bureau = endpoint(300, "madrid", MADRID);
+    let Kind::Endpoint { steady, .. } = &mut bureau.kind else { unreachable!() };
+    *steady = false;
+    network.map.list(&bureau);
+    let refused = refusal(network.answer(&Request::new(Goal { endpoint: key(300), ..Iberia::goal() })));
+    assert_eq!(refused, Refusal { cause: Cause::UnsteadyEndpoint, bureaus: vec!["paris".into()] });
+    assert!(refusal(network.answer(&Request::new(goal(LISBON, &["FR"], false)))).bureaus.is_empty());
+}
+
+/// Madrid to Paris never comes near Morocco, so that stage has room which her first has not.
+#[test]
+fn a_landmark_keeps_a_slow_link_from_using_up_her_first_stages_room() {
+    let proves = |make: fn(u32, (f64, f64)) -> Entry| {
+        let mut network = Iberia::new(|_, entry| entry.kind = volunteer(0, MADRID).kind);
+        network.map.list(&make(200, MADRID));
+        let slow = Heard::Far { rtt_us: fibre_us(point(PARIS), point(MADRID)) + 2_500 };
+        network.map.surveyed(&key(ENDPOINT), &[Timing { node: id(200), heard: slow }; 5]);
+        matches!(network.answer(&Request::new(goal(MADRID, &["MA"], false))), Answer::Plan(_))
     };
-    let (steady, unsteady) = (bears_us(steady_landmark), bears_us(landmark));
-    assert!(steady >= Some(unsteady.unwrap_or(0) + 1_500), "{steady:?} {unsteady:?}");
+    assert_eq!((proves(landmark), proves(unsteady_landmark)), (true, false));
+}
+
+#[test]
+fn echo_leaves_her_first_stage_less_slack() {
+    let [own_us, echo_us] = [false, true].map(|echo| {
+        let request = Request { echo, jitter_us: 1_400, ..Request::new(Iberia::goal()) };
+        let Answer::Plan(plan) = Iberia::new(|_, _| {}).answer(&request) else { panic!("no plan") };
+        plan.routes[0].slack_us
+    });
+    assert!((500..1_500).contains(&(own_us - echo_us)), "{own_us} {echo_us}");
 }
 
 #[test]
 fn a_late_stage_is_held_only_against_its_own_volunteers() {
     let mut network = Iberia::new(|_, _| {});
-    network.map.list(&steady_landmark(200, MADRID));
-    let relays = [id(0), id(200), id(1)];
+    network.map.list(&landmark(200, MADRID));
+    let relays = [0, 200, 1].map(id);
     network.map.heard(&Report::new(
         &key(0),
-        Feedback { relays, outcome: Outcome::Spoiled, pings_us: None, late_stage: Some(1) },
+        Feedback {
+            relays: Hops::from_iter(relays),
+            outcome: Outcome::Spoiled,
+            pings_us: Hops::new(),
+            late_stage: Some(1),
+        },
     ));
     assert_eq!(relays.map(|id| network.map.node(id).unwrap().blame.suspicion() > 0.0), [false, false, true]);
 }
@@ -260,7 +279,12 @@ fn jitter_between_anchors_counts_against_every_link_and_a_volunteers_does_not() 
 fn one_clients_reports_on_circuits_that_nobody_built_get_no_honest_relay_shunned() {
     let mut network = Iberia::new(|_, _| {});
     assert!(network.share_of(0..3) > 0.02);
-    let slander = Feedback { relays: [0, 1, 2].map(id), outcome: Outcome::Spoiled, pings_us: None, late_stage: None };
+    let slander = Feedback {
+        relays: (0..3).map(id).collect(),
+        outcome: Outcome::Spoiled,
+        pings_us: Hops::new(),
+        late_stage: None,
+    };
     (0..50).for_each(|_| network.map.heard(&Report::new(&key(0), slander)));
     let share = network.share_of(0..3);
     assert!(share > 0.01, "their share of 3% fell to {share}");

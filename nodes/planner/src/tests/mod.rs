@@ -1,5 +1,6 @@
 //! A small network whose true times are known, and tests that drive planner and chooser through their public calls.
 
+mod finding;
 mod learning;
 mod slander;
 
@@ -39,24 +40,24 @@ pub(crate) fn volunteer(number: u32, place: (f64, f64)) -> Entry {
     node(number, Kind::Volunteer { claimed: point(place), ipv6: None })
 }
 
-pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {
+pub(crate) fn unsteady_landmark(number: u32, place: (f64, f64)) -> Entry {
     node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: false, root: None })
 }
 
-pub(crate) fn steady_landmark(number: u32, place: (f64, f64)) -> Entry {
+pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {
     node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: true, root: None })
 }
 
 pub(crate) fn endpoint(number: u32, name: &str, place: (f64, f64)) -> Entry {
     node(
         number,
-        Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: false, root: None },
+        Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: true, root: None },
     )
 }
 
 pub(crate) fn goal(client: (f64, f64), never: &[&str], never_twice: bool) -> Goal {
     let policy = Policy::new(never.iter().map(|code| code.parse().unwrap()), never_twice);
-    Goal { client: Disc::coarse(point(client)).into(), endpoint: key(ENDPOINT), policy }
+    Goal { town: Some(point(client)).into(), endpoint: key(ENDPOINT), policy }
 }
 
 pub(crate) fn map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
