@@ -56,7 +56,6 @@ pub struct Left {
     pub last_payload: Stamp,
 }
 
-
 impl Attempt {
     /// A stream's steps have numbers of their own, and whoever runs the stream sends them again.
     pub fn is_message(&self) -> bool {

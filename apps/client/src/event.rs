@@ -71,6 +71,8 @@ pub struct Outlook {
     pub max_rtt: Option<Duration>,
     pub landmarks: usize,
     pub timing: Timing,
+    /// How long a request waits before it leaves, under [`Timing::Echo`].
+    pub cue: Duration,
     /// The most that its relays say they could carry, if they carried nothing else.
     pub cells_per_s: u32,
 }

@@ -50,7 +50,6 @@ impl DriverState {
             heads: Heads::new(snapshot_keys),
         }
     }
-
 }
 
 /// One pass over a core's state. It learns when the next pass is due from the deadlines that this one consults.

@@ -139,7 +139,6 @@ impl Client {
         Self::start_with(reporter, profile, Driver::try_log)
     }
 
-
     fn start_with(
         reporter: &Reporter,
         profile: Profile,
@@ -161,7 +160,15 @@ impl Client {
         set_up(&mut driver, id);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
         let (sent_to, last_bureau) = watch::channel(None);
-        let worker = Worker { town, town_due: Stamp::default(), sent_to, driver, id, waiters: HashMap::default(), bells: bells.clone() };
+        let worker = Worker {
+            town,
+            town_due: Stamp::default(),
+            sent_to,
+            driver,
+            id,
+            waiters: HashMap::default(),
+            bells: bells.clone(),
+        };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));

@@ -15,10 +15,10 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::routing::knock::Knock;
-use crate::turn::DriverState;
 use super::reporter::{make_folder, read, write};
 use crate::platform::address;
+use crate::routing::knock::Knock;
+use crate::turn::DriverState;
 use crate::{Refusal, Reporter, Settings};
 
 const PATIENCE: Duration = Duration::from_secs(12);
@@ -125,7 +125,11 @@ fn joined_path(home: &Home) -> PathBuf {
 }
 
 /// Returns whether the key was let in.
-fn knock(contacts: &Contacts, identity: Identity, redemption: Option<Redemption>) -> anyhow::Result<Result<(), Refusal>> {
+fn knock(
+    contacts: &Contacts,
+    identity: Identity,
+    redemption: Option<Redemption>,
+) -> anyhow::Result<Result<(), Refusal>> {
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
     let ipv6_only = address::source(address::toward(relay)).is_some_and(|source| source.is_ipv6());
     let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);

@@ -15,8 +15,8 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::routing::memories::Memories;
 use crate::platform::store::{self, Slot, Store};
+use crate::routing::memories::Memories;
 use crate::{Bureaus, Profile, Refusal, bureau_names};
 
 const FORMAT: u32 = 1;

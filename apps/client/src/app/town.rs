@@ -6,8 +6,8 @@ use alibi_base::{BadInput, Private};
 use alibi_proof::Point;
 use serde::{Deserialize, Serialize};
 
-use super::reporter::{Reporter, read, write};
 use super::released;
+use super::reporter::{Reporter, read, write};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -87,7 +87,6 @@ impl Slack {
         self.mean_us as u32
     }
 
-
     /// How far jitter may take a time from the mean.
     pub fn reach_us(&self) -> f32 {
         REACH * self.jitter_us

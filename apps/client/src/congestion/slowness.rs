@@ -39,4 +39,3 @@ impl Slowness {
         (self.answers << (u64::BITS - latest)).count_ones()
     }
 }
-

@@ -43,5 +43,4 @@ impl Traffic {
     pub fn may_set_up(&mut self, turn: &mut Turn) -> bool {
         turn.reached(self.lateness.queued_until()) && self.allowance.allows(turn)
     }
-
 }

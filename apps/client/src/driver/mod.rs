@@ -19,12 +19,12 @@ use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::engine::{Action, Core, DriverState};
 use self::keeping::{Keeping, KeptClaim};
+use self::timers::Timers;
+use crate::engine::{Action, Core, DriverState};
 use crate::platform::address;
 use crate::platform::family::Stranded;
 use crate::platform::store::{Kept, Slot, Store};
-use self::timers::Timers;
 use crate::{Event, Offer, Profile};
 
 pub use self::timers::ClientId;
@@ -79,7 +79,12 @@ enum Source {
 
 impl Source {
     fn machine(relay: Option<SocketAddr>) -> Self {
-        Self::Machine { relay, toward: relay.map(address::toward), looked: Stamp::default(), stranded: Stranded::default() }
+        Self::Machine {
+            relay,
+            toward: relay.map(address::toward),
+            looked: Stamp::default(),
+            stranded: Stranded::default(),
+        }
     }
 
     fn given(&self) -> Option<IpAddr> {
@@ -169,15 +174,15 @@ impl Driver {
         self.keeping.take(self.store.durable())
     }
 
-
-
     /// Takes what other programs have written, and whether the store can be relied on.
     fn look_at_store(&mut self) {
         let (seats, shared, timers) = (&mut self.seats, &mut self.shared, &mut self.timers);
         let mut news = Vec::new();
         let is_readable = *self.looked.get_or_insert_with(|| {
             let tell = |key, slot, value: &[u8]| {
-                news.extend((slot == Slot::Snapshot).then(|| codec::decode::<u64>(value).ok()).flatten().map(|it| (key, it)));
+                news.extend(
+                    (slot == Slot::Snapshot).then(|| codec::decode::<u64>(value).ok()).flatten().map(|it| (key, it)),
+                );
             };
             self.store.look(tell).is_ok()
         });
@@ -248,7 +253,6 @@ impl Driver {
 
     /// Closes, and refuses the offers that have not left.
     pub fn withdraw(&mut self, client: ClientId) {
-        self.hush(client);
         self.order(client, Core::withdraw);
     }
 

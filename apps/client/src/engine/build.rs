@@ -75,7 +75,6 @@ impl Core {
         next.map(|activity| self.progress.enter(activity)).is_some()
     }
 
-
     fn next_step(&mut self, turn: &mut Turn) -> Option<Activity> {
         if self.progress.chooser.is_none() {
             let goal = self.goal(turn.now)?;
@@ -226,7 +225,8 @@ impl Core {
         let slack_us = timings.and_then(|timings| proving.timed(timings, &mut circuit.health.slack));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             // One queue that holds up both of her circuits is one failure, and the last of them pays for it.
-            let is_doubted = |role| self.circuits.in_role(role).is_some_and(|held| !self.circuits[held].health.is_fit());
+            let is_doubted =
+                |role| self.circuits.in_role(role).is_some_and(|held| !self.circuits[held].health.is_fit());
             let ending = match queued {
                 true if is_doubted(Role::Active) && is_doubted(Role::Standby) => Ending::Closed,
                 true => Ending::Queued,
@@ -254,8 +254,4 @@ impl Core {
         self.circuits[id].role = Role::Standby;
         standby::mind(&mut self.circuits, turn);
     }
-
-
-
-
 }

@@ -48,7 +48,12 @@ impl Core {
     /// Call it whenever the contacts, her town or her policy have changed.
     pub(super) fn list_bureaus(&mut self) {
         let allowed = self.dialer.bureaus().filter(|bureau| self.profile.bureaus.allows(&bureau.name));
-        self.prospects.list(allowed, &self.profile.identity.public(), self.profile.hint.map(|hint| *hint), &self.profile.policy);
+        self.prospects.list(
+            allowed,
+            &self.profile.identity.public(),
+            self.profile.hint.map(|hint| *hint),
+            &self.profile.policy,
+        );
     }
 
     /// The instances to try, the most promising first.
@@ -172,7 +177,8 @@ impl Core {
         if self.renewal.wants_read {
             return;
         }
-        let passed: Vec<_> = self.renewal.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
+        let passed: Vec<_> =
+            self.renewal.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
         if passed.iter().any(|(key, _)| *key == current) {
             let way = self.way_that_served(turn.now);
             self.leave_instance(current, way, turn);

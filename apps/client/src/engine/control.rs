@@ -19,19 +19,6 @@ const CONTACTS_WAIT: Duration = Duration::from_secs(5);
 const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
 
 impl Core {
-
-
-
-
-
-
-
-
-
-
-
-
-
     /// Dials while no circuit is open, and otherwise closes those that are of no more use.
     pub(super) fn keep_control(&mut self, turn: &mut Turn) {
         let Some(control) = self.control() else { return self.dial(&self.ranked_bureaus(turn.now), turn) };
@@ -72,7 +59,8 @@ impl Core {
         if !self.traffic.may_set_up(turn) {
             return;
         }
-        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| &circuit.relays[..]);
+        let racing =
+            self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| &circuit.relays[..]);
         let policy = &self.profile.policy;
         let (from, suspects) =
             (self.profile.hint.map(|hint| *hint), self.progress.chooser.as_ref().map(|it| &it.suspects));

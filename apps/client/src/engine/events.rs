@@ -56,7 +56,9 @@ impl Core {
                 circuit.health.heard_endpoint(turn.now);
                 self.replied(id, trip, &reply, turn);
             }
-            WireEvent::Finished { trip, outcome, left_us } => self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn),
+            WireEvent::Finished { trip, outcome, left_us } => {
+                self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
+            }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             WireEvent::Probed { outcome, .. } => {
@@ -110,9 +112,9 @@ impl Core {
             }
             Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
                 let mut snapshot = 0;
-                match answer
-                    .map(|answer| answer.check(|head| turn.shared.heads.verify(head).inspect(|it| snapshot = it.number)))
-                {
+                match answer.map(|answer| {
+                    answer.check(|head| turn.shared.heads.verify(head).inspect(|it| snapshot = it.number))
+                }) {
                     // One that the snapshot does not bear out is as good as lost.
                     Some(None) => {}
                     checked => {
@@ -137,7 +139,9 @@ impl Core {
             }
             Down::Contacts(_) if self.dialer.stale => self.circuits[id].say(&Up::VouchedContacts, turn.now),
             Down::VouchedContacts(sent) => {
-                sent.check(|head| turn.shared.heads.verify(head)).into_iter().for_each(|it| self.take_contacts(it, turn));
+                sent.check(|head| turn.shared.heads.verify(head))
+                    .into_iter()
+                    .for_each(|it| self.take_contacts(it, turn));
             }
             _ => {}
         }
@@ -206,10 +210,12 @@ impl Core {
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         standby::mind(&mut self.circuits, turn);
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
-        let standby = self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
+        let standby =
+            self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
         for id in standby.into_iter().chain(self.circuits.ids().into_iter().filter(|&id| Some(id) != standby)) {
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
-            if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn) {
+            if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn)
+            {
                 circuit.wire.close();
                 self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if let Some(hop) = circuit.health.suspect() {
@@ -223,5 +229,4 @@ impl Core {
             }
         }
     }
-
 }

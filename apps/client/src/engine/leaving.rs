@@ -28,7 +28,10 @@ impl Core {
         if was_shed {
             self.traffic.allowance.shed(turn);
             // Its relays admitted the standby while it was idle, and a crowd that turned to theirs would overrun them.
-            self.circuits.in_role(Role::Standby).into_iter().for_each(|standby| self.leave(standby, Ending::Closed, turn));
+            self.circuits
+                .in_role(Role::Standby)
+                .into_iter()
+                .for_each(|standby| self.leave(standby, Ending::Closed, turn));
         }
         let ending = match ending {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.traffic.own_link.explains(&service) },
@@ -41,7 +44,9 @@ impl Core {
         if ending != Ending::Closed && self.traffic.own_link.has_failed(&service) {
             self.pause.circuit_failed(turn);
         }
-        if let (Ending::Broken { .. } | Ending::Outdated, Some(standby)) = (ending, self.circuits.in_role(Role::Standby)) {
+        if let (Ending::Broken { .. } | Ending::Outdated, Some(standby)) =
+            (ending, self.circuits.in_role(Role::Standby))
+        {
             // It may share the hop that broke.
             self.circuits[standby].doubt_unless_just_heard(turn);
         }
@@ -64,5 +69,4 @@ impl Core {
             }
         }
     }
-
 }

@@ -59,24 +59,26 @@ impl Offers {
         }
     }
 
-    /// Refuses what she has hushed, or whose stream was closed, also if it comes back from a circuit that ended before a
-    /// cell of it had left.
+    /// Whether she has not hushed it, nor closed its stream.
+    pub fn is_wanted(&self, attempt: &Attempt, streams: &OpenStreams) -> bool {
+        match attempt.offer.request {
+            Request::Stream { step: Step::Close { .. }, .. } => true,
+            // Nothing keeps her at a closed stream's bureau, so its bytes could go to another.
+            Request::Stream { id, step: Step::Exchange(_) } => !self.are_hushed && streams.is_open(id),
+            _ => !self.are_hushed,
+        }
+    }
+
+    /// Refuses the others, also if they come back from a circuit before a cell of them has left.
     pub fn refuse_unwanted(&mut self, streams: &OpenStreams, turn: &mut Turn) {
         if !self.are_hushed && !streams.has_had_any() {
             return;
         }
-        self.waiting.retain(|attempt| {
-            let is_wanted = match attempt.offer.request {
-                Request::Stream { step: Step::Close { .. }, .. } => true,
-                // Nothing keeps her at a closed stream's bureau, so its bytes could go to another.
-                Request::Stream { id, step: Step::Exchange(_) } => !self.are_hushed && streams.is_open(id),
-                _ => !self.are_hushed,
-            };
-            if !is_wanted {
-                self.backlog.left();
-                turn.tell(Event::Refused { tag: attempt.offer.tag, cause: Refusal::Closed });
+        for _ in 0..self.waiting.len() {
+            match self.waiting.pop_front() {
+                Some(attempt) if !self.is_wanted(&attempt, streams) => self.refuse(&attempt, Refusal::Closed, turn),
+                wanted => self.waiting.extend(wanted),
             }
-            is_wanted
-        });
+        }
     }
 }

@@ -67,6 +67,7 @@ impl Core {
     /// Closes, and refuses the offers that have not left.
     pub fn withdraw(&mut self, now: Stamp, shared: &mut DriverState) {
         self.close();
+        self.hush();
         self.offers.abandon(&mut Turn::new(now, shared));
     }
 

@@ -157,29 +157,23 @@ impl Outbox {
     /// The claim gathers from `since`: its reply, if it had one. Its offer was `held` for so long before it left.
     pub fn push(&mut self, claim: Timed, mark: Mark, since: Stamp, held: Duration) {
         self.claims += 1;
-        let has_room = |draft: &Draft| draft.claims[0].context().hash() == claim.context().hash() && draft.claims.len() < MAX_CLAIMS;
+        let has_room = |draft: &Draft| {
+            draft.claims[0].context().hash() == claim.context().hash() && draft.claims.len() < MAX_CLAIMS
+        };
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
                 draft.claims.push(claim);
                 draft.marks.push(mark);
                 (draft.since, draft.held) = (draft.since.min(since), draft.held.max(held));
             }
-            None => self.drafts.push(Draft {
-                claims: vec![claim],
-                marks: vec![mark],
-                since,
-                held,
-            }),
+            None => self.drafts.push(Draft { claims: vec![claim], marks: vec![mark], since, held }),
         }
     }
-
-
 
     /// Takes word of an offer, and whether an earlier one still awaits its verdict.
     pub fn offered(&mut self, unjudged: bool) {
         self.gathering = if unjudged || self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
     }
-
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
@@ -316,7 +310,8 @@ impl Outbox {
                 self.slow_until = turn.now + 2 * BEHIND;
             }
             if let Some(flying) = self.flying.iter_mut().find(|flying| flying.signed.claim.id() == id) {
-                flying.signed.is_refused = !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull | NotSaved::Unwitnessed);
+                flying.signed.is_refused =
+                    !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull | NotSaved::Unwitnessed);
                 flying.signed.since.take_if(|_| flying.signed.is_refused);
             }
         }

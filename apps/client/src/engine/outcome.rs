@@ -65,7 +65,8 @@ impl Core {
     /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[id];
-        let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip)) else {
+        let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
+        else {
             return;
         };
         let Some(Left { owed, first_payload, last_payload }) = left else { return self.offers.wait_again(attempt) };
@@ -82,7 +83,10 @@ impl Core {
             self.pause.proved();
             self.traffic.lateness.in_time();
             self.prospects.proved(*endpoint);
-            self.progress.chooser().into_iter().for_each(|it| it.proved(&proving.choice, proving.service.proved, cells));
+            self.progress
+                .chooser()
+                .into_iter()
+                .for_each(|it| it.proved(&proving.choice, proving.service.proved, cells));
         } else if !was_counted {
             turn.tell(Event::Counted { tag });
         }
@@ -102,7 +106,14 @@ impl Core {
     }
 
     /// Takes what a round trip shows of its circuit's health, and of the network's queues.
-    fn learn_from(&mut self, id: LinkId, outcome: Result<Timings, Flaw>, cells: u32, was_counted: bool, turn: &mut Turn) {
+    fn learn_from(
+        &mut self,
+        id: LinkId,
+        outcome: Result<Timings, Flaw>,
+        cells: u32,
+        was_counted: bool,
+        turn: &mut Turn,
+    ) {
         let Circuit { proving: Some(proving), health, role, .. } = &mut self.circuits[id] else { return };
         let queue = outcome.ok().map(|timings| proving.queue(&timings, &health.slack));
         let slack_us = outcome.ok().and_then(|timings| proving.timed(timings, &mut health.slack));

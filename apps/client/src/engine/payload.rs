@@ -1,5 +1,7 @@
 //! When payload may leave.
 
+use std::collections::BTreeSet;
+
 use alibi_base::Stamp;
 use alibi_onion::{LinkId, SendError};
 use alibi_protocol::advice::Cause;
@@ -27,7 +29,8 @@ impl Core {
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
-                let is_held = self.traffic.allowance.holds_messages() && self.offers.waiting.front().is_some_and(Attempt::is_message);
+                let is_held = self.traffic.allowance.holds_messages()
+                    && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.offers.waiting.push_back(Attempt {
                     offer,
@@ -45,8 +48,6 @@ impl Core {
         shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
         false
     }
-
-
 
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
@@ -99,8 +100,24 @@ impl Core {
     /// The prover's word that payload may leave on a circuit that is fit.
     fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
         let (course, wire) = (&circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?.course, &circuit.wire);
-        let (lease, session) = (self.leases.fresh_for(course, wire, now)?, self.session.as_ref()?.as_open(circuit.moment(now)?)?);
+        let (lease, session) =
+            (self.leases.fresh_for(course, wire, now)?, self.session.as_ref()?.as_open(circuit.moment(now)?)?);
         Clearance::new(course, lease, session, self.counts.carrying(course, wire, now)?)
+    }
+
+    /// Has the attempts wait again that a circuit holds for its pace or a cue, if they should no longer leave by it.
+    pub(super) fn take_back(&mut self, now: Stamp) {
+        for id in self.circuits.ids() {
+            let circuit = &self.circuits[id];
+            let flights = circuit.proving.iter().flat_map(|proving| &proving.flights);
+            let mut unsent = Vec::from_iter(flights.filter(|(_, flight)| flight.left.is_none()));
+            if !unsent.is_empty() && circuit.role == Role::Active && self.clearance(circuit, now).is_some() {
+                unsent.retain(|(_, it)| !self.offers.is_wanted(&it.attempt, &self.streams));
+            }
+            for trip in BTreeSet::from_iter(unsent.into_iter().map(|(trip, _)| *trip)) {
+                self.circuits[id].take_back(trip).into_iter().for_each(|attempt| self.offers.wait_again(attempt));
+            }
+        }
     }
 
     /// Resends, the rest of a request and one that waits for its cue need a clearance, as a new one does.
@@ -161,7 +178,8 @@ impl Core {
                 bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_) | Refusal::Paused(_)))
                     || self.offers.are_abandoned
                     || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
-            let patience = if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+            let patience =
+                if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
             if !hopeless && !turn.reached(attempt.since + patience) {
                 self.offers.waiting.push_front(attempt);
                 break;
@@ -174,11 +192,15 @@ impl Core {
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, id: LinkId, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
         // All else was found in order, so only overdue times can be why there is none.
-        let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else { return Some((attempt, Cause::Busy.into())) };
+        let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
+            return Some((attempt, Cause::Busy.into()));
+        };
         let message = attempt.is_message().then(|| {
             let provings = self.circuits.iter().filter_map(|circuit| circuit.proving.as_ref());
-            let unfinished =
-                provings.flat_map(|proving| proving.flights.values()).map(|flight| &flight.attempt).chain(&self.offers.waiting);
+            let unfinished = provings
+                .flat_map(|proving| proving.flights.values())
+                .map(|flight| &flight.attempt)
+                .chain(&self.offers.waiting);
             MessageId { number: attempt.number, floor: unfinished.map(|it| it.number).fold(attempt.number, u64::min) }
         });
         let circuit = &mut self.circuits[id];
@@ -216,7 +238,9 @@ impl Core {
         };
         if status != self.status {
             match (&status, ready.as_ref().ok().and_then(|id| self.circuits[*id].proving.as_ref())) {
-                (Status::Ready(_), Some(proving)) => turn.tell(Event::Ready(proving.outlook())),
+                (Status::Ready(id), Some(proving)) => {
+                    turn.tell(Event::Ready(proving.outlook(self.circuits[*id].wire.cue_time())))
+                }
                 (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
                 _ => {}
             }

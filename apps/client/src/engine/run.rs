@@ -41,6 +41,7 @@ impl Core {
             self.check_circuits(turn);
             self.mind_comeback(now);
             self.choose(turn);
+            self.take_back(now);
             self.offers.refuse_unwanted(&self.streams, turn);
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);

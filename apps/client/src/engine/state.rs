@@ -101,12 +101,11 @@ impl Core {
         if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {
             Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
         }
-        let is_spent = |slot: Slot| slot.is_retired() || slot == Slot::ReleasedChoices;
         let memories = Memories::recall(kept);
         if kept.contains_key(&Slot::ReleasedChoices) {
             shared.actions.push(Action::Write(Slot::Choices, Some(memories.encode(None))));
         }
-        shared.actions.extend(kept.keys().filter(|&&slot| is_spent(slot)).map(|&slot| Action::Write(slot, None)));
+        shared.actions.extend(kept.keys().filter(|slot| slot.is_retired()).map(|&slot| Action::Write(slot, None)));
         Self {
             address: address.map(Private),
             status: Status::Waiting(now + PATIENCE),
@@ -175,7 +174,7 @@ impl Core {
 
     /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.
     pub(super) fn expects_deaths(&self, now: Stamp) -> bool {
-        self.traffic.lateness.is_quick(now) && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.suspects.any())
+        self.traffic.lateness.is_quick(now)
+            && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.suspects.any())
     }
-
 }

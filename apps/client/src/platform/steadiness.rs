@@ -12,8 +12,20 @@ use alibi_proof::Timing;
 const HARDWARE_COUNTERS: [&str; 4] = ["tsc", "tsc-early", "hpet", "acpi_pm"];
 /// A hypervisor can be told to hide from the processor's flags, and then still supplies the firmware.
 const VIRTUAL_FIRMWARE: [&str; 14] = [
-    "virtual", "qemu", "kvm", "bochs", "seabios", "ovmf", "edk ii", "vmware", "innotek", "xen", "parallels", "bhyve",
-    "amazon ec2", "google compute",
+    "virtual",
+    "qemu",
+    "kvm",
+    "bochs",
+    "seabios",
+    "ovmf",
+    "edk ii",
+    "vmware",
+    "innotek",
+    "xen",
+    "parallels",
+    "bhyve",
+    "amazon ec2",
+    "google compute",
 ];
 
 /// How to time her first stage on this machine. `is_stated` if she has said that it is steady.
@@ -42,7 +54,8 @@ fn is_physical(root: &Path) -> bool {
         let mut flags = text.lines().filter(|line| line.starts_with("flags")).peekable();
         flags.peek().is_some() && flags.flat_map(str::split_whitespace).all(|flag| flag != "hypervisor")
     };
-    let are_hardware = |text: &str| !text.is_empty() && text.split_whitespace().all(|it| HARDWARE_COUNTERS.contains(&it));
+    let are_hardware =
+        |text: &str| !text.is_empty() && text.split_whitespace().all(|it| HARDWARE_COUNTERS.contains(&it));
     let is_real = |text: &str| !text.is_empty() && VIRTUAL_FIRMWARE.iter().all(|name| !text.contains(name));
     shows("proc/cpuinfo", &has_no_flag)
         // Xen's oldest kind of guest has neither the flag nor firmware.

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 
 use super::health::Health;
 use crate::Outlook;
-use crate::attempt::{Flight, Memory};
+use crate::attempt::{Attempt, Flight, Memory};
 use crate::chooser::Choice;
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
@@ -114,18 +114,17 @@ impl Proving {
         time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
     }
 
-
-
-
-    pub fn outlook(&self) -> Outlook {
+    pub fn outlook(&self, cue: Duration) -> Outlook {
         let sealed = self.course.context();
-        let max_rtt_us = |last: Timings| Some(last.rtt_us.saturating_add_signed(self.course.terms().tightest(&last)?.1 as i32));
+        let max_rtt_us =
+            |last: Timings| Some(last.rtt_us.saturating_add_signed(self.course.terms().tightest(&last)?.1 as i32));
         Outlook {
             bureau: sealed.context().endpoint_name.clone(),
             relays: sealed.relays().to_vec(),
             rtt: time(self.least_rtt_us),
             max_rtt: self.last.and_then(max_rtt_us).map(time),
             landmarks: sealed.context().landmarks().count(),
+            cue,
             timing: self.course.timing(),
             cells_per_s: self.cells_per_s,
         }
@@ -156,13 +155,21 @@ impl Circuit {
     }
 
     pub fn for_payload(draw: Draw<'_>, identity: &Identity, turn: &mut Turn) -> Result<Self, Reason> {
-        let (Draw { session, policy, nodes, choice, tuning, slack }, hello) = (draw, hello(identity, turn.shared.sender));
-        let (course, wire) = Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
+        let (Draw { session, policy, nodes, choice, tuning, slack }, hello) =
+            (draw, hello(identity, turn.shared.sender));
+        let (course, wire) =
+            Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
         let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);
         Ok(Self::new(wire, nodes.iter().map(|node| node.key).collect(), Some(proving), slack, turn))
     }
 
-    fn new(wire: ClientCircuit, mut relays: Vec<PublicKey>, proving: Option<Box<Proving>>, slack: Slack, turn: &mut Turn) -> Self {
+    fn new(
+        wire: ClientCircuit,
+        mut relays: Vec<PublicKey>,
+        proving: Option<Box<Proving>>,
+        slack: Slack,
+        turn: &mut Turn,
+    ) -> Self {
         turn.act(Action::Listen(wire.id()));
         let endpoint = relays.pop().expect("a circuit has an endpoint");
         let health = Health::new(slack, relays.len(), proving.is_some(), turn.now);
@@ -204,6 +211,12 @@ impl Circuit {
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
     pub fn say(&mut self, message: &Up, deadline: Stamp) {
         self.wire.send_control(codec::encode(message), deadline).ok();
+    }
+
+    /// Gives up a round trip of which no cell has left.
+    pub fn take_back(&mut self, trip: Trip) -> Option<Attempt> {
+        let proving = self.proving.as_mut().filter(|_| self.wire.take_back(trip))?;
+        proving.flights.remove(&trip).map(|flight| flight.attempt)
     }
 
     /// Ends its payload for good, resends included.

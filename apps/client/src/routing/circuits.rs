@@ -50,7 +50,9 @@ impl Circuits {
 
     /// Those that carry payload, or may yet.
     pub fn chosen(&self) -> impl Iterator<Item = (&Circuit, &Proving)> {
-        self.iter().filter(|circuit| circuit.is_chosen()).filter_map(|circuit| Some((circuit, circuit.proving.as_deref()?)))
+        self.iter()
+            .filter(|circuit| circuit.is_chosen())
+            .filter_map(|circuit| Some((circuit, circuit.proving.as_deref()?)))
     }
 
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.

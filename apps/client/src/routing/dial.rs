@@ -14,9 +14,9 @@ use alibi_protocol::{Bureau, Contact, Contacts, Dismissal};
 use rand::Rng;
 
 use super::roll_call::RollCall;
-use crate::turn::Turn;
 use crate::Refusal;
 use crate::chooser::Suspects;
+use crate::turn::Turn;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 const RACERS: usize = 3;

@@ -11,8 +11,8 @@ use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer};
-use crate::turn::{DriverState, Turn};
 use crate::Refusal;
+use crate::turn::{DriverState, Turn};
 
 const STAGGER: Duration = Duration::from_millis(300);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -48,7 +48,6 @@ impl Knock {
             dialer,
         }
     }
-
 
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
         if let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
@@ -94,7 +93,13 @@ impl Knock {
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {
-            let call = Call { from: None, policy: &Policy::default(), bureaus: &[], ipv6_only: self.ipv6_only, suspects: None };
+            let call = Call {
+                from: None,
+                policy: &Policy::default(),
+                bureaus: &[],
+                ipv6_only: self.ipv6_only,
+                suspects: None,
+            };
             let under_way = self.circuits.iter().map(|circuit| &circuit.relays[..]);
             let route = self.dialer.dial(&call, under_way, turn);
             self.circuits.extend(route.and_then(|route| Circuit::bootstrap(&route, &self.identity, turn)));

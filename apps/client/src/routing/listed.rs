@@ -51,4 +51,3 @@ impl Listed {
         relays.all(|relay| self.known.iter().any(|&(key, snapshot)| key == relay && snapshot >= least))
     }
 }
-

@@ -7,11 +7,11 @@ use alibi_protocol::advice::{Goal, Request};
 use alibi_records::snapshot::Entry;
 use rand::CryptoRng;
 
-use crate::turn::{Action, Turn, micros};
 use super::memories::Memories;
 use crate::Refusal;
 use crate::chooser::{Choice, Chooser};
 use crate::platform::store::Slot;
+use crate::turn::{Action, Turn, micros};
 
 #[derive(Default)]
 pub enum Activity {

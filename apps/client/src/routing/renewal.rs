@@ -166,7 +166,8 @@ impl Renewal {
         };
         self.wants_read &= !is_fresh;
         let Ok(to_store) = taken else { return false };
-        if before.is_some_and(|(age, _)| age >= RENEW_AT[0]) && u128::from(lease.read_age_ms) < RENEW_AT[0].as_millis() {
+        if before.is_some_and(|(age, _)| age >= RENEW_AT[0]) && u128::from(lease.read_age_ms) < RENEW_AT[0].as_millis()
+        {
             // Whatever else she needs must not sit out the pause that old leases have earned.
             (self.fruitless, self.quiet_until) = (1, self.quiet_until.min(turn.after(FIRST_PAUSE)));
         }

@@ -66,22 +66,22 @@ pub fn mind(circuits: &mut Circuits, turn: &mut Turn) {
     let Some([active, standby]) = circuits.active_and_standby() else {
         return circuits.iter_mut().filter(|it| it.role == Role::Standby).for_each(|it| it.role = Role::Active);
     };
-        if !standby.health.is_fit() {
-            return;
-        }
-        let heard = standby.health.last_heard;
-        let takes_over = match active.health.doubted_since() {
-            // The two may share whatever has failed.
-            Some(since) if heard < since => return standby.health.doubt(turn),
-            // Most doubts come of one stall or lost packet, and end with the first probe. A queue lengthens its own time-out.
-            Some(since) => turn.reached(since + active.wire.timeout().min(standby.wire.timeout())),
-            None if turn.reached(heard + PROBE_EVERY) => return standby.health.doubt(turn),
-            None => false,
-        };
-        if takes_over {
-            (active.role, standby.role) = (Role::Standby, Role::Active);
-        }
+    if !standby.health.is_fit() {
+        return;
     }
+    let heard = standby.health.last_heard;
+    let takes_over = match active.health.doubted_since() {
+        // The two may share whatever has failed.
+        Some(since) if heard < since => return standby.health.doubt(turn),
+        // Most doubts come of one stall or lost packet, and end with the first probe. A queue lengthens its own time-out.
+        Some(since) => turn.reached(since + active.wire.timeout().min(standby.wire.timeout())),
+        None if turn.reached(heard + PROBE_EVERY) => return standby.health.doubt(turn),
+        None => false,
+    };
+    if takes_over {
+        (active.role, standby.role) = (Role::Standby, Role::Active);
+    }
+}
 
 /// The active circuit, if it should be left for being slow. `left` are those that she has left so.
 pub fn too_slow(circuits: &mut Circuits, left: usize, turn: &mut Turn) -> Option<LinkId> {

@@ -57,4 +57,3 @@ impl OpenStreams {
         self.endpoint.filter(|_| self.steps.values().any(|at| now < *at + EXPIRY))
     }
 }
-

@@ -10,8 +10,8 @@ use alibi_places::{describe, describe_area};
 use alibi_proof::Timing;
 use serde_json::{Value, json};
 
+use super::SessionArgs;
 use super::json::Json;
-use super::{SessionArgs, setup};
 
 /// How long to wait for receipts that earlier commands left unsaved.
 const SAVE_PATIENCE: Duration = Duration::from_secs(5);
@@ -28,7 +28,7 @@ pub struct Doctor {
 pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = session.profile()?;
     line(json, "Network", &reporter.network.name)?;
-    line(json, "Position", &setup::town_in_words(&reporter)?)?;
+    line(json, "Position", &town_in_words(&reporter)?)?;
     line(json, "Timing", timing_in_words(profile.timing))?;
     json.note(json!({ "timing": profile.timing }));
     line(json, "Policy", &describe(&profile.policy))?;
@@ -86,6 +86,13 @@ async fn saved_by_others(reporter: &Reporter) -> anyhow::Result<()> {
         tokio::time::sleep(SAVE_POLL).await;
     }
     Ok(())
+}
+
+pub fn town_in_words(reporter: &Reporter) -> Result<String, BadInput> {
+    Ok(match reporter.town()? {
+        Some(town) => format!("{} (a hint for choosing relays; no receipt holds it)", *town.name),
+        None => "not given, so relays are chosen by their pings alone".to_owned(),
+    })
 }
 
 pub fn timing_in_words(timing: Timing) -> &'static str {

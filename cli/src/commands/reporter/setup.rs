@@ -142,15 +142,8 @@ async fn measure(reporter: &Reporter) -> anyhow::Result<Outlook> {
 }
 
 fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
-    writeln!(stdout(), "Position: {}", town_in_words(reporter)?)?;
+    writeln!(stdout(), "Position: {}", doctor::town_in_words(reporter)?)?;
     Ok(ExitCode::SUCCESS)
-}
-
-pub fn town_in_words(reporter: &Reporter) -> Result<String, BadInput> {
-    Ok(match reporter.town()? {
-        Some(town) => format!("{} (a hint for choosing relays; no receipt holds it)", *town.name),
-        None => "not given, so relays are chosen by their pings alone".to_owned(),
-    })
 }
 
 pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {

@@ -376,6 +376,10 @@ impl Flight {
         }
     }
 
+    pub fn has_begun(&self) -> bool {
+        !self.pairs.sent.is_empty()
+    }
+
     fn is_sent(&self) -> bool {
         self.pairs.sent.len() == self.cells
     }

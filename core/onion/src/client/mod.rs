@@ -232,6 +232,12 @@ impl ClientCircuit {
         self.each_flight(Flight::stop_payload);
     }
 
+    /// Drops a round trip of which no cell has left, with no event. Returns whether it was one.
+    pub fn take_back(&mut self, trip: Trip) -> bool {
+        let place = self.flights.iter().position(|flight| flight.trip == trip && !flight.has_begun());
+        place.and_then(|place| self.flights.remove(place)).is_some()
+    }
+
     /// While payload is held none leaves, and none is asked for again.
     pub fn hold_payload(&mut self, held: bool) {
         self.shared.payload_held = held;

@@ -3,7 +3,17 @@
 use tokio::time::Instant;
 
 use crate::app::transfer::carrying::PATIENCE;
-use crate::app::transfer::upload::Progress;
+
+/// What an upload says as it goes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Progress {
+    /// The inbox has this many of the file's bytes.
+    Held(u64),
+    /// The inbox has them all, and has read this many to check the hash.
+    Checking(u64),
+    /// It will try again.
+    Waiting(String),
+}
 
 pub struct Headway {
     /// The latest word that was not of waiting. It goes down if the inbox has to start again.

@@ -160,7 +160,7 @@ impl Line {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
         let Ok((mut verdict, timings)) = trip.verdict.await else { return };
-        // One whose circuit died before the endpoint's clock bore it out has no times, but lost no cell.
+        // One whose circuit died before its echo came has no times, but lost no cell.
         if replied && verdict != Verdict::Unproved(alibi_proof::Reason::TimedOut) {
             self.learn_size(cells(count.sent_bytes) + cells(count.received_bytes), timings.is_none());
         }

@@ -20,7 +20,7 @@ const RELAY_SHARE: f64 = 0.5;
 /// A standing queue may take this part of the margin, and no more than the longest.
 const MARGIN_PARTS: u32 = 4;
 const LONGEST_QUEUE: Duration = Duration::from_millis(10);
-/// For never-twice alone, whose limits are on the legs.
+/// For never-twice alone, whose limits are on the first and last stages.
 const USUAL_QUEUE: Duration = Duration::from_millis(1);
 /// The pace changes only on round trips of this many cells in all, each begun since it last changed.
 const SAMPLE_CELLS: usize = 96;
@@ -44,6 +44,7 @@ const FALL_AT_LATE: f64 = 0.6;
 pub struct Pace {
     rate: f64,
     ceiling: f64,
+    /// With the wait for a cue.
     rtt: Duration,
     allowance: Duration,
     /// The best time of a bulk round trip on this circuit. That is its worst cell's, so no probe's would do.
@@ -88,7 +89,7 @@ impl Pace {
     pub fn change_circuit(&mut self, outlook: &Outlook, now: Instant) {
         let margin = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt));
         self.allowance = margin.map_or(USUAL_QUEUE, |margin| LONGEST_QUEUE.min(margin / MARGIN_PARTS));
-        (self.ceiling, self.rtt, self.unqueued) = (ceiling(outlook), outlook.rtt, Duration::MAX);
+        (self.ceiling, self.rtt, self.unqueued) = (ceiling(outlook), outlook.rtt + outlook.cue, Duration::MAX);
         self.set(self.rate.min(FIRST_RATE), now);
     }
 
@@ -196,11 +197,15 @@ mod tests {
 
     const PIECE_CELLS: u32 = 32;
 
+    fn plain() -> Outlook {
+        let (bureau, relays, rtt, max_rtt, landmarks, cue, cells_per_s) = Default::default();
+        Outlook { bureau, relays, rtt, max_rtt, landmarks, timing: alibi_proof::Timing::Own, cue, cells_per_s }
+    }
+
     #[test]
     fn the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_is_always_late() {
         let (now, rtt) = (Instant::now(), Duration::from_millis(40));
-        let (bureau, relays) = Default::default();
-        let outlook = Outlook { bureau, relays, rtt, max_rtt: None, landmarks: 0, cells_per_s: 50_000 };
+        let outlook = Outlook { rtt, cells_per_s: 50_000, ..plain() };
         let mut pace = Pace::new(now);
         pace.change_circuit(&outlook, now);
         for step in 0..100 {
@@ -218,10 +223,7 @@ mod tests {
     fn flow(capacity: u32, margin: Duration) -> (f64, Duration) {
         let (start, rtt, run) = (Instant::now(), Duration::from_millis(40), Duration::from_secs(60));
         let mut pace = Pace::new(start);
-        pace.change_circuit(
-            &Outlook { rtt, max_rtt: Some(rtt + margin), cells_per_s: 100_000, ..Outlook::default() },
-            start,
-        );
+        pace.change_circuit(&Outlook { rtt, max_rtt: Some(rtt + margin), cells_per_s: 100_000, ..plain() }, start);
         let (mut now, mut queue, mut longest, mut cells) = (start, Duration::ZERO, Duration::ZERO, 0);
         let mut flying = VecDeque::new();
         while now < start + run {
@@ -251,7 +253,7 @@ mod tests {
     fn stalling(stall: Duration, gap: Duration, seed: u64) -> (Duration, u32) {
         let (start, rng, ms) = (Instant::now(), &mut StdRng::seed_from_u64(seed), Duration::from_millis);
         let (rtt, limit) = (ms(14), Duration::from_micros(21_500));
-        let outlook = Outlook { rtt, max_rtt: Some(limit), cells_per_s: 10_000, ..Outlook::default() };
+        let outlook = Outlook { rtt, max_rtt: Some(limit), cells_per_s: 10_000, ..plain() };
         let (mut pace, mut flying, mut now, mut stalls_at, mut late) =
             (Pace::new(start), VecDeque::new(), start, start, 0);
         pace.change_circuit(&outlook, now);
@@ -300,10 +302,7 @@ mod tests {
     fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
         let (mut now, ms) = (Instant::now(), Duration::from_millis);
         let (start, mut pace) = (now, Pace::new(now));
-        pace.change_circuit(
-            &Outlook { rtt: ms(15), max_rtt: Some(ms(22)), cells_per_s: 10_000, ..Outlook::default() },
-            now,
-        );
+        pace.change_circuit(&Outlook { rtt: ms(15), max_rtt: Some(ms(22)), cells_per_s: 10_000, ..plain() }, now);
         pace.proved(now, ms(15), PIECE_CELLS as usize, now);
         (0..50).for_each(|_| pace.late(now, now));
         while pace.rate < FIRST_RATE {

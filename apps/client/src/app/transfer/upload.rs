@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::app::transfer::account::AccountFile;
 use crate::app::transfer::carrying::{News, PATIENCE};
+pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
 use crate::app::transfer::line::Turn;
 use crate::app::transfer::{Account, Line, Tally, pace};
@@ -42,17 +43,6 @@ pub struct Upload {
     secret: Hash,
     service: String,
     account: Arc<Mutex<AccountFile>>,
-}
-
-/// What an upload says as it goes.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Progress {
-    /// The inbox has this many of the file's bytes.
-    Held(u64),
-    /// The inbox has them all, and has read this many to check the hash.
-    Checking(u64),
-    /// It will try again.
-    Waiting(String),
 }
 
 /// Why a stream ended before the file was stored.

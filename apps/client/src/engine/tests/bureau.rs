@@ -6,10 +6,10 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
-use alibi_proof::{Borders, Reason, Terms, Verdict};
+use alibi_proof::{Borders, Reason, Verdict};
 use alibi_protocol::advice::{Answer, Plan, Route};
 use alibi_protocol::service::{Reply, Request};
-use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up, Vouched, VouchedContacts};
+use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
 use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
@@ -28,7 +28,7 @@ pub struct Bureau {
     pub named: Option<Vec<Entry>>,
     /// What it answers in place of every plan.
     pub instead: Option<Answer>,
-    pub routes: Vec<[u8; 3]>,
+    pub routes: Vec<Vec<u8>>,
     pub snapshot: u64,
     /// The number of its record of her messages.
     pub record: u64,
@@ -36,8 +36,11 @@ pub struct Bureau {
     pub cut_off_since: Option<Stamp>,
     /// The older snapshot that it gives to a request that does not insist on a new read.
     pub lags_at: Option<u64>,
-    /// A circuit to an instance whose clocks stopped just after it read this snapshot, and which has yet to find that.
-    pub paused: Option<(Handle, u64, Stamp)>,
+    /// The circuit key of its process.
+    pub process: [u8; 32],
+    /// The first circuit that asks for a lease ends at another instance, whose clock is far ahead.
+    pub has_sibling: bool,
+    pub first_lessee: Option<Handle>,
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
@@ -119,14 +122,14 @@ impl Bureau {
         (head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }), anchors)
     }
 
-    fn lease(&self, circuit: Handle, request: &LeaseRequest, now: Stamp) -> Down {
+    fn lease(&mut self, circuit: Handle, request: &LeaseRequest, now: Stamp) -> Down {
         if request.fresh && self.cut_off_since.is_some() {
             return Down::NoLease { nonce: request.nonce };
         }
-        let (snapshot, now) = match self.paused {
-            _ if request.fresh => (self.snapshot, now),
-            Some((paused, snapshot, read)) if paused == circuit => (snapshot, read),
-            _ => (self.lags_at.unwrap_or(self.snapshot), now),
+        let snapshot = self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot);
+        let read_begun = match self.has_sibling && *self.first_lessee.get_or_insert(circuit) == circuit {
+            true => Moment::new(&[7; 32], u64::MAX / 2),
+            false => Moment::new(&self.process, self.cut_off_since.unwrap_or(now).raw_ns / 1000),
         };
         let (head, anchors) = self.head(snapshot);
         let paths = request.landmarks.iter().filter_map(|key| anchors.prove(key).cloned()).collect();
@@ -134,7 +137,7 @@ impl Bureau {
             nonce: request.nonce,
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
-            read_begun_ms: self.cut_off_since.unwrap_or(now).raw_ns / 1_000_000,
+            read_begun,
             open_shards: vec![0],
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: request
@@ -147,8 +150,16 @@ impl Bureau {
     }
 
     fn plan(&self) -> Option<Box<Vouched>> {
-        let routes =
-            self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
+        let routes = self
+            .routes
+            .iter()
+            .map(|hops| Route {
+                hops: hops.iter().copied().collect(),
+                rtt_us: 24_000,
+                slack_us: 10_000,
+                crowded: false,
+            })
+            .collect();
         let plan = Plan { relays: self.planned.clone(), routes };
         let answer = self.instead.clone().unwrap_or(Answer::Plan(plan));
         let volunteers =
@@ -174,8 +185,7 @@ impl Bureau {
             Body::Close { count } => drop(self.counts.insert(session, count)),
             _ => {}
         }
-        let landmarks: Vec<_> = context.landmarks().map(|landmark| landmark.disc).collect();
-        let terms = Terms::new(Borders::current(), &context.policy, *context.client, &landmarks, context.endpoint.disc);
+        let terms = context.terms(Borders::current(), &context.policy);
         let judge = |claim: &Claim| {
             let verdict = match claim.measured {
                 _ if self.log_rejects => Verdict::Unproved(Reason::AnchorsNotInSnapshot),

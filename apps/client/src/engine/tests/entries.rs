@@ -25,7 +25,7 @@ fn she_starts_within_seconds_from_the_one_volunteer_that_is_left() {
         let left = seed as usize / 3 * 3;
         sim.dead = (0..RELAYS).filter(|&relay| relay != left && relay != LANDMARK).collect();
         sim.run(Duration::from_millis(1_300));
-        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "seed {seed}");
+        assert!(sim.core.leases.snapshot().is_some() && saw_volunteers_only(&sim), "seed {seed}");
     }
 }
 
@@ -51,7 +51,7 @@ fn in_a_network_too_slow_for_circuits_she_sends_little_and_is_back_soon_after() 
     assert!(sim.packet_count - before < 4 * 120, "{} packets", sim.packet_count - before);
     sim.queue = Duration::ZERO;
     sim.run_s(5);
-    assert!(sim.core.leases.current().is_some());
+    assert!(sim.core.leases.snapshot().is_some());
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn contacts_of_an_earlier_release_are_sent_nothing_until_a_volunteer_is_known() 
 
 #[test]
 fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
-    let landmark_as_entry = |sim: &mut Sim| sim.bureau.routes = vec![[LANDMARK as u8, 0, 2]];
+    let landmark_as_entry = |sim: &mut Sim| sim.bureau.routes = vec![vec![LANDMARK as u8, 0, 2]];
     let ping_them_all = |sim: &mut Sim| {
         sim.bureau.instead =
             Some(alibi_protocol::advice::Answer::Scout(sim.bureau.listed.iter().map(|it| it.peer()).collect()))
@@ -86,7 +86,7 @@ fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
     let change_an_address = |sim: &mut Sim| {
         let mut claimed = sim.bureau.listed.clone();
         claimed[0].address = claimed[LANDMARK].address;
-        (sim.bureau.routes, sim.bureau.claimed) = (vec![[0, 4, 2]], Some(claimed));
+        (sim.bureau.routes, sim.bureau.claimed) = (vec![vec![0, 4, 2]], Some(claimed));
     };
     let lies: [&[Lie]; 5] = [
         &[&landmark_as_entry],
@@ -100,7 +100,7 @@ fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
         lies.iter().for_each(|lie| lie(&mut sim));
         sim.offer();
         sim.run_s(1);
-        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "case {case}");
+        assert!(sim.core.leases.snapshot().is_some() && saw_volunteers_only(&sim), "case {case}");
     }
 }
 

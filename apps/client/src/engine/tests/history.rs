@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::Stamp;
 use alibi_proof::Verdict;
+use alibi_protocol::advice::Hops;
 use alibi_protocol::service::Reply;
 use alibi_records::receipts::{ClaimId, SessionId};
 
@@ -25,7 +26,8 @@ pub struct Trip {
 pub struct Departure {
     pub at: Stamp,
     pub id: ClaimId,
-    pub relays: [PublicKey; 3],
+    /// As nodes of the simulation.
+    pub relays: Hops<usize>,
     pub snapshot: u64,
 }
 
@@ -38,7 +40,7 @@ impl Trip {
         self.verdict().is_some_and(Verdict::is_proved)
     }
 
-    pub fn circuit(&self) -> Option<(SessionId, [PublicKey; 3])> {
+    pub fn circuit(&self) -> Option<(SessionId, Hops<usize>)> {
         self.sent.map(|sent| (sent.id.session, sent.relays))
     }
 }
@@ -54,6 +56,7 @@ impl Sim {
                 Event::Sent { tag, id, relays, snapshot, .. } => {
                     assert!(snapshot >= newest, "snapshot {snapshot} was used after {newest}");
                     newest = snapshot;
+                    let relays = relays.iter().map(|key| self.node(key)).collect();
                     let again = trips.entry(tag).or_default().sent.replace(Departure { at, id, relays, snapshot });
                     assert!(again.is_none());
                 }

@@ -1,6 +1,7 @@
 //! What a client owes to her home: its other commands, its disk, and the plans that it keeps.
 
 use alibi_base::{Peer, PublicKey, codec};
+use alibi_proof::Disc;
 use alibi_protocol::Contacts;
 use alibi_protocol::service::{Exchange, Request, Step};
 
@@ -12,7 +13,7 @@ fn no_payload_leaves_under_an_older_snapshot_than_another_command_has_used() {
     let mut sim = working(50);
     let hear = |sim: &mut Sim, number: u64| {
         sim.disk.insert(Slot::Snapshot, codec::encode(&number));
-        sim.core.hear_of(Slot::Snapshot, &codec::encode(&number), sim.now, &mut sim.shared);
+        sim.core.snapshot_used(number);
     };
     sim.bureau.snapshot = 11;
     hear(&mut sim, 11);
@@ -20,18 +21,6 @@ fn no_payload_leaves_under_an_older_snapshot_than_another_command_has_used() {
     assert!(sent.snapshot == 11 && sent.at.at_most_since(offered) < 2 * RTT);
     hear(&mut sim, 12);
     assert_eq!(sim.try_one().refused, Some(Refusal::Rewound { used: 12, offered: 11 }));
-}
-
-#[test]
-fn a_reply_that_came_before_a_new_position_was_noticed_is_not_proved_from_the_old() {
-    for position in [berlin(1), Position { expired: Some(Expiry::Contradicted), ..berlin(0) }] {
-        let mut sim = working(51);
-        let caught = sim.offer();
-        sim.run(RTT - LINK / 2);
-        sim.core.see_position(position.clone(), sim.now, &mut sim.shared);
-        assert_eq!(sim.try_one().refused, position.expired.map(Refusal::Position));
-        assert!(!sim.history()[&caught].is_proved());
-    }
 }
 
 #[test]
@@ -58,7 +47,7 @@ fn a_relay_that_was_dropped_since_her_plan_was_kept_is_not_used_again() {
     for (seed, planner_down) in (53..61).zip([false, true].into_iter().cycle()) {
         let mut sim = working(seed);
         let banned = sim.history()[&1].sent.unwrap().relays[0];
-        let node = sim.bureau.listed.iter().position(|entry| entry.key == banned).unwrap() as u8;
+        let node = banned as u8;
         sim.bureau.listed.remove(node.into());
         sim.bureau.planned[usize::from(node)] = sim.bureau.planned[usize::from((node + 3) % RELAYS as u8)].clone();
         (sim.bureau.snapshot, sim.bureau.planner_down) = (11, planner_down);
@@ -78,11 +67,11 @@ fn a_relay_that_only_her_invitation_names_is_dialled_only_once_the_others_are_go
         (sim.bureau.planner_down, sim.dead) = (true, (6..RELAYS - 1).collect());
         sim.restart();
         sim.run_s(5);
-        assert!(sim.core.leases.current().is_some() && sim.shown_to.first() >= Some(&6), "seed {seed}");
+        assert!(sim.core.leases.snapshot().is_some() && sim.shown_to.first() >= Some(&6), "seed {seed}");
         sim.dead.insert(RELAYS - 1);
         sim.restart();
         sim.run_s(5);
-        assert!(sim.core.leases.current().is_some(), "seed {seed}");
+        assert!(sim.core.leases.snapshot().is_some(), "seed {seed}");
     }
 }
 
@@ -103,7 +92,7 @@ fn a_dead_bureau_of_many_instances_does_not_keep_her_from_another() {
         });
         sim.dead.insert(11);
         sim.run_s(1);
-        assert!(sim.core.leases.current().is_some(), "{dead} instances");
+        assert!(sim.core.leases.snapshot().is_some(), "{dead} instances");
     }
 }
 
@@ -153,14 +142,20 @@ fn the_waiting_bytes_of_a_stream_that_was_closed_go_nowhere_and_bind_her_to_noth
 }
 
 #[test]
-fn probes_that_beat_light_in_one_stage_expire_the_position() {
-    let mut sim = Sim::new(62, |profile| profile.position.disc = Disc::coarse(place("38.72,-9.14")).into());
-    let Kind::Landmark { surveyed, .. } = sim.bureau.listed[LANDMARK].kind else { unreachable!() };
-    sim.bureau.listed[LANDMARK].kind = Kind::Landmark { surveyed, steady: true, root: None };
-    sim.bureau.planned[LANDMARK] = sim.bureau.listed[LANDMARK].clone();
-    // The way to Frankfurt is too quick for Lisbon, and the way on is slow enough to hide that in the whole.
-    (sim.bureau.routes, sim.slow) = (vec![[0, LANDMARK as u8, 2]], Some((2, 20..=20)));
+fn what_still_waits_for_its_cue_never_leaves_once_she_has_withdrawn_it() {
+    let mut sim = working_with(64, |profile| profile.timing = Timing::Echo);
+    let tag = sim.offer();
+    sim.run(LINK);
+    sim.core.withdraw(sim.now, &mut sim.shared);
     sim.run_s(5);
-    assert_eq!(sim.try_one().refused, Some(Refusal::Position(Expiry::Contradicted)));
-    assert!(sim.payload_cells.is_empty());
+    assert!(sim.history()[&tag].refused == Some(Refusal::Closed) && sim.core.is_closed());
+}
+
+#[test]
+fn what_earlier_releases_kept_of_her_whereabouts_is_dropped() {
+    let mut sim = Sim::new(65, |_| {});
+    let retired = [Slot::Expiry(7), Slot::DateLeads, Slot::LastDate, Slot::Sightings, Slot::ReleasedChoices];
+    sim.disk.extend(retired.map(|slot| (slot, vec![1])));
+    sim.restart();
+    assert!(sim.try_one().is_proved() && !retired.iter().any(|slot| sim.disk.contains_key(slot)));
 }

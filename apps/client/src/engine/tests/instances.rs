@@ -1,14 +1,12 @@
 //! Leases from more than one instance, and when she leaves one that has her streams and gives none.
 
-use std::time::Duration;
-
 use alibi_base::{Identity, PublicKey};
 use alibi_protocol::Contacts;
 use alibi_protocol::service::{Request, Step};
 use alibi_records::snapshot::Entry;
 
+use super::TIMINGS;
 use super::sim::{ENDPOINT, Sim};
-use super::working;
 use crate::turn::Turn;
 
 /// She has a stream at the first of two instances. The other's answers are made up.
@@ -51,22 +49,23 @@ fn she_leaves_her_streams_only_for_an_instance_that_twice_in_a_row_had_the_direc
 fn a_renewal_on_an_old_read_does_not_show_that_her_instance_is_cut_off() {
     let (mut sim, [hers, other]) = streaming();
     // The read in hand is not this instance's, as when the other has given the last lease.
-    sim.core.leases = crate::engine::lease::Leases::new(0);
+    sim.core.leases = alibi_prover::Leases::new(0);
     assert_eq!(after(&mut sim, &[(hers, false), (other, true), (hers, false), (other, true)]), hers);
     sim.load(2, 5.0);
-    assert!(!sim.core.leases.wants_read(), "no new read was asked for");
+    assert!(!sim.core.renewal.wants_read, "no new read was asked for");
 }
 
+/// The other's clock is far ahead, so by it any lease would be young for ever.
 #[test]
-fn a_renewal_by_an_instance_that_was_paused_with_her_does_not_make_an_old_lease_count_at_another() {
-    for seed in 1..5 {
-        let mut sim = working(seed);
-        sim.stop_her_clocks_and_her_instances(Duration::from_secs(40));
-        sim.bureau.snapshot = 11;
-        // This has her build a new circuit while the old one is open.
-        let policy = alibi_proof::Policy::new(["US".parse().unwrap()], false);
-        sim.core.set_policy(policy, sim.own_now(), &mut sim.shared);
+fn a_lease_from_another_instance_counts_on_no_circuit_to_hers() {
+    for (timing, is_cut_off) in TIMINGS.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        let mut sim = Sim::new(1, |profile| profile.timing = timing);
+        sim.bureau.has_sibling = true;
+        while sim.core.leases.snapshot().is_none() {
+            sim.run(super::LINK);
+        }
+        sim.bureau.cut_off_since = is_cut_off.then(alibi_base::Stamp::default);
         let trip = sim.try_one();
-        assert_eq!((trip.is_proved(), trip.sent.unwrap().snapshot), (true, 11), "{seed}");
+        assert_eq!((trip.is_proved(), trip.sent.is_some()), (!is_cut_off, !is_cut_off), "{timing:?}");
     }
 }

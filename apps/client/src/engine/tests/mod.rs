@@ -1,12 +1,13 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod bureau;
+mod clock;
 mod clocks;
 mod entries;
-mod growth;
 mod history;
 mod home;
 mod instances;
+mod places;
 mod printing;
 mod room;
 mod sim;
@@ -14,18 +15,19 @@ mod storms;
 mod trouble;
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use alibi_proof::{Disc, Policy, Reason, Verdict};
+use alibi_proof::{Policy, Reason, Timing, Verdict};
+use alibi_protocol::advice::Cause;
+use alibi_records::receipts::{Basis, Link};
 use alibi_records::snapshot::Kind;
 use rand::Rng;
-use sim::{LANDMARK, LINK, RELAYS, Sim, berlin, place};
+use sim::{KHARKIV, LANDMARK, LINK, RELAYS, Sim, landmark, place};
 
-use crate::position::{LIFETIME, LONG_SUSPEND};
-use crate::{Event, Expiry, Position, Profile, Refusal};
+use crate::{Event, Profile, Refusal};
 
 const RTT: Duration = LINK.saturating_mul(8);
+const TIMINGS: [Timing; 2] = [Timing::Own, Timing::Echo];
 
 /// A client that has proved one round trip.
 fn working(seed: u64) -> Sim {
@@ -38,28 +40,34 @@ fn working_with(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Sim {
     sim
 }
 
-/// Berlin is too near Paris for never-twice, and the rig's links are too slow for it. From near Kharkiv they are nearly straight.
 fn ask_twice(profile: &mut Profile, never_twice: bool) {
     if never_twice {
-        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("49.46,36.84")).into());
+        (profile.policy.never_twice, profile.hint) = (true, Some(place(KHARKIV).into()));
     }
 }
 
 #[test]
 fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
-    for never_twice in [false, true] {
-        let mut sim = Sim::new(1, |profile| ask_twice(profile, never_twice));
-        let start = sim.now;
+    for (timing, never_twice) in TIMINGS.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        let mut sim = Sim::new(1, |profile| {
+            ask_twice(profile, never_twice);
+            profile.timing = timing;
+        });
+        let (start, rtt) = (sim.now, RTT + 2 * sim::LONG_HAUL * u32::from(never_twice));
         sim.offer();
         sim.core.close();
         sim.run_s(2);
         let trip = &sim.history()[&1];
         let (sent, (saved, verdict)) = (trip.sent.unwrap(), trip.saved.unwrap());
         assert_eq!(verdict.reason(), None);
-        assert!(sent.at.at_most_since(start) <= 8 * RTT, "{:?}", sent.at.at_most_since(start));
-        assert!(saved.at_most_since(sent.at) <= 4 * RTT + Duration::from_millis(20));
+        // Under echo the probe and the message each wait for a cue and an echo.
+        let [before, after] = if timing == Timing::Own { [7, 2] } else { [9, 3] };
+        assert!(sent.at.at_most_since(start) <= before * rtt, "{timing:?}: {:?}", sent.at.at_most_since(start));
+        assert!(saved.at_most_since(sent.at) <= after * rtt + Duration::from_millis(20));
         assert_eq!(sim.bureau.counts[&sent.id.session], 1);
         assert_eq!(sim.events.last().unwrap().1, Event::Closed);
+        let basis = Basis::Stages { timing, link: Link::Udp };
+        assert!(sim.bureau.contexts.values().all(|context| context.basis == basis));
     }
 }
 
@@ -129,8 +137,8 @@ fn a_snapshot_is_not_used_unless_it_is_signed_and_its_number_is_on_disk() {
 
 #[test]
 fn nothing_is_proved_thirty_seconds_after_the_last_read_of_the_directory() {
-    for (seed, lease_delay_ms) in [(6, 0), (7, 1500)] {
-        let mut sim = working(seed);
+    for (timing, (seed, lease_delay_ms)) in TIMINGS.into_iter().flat_map(|it| [(it, (6, 0)), (it, (7, 1500))]) {
+        let mut sim = working_with(seed, |profile| profile.timing = timing);
         let cut = sim.now;
         (sim.bureau.cut_off_since, sim.bureau.lease_delay) = (Some(cut), Duration::from_millis(lease_delay_ms));
         sim.load(50, 5.0);
@@ -146,9 +154,8 @@ fn nothing_is_proved_thirty_seconds_after_the_last_read_of_the_directory() {
 #[test]
 fn a_landmark_counts_only_where_the_snapshot_puts_it() {
     let mut sim = Sim::new(8, |_| {});
-    sim.bureau.routes = vec![[0, LANDMARK as u8, 2]];
-    sim.bureau.planned[LANDMARK].kind =
-        Kind::Landmark { surveyed: Disc::new(place("50.0,8.0"), 1000), steady: false, root: None };
+    sim.bureau.routes = vec![vec![0, LANDMARK as u8, 2]];
+    sim.bureau.planned[LANDMARK].kind = landmark("50.0,8.0");
     assert!(sim.try_one().refused.is_some());
     sim.bureau.planned[LANDMARK] = sim.bureau.listed[LANDMARK].clone();
     sim.run_s(60);
@@ -161,9 +168,43 @@ fn a_landmark_counts_only_where_the_snapshot_puts_it() {
 }
 
 #[test]
+fn an_anchor_that_is_not_stated_steady_carries_no_payload() {
+    for (timing, node) in TIMINGS.into_iter().flat_map(|timing| [(timing, LANDMARK), (timing, sim::ENDPOINT)]) {
+        let mut sim = Sim::new(16, |profile| profile.timing = timing);
+        let (Kind::Landmark { steady, .. } | Kind::Endpoint { steady, .. }) = &mut sim.bureau.listed[node].kind else {
+            unreachable!()
+        };
+        *steady = false;
+        (sim.bureau.planned, sim.bureau.routes) =
+            (sim.bureau.listed[..RELAYS].to_vec(), vec![vec![0, LANDMARK as u8, 2]]);
+        let refused = sim.try_one().refused.unwrap();
+        assert!(
+            sim.payload_cells.is_empty() && (node == LANDMARK || refused == Cause::UnsteadyEndpoint.into()),
+            "{refused}"
+        );
+    }
+}
+
+#[test]
+fn a_circuit_of_three_to_six_relays_proves_and_is_left_when_any_of_them_dies() {
+    for (timing, relays) in TIMINGS.into_iter().flat_map(|timing| (3..=6).map(move |relays| (timing, relays))) {
+        for hop in 0..relays {
+            let mut sim = Sim::new(17, |profile| profile.timing = timing);
+            sim.bureau.routes = [0, 6].map(|first| Vec::from_iter(first..first + relays as u8)).into();
+            sim.request_bytes = 5_000;
+            let first = sim.try_one();
+            assert!(first.is_proved() && first.sent.unwrap().relays.len() == relays, "{timing:?}, {relays}");
+            sim.dead.insert(first.sent.unwrap().relays[hop]);
+            sim.try_one();
+            assert!(sim.try_one().is_proved(), "{timing:?}: hop {hop} of {relays}");
+        }
+    }
+}
+
+#[test]
 fn diverted_payload_stops_each_circuit_and_then_pauses_the_session() {
-    for max_unproved in [0, 3] {
-        let mut sim = Sim::new(9, |profile| profile.max_unproved = Some(max_unproved));
+    for (timing, max_unproved) in TIMINGS.into_iter().flat_map(|timing| [(timing, 0), (timing, 3)]) {
+        let mut sim = Sim::new(9, |profile| (profile.timing, profile.max_unproved) = (timing, Some(max_unproved)));
         sim.diversion = Duration::from_millis(100);
         for _ in 0..60 {
             sim.offer();
@@ -183,7 +224,7 @@ fn diverted_payload_stops_each_circuit_and_then_pauses_the_session() {
 #[test]
 fn the_logs_verdicts_count_and_stopped_relays_are_never_rebuilt() {
     let mut sim = Sim::new(10, |_| {});
-    (sim.bureau.routes, sim.bureau.log_rejects) = (vec![[0, 4, 2], [2, 4, 0]], true);
+    (sim.bureau.routes, sim.bureau.log_rejects) = (vec![vec![0, 4, 2], vec![2, 4, 0]], true);
     sim.load(20, 1.0);
     sim.bureau.log_rejects = false;
     sim.core.set_policy(Policy::new(["US".parse().unwrap()], false), sim.now, &mut sim.shared);
@@ -197,7 +238,7 @@ fn a_dead_relay_is_left_within_two_seconds_with_no_planner() {
     for hop in 0..3 {
         let mut sim = working(11);
         let relay = sim.history()[&1].sent.unwrap().relays[hop];
-        sim.dead.extend(sim.bureau.listed.iter().position(|entry| entry.key == relay));
+        sim.dead.insert(relay);
         sim.bureau.planner_down = true;
         let lost = sim.offer();
         sim.run_s(2);
@@ -223,7 +264,7 @@ fn no_payload_leaves_until_the_log_has_saved_the_sessions_opening() {
 
 #[test]
 fn a_session_opens_again_before_it_sends_on_a_later_day() {
-    let mut sim = working_with(13, |profile| profile.position.fixed = true);
+    let mut sim = working(13);
     sim.now = sim.now + alibi_records::receipts::OPENING_LASTS;
     sim.run_s(60);
     sim.bureau.log_down = true;
@@ -238,7 +279,8 @@ fn each_claim_of_an_outage_is_on_disk_in_one_run_that_an_old_disk_would_only_rep
     let receipts = sim.bureau.receipts.len();
     sim.bureau.log_down = true;
     sim.load(20, 1.0);
-    let old_runs: Vec<_> = sim.disk.keys().filter(|slot| matches!(slot, crate::platform::store::Slot::Run(_))).copied().collect();
+    let old_runs: Vec<_> =
+        sim.disk.keys().filter(|slot| matches!(slot, crate::platform::store::Slot::Run(_))).copied().collect();
     sim.load(20, 1.0);
     sim.run_s(3);
     assert!(old_runs.len() > 1 && old_runs.iter().all(|slot| sim.disk.contains_key(slot)));
@@ -267,44 +309,10 @@ fn a_full_outbox_holds_payload_back_and_survives_a_restart() {
 }
 
 #[test]
-fn a_position_expires_while_a_reply_is_on_its_way_and_stays_expired_until_confirmed() {
-    for cause in [Expiry::NetworkChanged, Expiry::Suspended] {
-        let mut sim = working(13);
-        let caught = sim.offer();
-        sim.run(RTT - LINK / 2);
-        match cause {
-            Expiry::Suspended => sim.now.boot_ns += LONG_SUSPEND.as_nanos() as u64,
-            _ => sim.core.see_link(IpAddr::from([10, 9, 9, 9]).into(), sim.now, &mut sim.shared),
-        }
-        assert_eq!(sim.try_one().refused, Some(Refusal::Position(cause)));
-        assert_eq!(sim.history()[&caught].verdict(), Some(Verdict::Unproved(Reason::PositionExpired)));
-        sim.restart();
-        assert_eq!(sim.try_one().refused, Some(Refusal::Position(cause)));
-        sim.core.confirm_position(berlin(1), sim.now, &mut sim.shared);
-        assert!(sim.try_one().is_proved());
-    }
-}
-
-#[test]
-fn a_position_lasts_a_day_unless_it_is_fixed() {
-    for fixed in [false, true] {
-        let age = LIFETIME - Duration::from_secs(10);
-        let mut sim = Sim::new(14, |profile| profile.position = Position { fixed, age, ..berlin(0) });
-        assert_eq!(sim.try_one().is_proved(), fixed);
-        assert_eq!(sim.try_one().refused, (!fixed).then_some(Refusal::Position(Expiry::TooOld)));
-    }
-}
-
-#[test]
-fn a_position_that_the_probes_contradict_carries_no_payload() {
-    let mut sim = Sim::new(15, |profile| profile.position.disc = Disc::coarse(place("40.71,-74.01")).into());
-    assert_eq!(sim.try_one().refused, Some(Refusal::Position(Expiry::Contradicted)));
-}
-
-#[test]
 fn any_mix_of_faults_keeps_the_promises_and_ends_in_a_whole_session() {
-    for seed in 100..130 {
-        let mut sim = Sim::new(seed, |profile| profile.max_unproved = Some(seed as u32 % 4));
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (100..130).map(move |seed| (timing, seed))) {
+        let mut sim =
+            Sim::new(seed, |profile| (profile.timing, profile.max_unproved) = (timing, Some(seed as u32 % 4)));
         for _ in 0..25 {
             let chance: [bool; 6] = std::array::from_fn(|_| sim.random.random_bool(0.15));
             sim.loss = if chance[0] { 0.05 } else { 0.0 };

@@ -1,6 +1,6 @@
 //! One client in Berlin, twelve real relays and an endpoint in Paris, on virtual time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,36 +12,44 @@ use alibi_onion::endpoint::Decision;
 use alibi_onion::relay::{Application, Host, Relay};
 use alibi_onion::survey::Load;
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
-use alibi_proof::{Disc, Point, Policy};
+use alibi_proof::{Disc, Point, Policy, Timing};
+use alibi_protocol::Contacts;
 use alibi_protocol::service::Welcome;
-use alibi_protocol::{ClockId, Contacts, Dismissal, Lead};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::bureau::{Bureau, snapshot_key};
+use super::clock::Clock;
 use crate::engine::{Action, Core, DriverState};
 use crate::platform::store::{Kept, Slot};
-use crate::{Event, Offer, Position, Profile};
+use crate::{Event, Offer, Profile};
 
 pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
 pub const CLIENT: usize = RELAYS + 1;
 pub const LINK: Duration = Duration::from_millis(3);
-const CHECK_GAP: Duration = Duration::from_millis(20);
+/// Berlin is too near Paris for never-twice. If she is here, every middle is a landmark in her town and every exit one in
+/// Paris, and the link between those takes this much longer.
+pub const KHARKIV: &str = "49.46,36.84";
+pub const LONG_HAUL: Duration = Duration::from_millis(10);
 const FSYNC: Duration = Duration::from_millis(5);
 
 pub fn place(text: &str) -> Point {
     text.parse().unwrap()
 }
 
-fn address(node: usize) -> SocketAddr {
+pub fn address(node: usize) -> SocketAddr {
     (Ipv4Addr::new(10, 0, 0, node as u8), 9000).into()
 }
 
-pub fn berlin(serial: u64) -> Position {
-    Position { serial, fixed: true, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
+fn disc(centre: &str) -> Disc {
+    Disc::new(place(centre), 1000)
+}
+
+pub fn landmark(at: &str) -> Kind {
+    Kind::Landmark { surveyed: disc(at), steady: true, root: None }
 }
 
 /// Packets, each with the node that it is for and its tag, and whether their sender is a relay that sheds.
@@ -112,26 +120,16 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
-    /// The time that the endpoint takes to have the directory's clocks check its own, if it reaches them.
-    pub check_time: Option<Duration>,
-    pub far_boot: &'static str,
-    pub directory_boot: &'static str,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
     in_flight: BTreeMap<(u64, u64), Packet>,
     storing: Option<(Stamp, u64)>,
     wake: Stamp,
-    /// How long the client's clocks have been stopped in all, and when they last went on.
-    stopped: (Duration, Stamp),
-    /// The part of that for which her machine knew that it slept.
-    napped: Duration,
-    /// The same as `stopped`, for the endpoint's.
-    far_stopped: (Duration, Stamp),
-    /// The checks under way, by when each began and how long the endpoint's clocks had then been stopped in all.
-    checks: VecDeque<(Stamp, Duration)>,
-    next_check: Stamp,
-    /// The part of `far_stopped` that the endpoint has found.
-    far_found: Duration,
+    pub clock: Clock,
+    /// How long the endpoint knows that it has slept.
+    pub far_slept: Duration,
+    is_abroad: bool,
+    keys: Vec<PublicKey>,
     offered: u64,
 }
 
@@ -147,26 +145,22 @@ impl Sim {
             operator: identities[node].public(),
             capacity: 10_000,
             kind: match node {
-                ENDPOINT => Kind::Endpoint {
-                    name: "paris".into(),
-                    surveyed: Disc::new(place("48.86,2.35"), 1000),
-                    steady: false,
-                    root: None,
-                },
-                LANDMARK => {
-                    Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false, root: None }
+                ENDPOINT => {
+                    Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: true, root: None }
                 }
+                LANDMARK => landmark("50.11,8.68"),
                 _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
             },
         };
         let mut bureau = Bureau::default();
         bureau.listed = (0..=ENDPOINT).map(entry).collect();
         bureau.planned = bureau.listed[..RELAYS].to_vec();
-        bureau.routes = (0..64).map(|n| [n / 16 * 3, n / 4 % 4 * 3 + 1, n % 4 * 3 + 2]).collect();
+        bureau.routes = (0..64).map(|n| vec![n / 16 * 3, n / 4 % 4 * 3 + 1, n % 4 * 3 + 2]).collect();
         bureau.snapshot = 10;
         let mut profile = Profile {
             identity: Identity::from_seed([100; 32]),
-            position: berlin(0),
+            hint: Some(place("52.52,13.40").into()),
+            timing: Timing::Own,
             bureaus: crate::Bureaus::one("paris"),
             contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
             policy: Policy::new(["CN".parse().unwrap()], false),
@@ -176,6 +170,15 @@ impl Sim {
             local_ip: Some(address(CLIENT).ip().into()),
         };
         adjust(&mut profile);
+        let is_abroad = profile.hint == Some(place(KHARKIV).into());
+        if is_abroad {
+            for node in (0..RELAYS).filter(|node| node % 3 > 0) {
+                bureau.listed[node].kind = landmark([KHARKIV, "48.86,2.35"][node % 3 - 1]);
+            }
+            bureau.planned = bureau.listed[..RELAYS].to_vec();
+            profile.contacts = Arc::new(Contacts::sample(bureau.listed.iter(), seed));
+        }
+        bureau.process = keys[ENDPOINT].circuit_key();
         let now = Stamp::default() + Duration::from_secs(1000);
         let mut shared = DriverState::new(vec![snapshot_key().public()], StdRng::from_rng(&mut random));
         Self {
@@ -208,61 +211,36 @@ impl Sim {
             dead: BTreeSet::new(),
             false_warnings: false,
             sheds: false,
-            check_time: None,
-            checks: VecDeque::new(),
-            next_check: now,
-            far_found: Duration::ZERO,
-            far_boot: "",
-            directory_boot: "",
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
-            stopped: Default::default(),
-            napped: Duration::ZERO,
-            far_stopped: Default::default(),
+            clock: Clock::default(),
+            far_slept: Duration::ZERO,
+            is_abroad,
+            keys: identities.iter().map(Identity::public).collect(),
             offered: 0,
         }
     }
 
-    /// What the client's clocks show.
-    pub fn own_now(&self) -> Stamp {
-        let (stamp, napped_ns) = (self.less(self.stopped.0), self.napped.as_nanos() as u64);
-        Stamp { boot_ns: stamp.boot_ns + napped_ns, asleep_ns: stamp.asleep_ns + napped_ns, ..stamp }
+    pub fn node(&self, key: &PublicKey) -> usize {
+        self.keys.iter().position(|it| it == key).unwrap()
     }
 
-    fn less(&self, stopped: Duration) -> Stamp {
-        let stopped_ns = stopped.as_nanos() as u64;
-        Stamp { raw_ns: self.now.raw_ns - stopped_ns, boot_ns: self.now.boot_ns - stopped_ns, ..self.now }
+    /// What the client's clocks show.
+    pub fn own_now(&self) -> Stamp {
+        self.clock.read(self.now)
     }
 
     /// Stops the client and all its clocks while the network runs on. Its packets wait for it.
     pub fn stop_clocks(&mut self, time: Duration) {
-        (self.stopped, self.wake) = ((self.stopped.0 + time, self.now + time), self.wake + time);
+        self.clock.stop(self.now, time);
         self.storing = self.storing.map(|(at, number)| (at + time, number));
-        self.run(time);
-    }
-
-    /// The same for the endpoint.
-    pub fn stop_endpoints_clocks(&mut self, time: Duration) {
-        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
         self.run(time);
     }
 
     /// Suspends her machine.
     pub fn nap(&mut self, time: Duration) {
-        self.napped += time;
-        self.stop_clocks(time);
-    }
-
-    pub fn stop_both_ends_clocks(&mut self, time: Duration) {
-        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
-        self.stop_clocks(time);
-    }
-
-    /// Has her one circuit stand for an instance that is stopped with her, and all later ones for another that ran.
-    pub fn stop_her_clocks_and_her_instances(&mut self, time: Duration) {
-        let hers = self.endpoint.circuits().map(|(circuit, _)| (circuit, self.bureau.snapshot, self.now)).next();
-        (self.bureau.paused, self.far_boot) = (hers, "another");
+        self.clock.slept += time;
         self.stop_clocks(time);
     }
 
@@ -273,17 +251,11 @@ impl Sim {
         self.storing = None;
     }
 
-    /// Sets the endpoint's date so far ahead of its steady clock.
-    pub fn set_endpoints_date(&mut self, ahead: Duration) {
-        let far_now = self.less(self.far_stopped.0);
-        self.endpoint.see_date(Duration::from_nanos(far_now.raw_ns) + ahead, far_now);
-    }
-
     /// Starts the endpoint again, with a new circuit key that the next snapshot lists.
     pub fn restart_endpoint(&mut self) {
         let keys = NodeKeys::new(&Identity::from_seed([ENDPOINT as u8; 32]), &mut self.random);
         self.bureau.listed[ENDPOINT].circuit_key = CircuitKey(keys.circuit_key());
-        self.bureau.snapshot += 1;
+        (self.bureau.process, self.bureau.snapshot) = (keys.circuit_key(), self.bureau.snapshot + 1);
         self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
     }
 
@@ -316,11 +288,10 @@ impl Sim {
         self.turn();
         loop {
             let far = self.bureau.answers.iter().map(|(ready, ..)| *ready).chain(self.endpoint.deadline());
-            let far = far.chain(self.check_time.map(|time| self.next_check_step(time)));
-            let far = far.map(|due| (due + self.far_stopped.0).max(self.far_stopped.1));
-            let timers = far.chain([self.wake]).chain(self.storing.map(|(at, _)| at));
+            let timers = far.chain(self.storing.map(|(at, _)| at));
             let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
-            let next_ns = timers.map(|timer| timer.raw_ns).fold(arrival_ns, u64::min);
+            let next_ns =
+                timers.map(|timer| timer.raw_ns).fold(arrival_ns.min(self.clock.when_ns(self.wake)), u64::min);
             spins = if next_ns <= self.now.raw_ns { spins + 1 } else { 0 };
             assert!(spins < 1000, "something is always due");
             self.now = self.now + Duration::from_nanos(next_ns.min(end_ns).saturating_sub(self.now.raw_ns));
@@ -332,22 +303,27 @@ impl Sim {
     }
 
     fn step(&mut self) {
-        let (now, mut stirred) = (self.now, self.wake.raw_ns <= self.now.raw_ns);
-        let far_now = (now >= self.far_stopped.1).then(|| self.less(self.far_stopped.0));
+        let (now, mut stirred) = (self.now, self.clock.when_ns(self.wake) <= self.now.raw_ns);
+        let far_now = Stamp { asleep_ns: self.far_slept.as_nanos() as u64, ..now };
         if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
             let Packet { from, to, mut bytes, tag } = first.remove();
             let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
             let mut sent = Sent(Vec::new(), self.sheds);
-            let goes_on = if to == CLIENT { self.stopped.1 } else { self.far_stopped.1 };
+            let goes_on = self.clock.went_on;
             match to {
-                CLIENT | ENDPOINT if now < goes_on => {
+                CLIENT if now < goes_on => {
                     self.packet_count += 1;
                     self.in_flight.insert((goes_on.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
                 }
                 CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
                 ENDPOINT => {
-                    let welcome = self.welcome();
-                    self.endpoint.receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome });
+                    let welcome = Welcome {
+                        record: self.bureau.record,
+                        date_s: now.raw_ns / 1_000_000_000,
+                        ..Welcome::default()
+                    }
+                    .encode();
+                    self.endpoint.receive(far_now, packet, |_| Decision::Accept { data: (), welcome });
                 }
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
@@ -355,11 +331,8 @@ impl Sim {
             self.post(to, sent);
         }
         let mut sent = Sent::default();
-        if let Some(now) = far_now {
-            self.check_time.into_iter().for_each(|time| self.check_clocks(time, now));
-            self.bureau.serve(&mut self.endpoint, now);
-            self.endpoint.transmit(now, &mut |packet| sent.send(packet));
-        }
+        self.bureau.serve(&mut self.endpoint, far_now);
+        self.endpoint.transmit(far_now, &mut |packet| sent.send(packet));
         let warning =
             |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
         sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
@@ -374,50 +347,15 @@ impl Sim {
         }
     }
 
-    fn next_check_step(&self, time: Duration) -> Stamp {
-        let begins = self.next_check + if self.endpoint.awaits_check() { Duration::ZERO } else { CHECK_GAP * 4 };
-        self.checks.front().map_or(begins, |&(begun, _)| begins.min(begun + time))
-    }
-
-    /// As a real endpoint does, by its own clock.
-    fn check_clocks(&mut self, time: Duration, now: Stamp) {
-        if self.next_check_step(time) > now {
-            return;
-        }
-        let Some((begun, stopped)) = self.checks.pop_front_if(|(begun, _)| *begun + time <= now) else {
-            self.next_check = now + CHECK_GAP;
-            return self.checks.push_back((now, self.far_stopped.0));
-        };
-        if stopped > self.far_found + time {
-            self.far_found = stopped;
-            for circuit in Vec::from_iter(self.endpoint.circuits().map(|(circuit, _)| circuit)) {
-                self.endpoint.close(circuit, codec::encode(&Dismissal::Paused));
-            }
-        }
-        self.endpoint.see_check(Some(begun));
-    }
-
-    /// It tells of the endpoint's clock, and of the directory's, which never stops.
-    fn welcome(&self) -> Vec<u8> {
-        let own = format!("{}{:?}", self.far_boot, self.far_found);
-        let leads = [(own.as_str(), Duration::ZERO), (self.directory_boot, self.far_stopped.0)].into_iter().zip(0..);
-        let leads = leads.map(|((boot, lead), node): (_, u8)| Lead {
-            clock: ClockId::new(&PublicKey([node; 32]), boot),
-            least_ms: lead.as_millis() as i64,
-            doubt_ms: 1,
-        });
-        Welcome { record: self.bureau.record, leads: leads.collect(), ..Welcome::default() }.encode()
-    }
-
     fn turn(&mut self) {
-        if self.now < self.stopped.1 {
+        if self.now < self.clock.went_on {
             return;
         }
         let mut sent = Sent::default();
         self.shared.store_failing = !self.disk_works;
         let now = self.own_now();
         self.core.advance(now, &mut self.shared);
-        self.wake = self.core.transmit(now, &mut self.shared, &mut |packet| sent.send(packet)) + self.stopped.0;
+        self.wake = self.core.transmit(now, &mut self.shared, &mut |packet| sent.send(packet));
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => {
@@ -449,6 +387,8 @@ impl Sim {
             let delay =
                 LINK + detour + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
+            let is_long = self.is_abroad && from.max(to) < RELAYS && from % 3 + to % 3 == 3;
+            let delay = delay + LONG_HAUL * u32::from(is_long);
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
             let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };

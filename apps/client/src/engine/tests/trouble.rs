@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use alibi_proof::Reason;
+use alibi_proof::{Reason, Timing};
+use alibi_protocol::advice::Hops;
 use alibi_records::snapshot::Kind;
 
 use super::history::Trip;
@@ -12,15 +13,11 @@ use super::sim::{CLIENT, ENDPOINT, RELAYS, Sim, place};
 use super::{RTT, ask_twice, working, working_with};
 use crate::{Offer, Refusal};
 
-fn node(sim: &Sim, key: alibi_base::PublicKey) -> usize {
-    sim.bureau.listed.iter().position(|entry| entry.key == key).unwrap()
-}
-
 /// A client whose exit has just turned slow.
 fn slowed(seed: u64, ms: RangeInclusive<u64>) -> Sim {
     let mut sim = working(seed);
     let exit = sim.history()[&1].sent.unwrap().relays[2];
-    sim.slow = Some((node(&sim, exit), ms));
+    sim.slow = Some((exit, ms));
     sim
 }
 
@@ -91,8 +88,8 @@ fn a_queue_that_lasts_is_left_too_and_is_seldom_probed() {
         // There is no standby yet.
         let mut sim = Sim::new(seed, |_| {});
         sim.run_s(1);
-        let exit = sim.core.circuits[0].relays[2];
-        sim.slow = Some((node(&sim, exit), 30..=150));
+        let exit = sim.core.circuits.iter().next().unwrap().relays[2];
+        sim.slow = Some((sim.node(&exit), 30..=150));
         sim.offer();
         while sim.payload_cells.is_empty() {
             sim.run(Duration::from_millis(1));
@@ -109,10 +106,10 @@ fn a_queue_that_lasts_is_left_too_and_is_seldom_probed() {
 }
 
 /// A client that has had time to get a standby, and the relays of the circuit in use.
-fn settled(seed: u64) -> (Sim, [usize; 3]) {
+fn settled(seed: u64) -> (Sim, Hops<usize>) {
     let mut sim = working(seed);
     sim.load(5, 10.0);
-    let relays = sim.try_one().sent.unwrap().relays.map(|key| node(&sim, key));
+    let relays = sim.try_one().sent.unwrap().relays;
     (sim, relays)
 }
 
@@ -139,6 +136,21 @@ fn a_message_whose_relay_dies_is_finished_on_the_standby_within_a_second() {
         assert_eq!(first.retry.map(|tag| tag / Offer::TAGS), Some(1));
         assert!(first.replied.is_none() && first.saved.is_some() && !first.is_proved() && second.is_proved());
         assert!(second.replied.unwrap().at_most_since(offered) < Duration::from_secs(1), "seed {seed}");
+    }
+}
+
+#[test]
+fn under_echo_a_message_that_got_no_cue_goes_whole_by_the_standby_and_is_proved() {
+    for seed in 240..249 {
+        let mut sim = working_with(seed, |profile| profile.timing = Timing::Echo);
+        sim.load(5, 10.0);
+        let entry = sim.try_one().sent.unwrap().relays[0];
+        sim.dead.insert(entry);
+        let (offered, trip) = (sim.now, sim.try_one());
+        assert!(
+            trip.is_proved() && trip.replied.unwrap().at_most_since(offered) < Duration::from_secs(1),
+            "seed {seed}"
+        );
     }
 }
 
@@ -170,7 +182,7 @@ fn a_retry_never_goes_to_an_endpoint_that_has_forgotten_her_while_her_clocks_sto
 fn two_seconds_without_her_own_link_cost_neither_a_reply_nor_the_circuit_in_use() {
     for seed in 260..270 {
         let (mut sim, _) = settled(seed);
-        let in_use = sim.core.circuits[0].id();
+        let in_use = sim.core.circuits.iter().next().unwrap().id();
         sim.last_mile.0 = 1.0;
         offer_each_half_second(&mut sim, 4);
         sim.last_mile.0 = 0.0;
@@ -329,7 +341,7 @@ fn a_circuit_that_proves_slowly_is_left_unless_the_standby_is_as_slow() {
     for (is_everywhere, circuits) in [(false, 2), (true, 1)] {
         let mut sim = working(1);
         sim.load(30, 3.0);
-        let exit = node(&sim, sim.history()[&1].sent.unwrap().relays[2]);
+        let exit = sim.history()[&1].sent.unwrap().relays[2];
         sim.slow = Some(if is_everywhere { (ENDPOINT, 18..=24) } else { (exit, 9..=12) });
         sim.load(10, 3.0);
         assert_eq!(cost(&mut sim), (circuits, 0));
@@ -352,7 +364,7 @@ fn with_half_of_her_plans_relays_dead_at_one_site_she_sends_again_within_two_sec
     for seed in 400..440 {
         let (mut sim, site) = (Sim::new(seed, |_| {}), [0, 2, 3, 4, 5, 7, 8]);
         share_a_site(&mut sim, &site);
-        let relays = sim.try_one().sent.unwrap().relays.map(|key| node(&sim, key));
+        let relays = sim.try_one().sent.unwrap().relays;
         sim.run_s(4);
         sim.dead.extend(site);
         hit += usize::from(relays.iter().any(|relay| site.contains(relay)));
@@ -381,7 +393,7 @@ fn a_detour_whose_time_wavers_by_a_millisecond_is_not_sat_out_like_a_queue() {
 #[test]
 fn while_her_only_entry_is_silent_she_does_not_ask_for_plan_after_plan() {
     let mut sim = Sim::new(450, |_| {});
-    sim.bureau.routes = vec![[0, 4, 2], [0, 7, 5]];
+    sim.bureau.routes = vec![vec![0, 4, 2], vec![0, 7, 5]];
     assert!(sim.try_one().is_proved());
     sim.run_s(2);
     sim.dead.insert(0);

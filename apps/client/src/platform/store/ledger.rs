@@ -17,8 +17,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::others::Others;
-use super::{Changes, Slot};
+use super::slot::Slot;
 use crate::Refusal;
 
 const HEADER: &[u8] = b"alibi client ledger 1\n";
@@ -29,11 +28,12 @@ const SLACK_BYTES: usize = 1 << 20;
 /// The room that is set aside on the disk, for the claims of round trips that are under way when it fills.
 const RESERVE_BYTES: u64 = 64 << 10;
 
+/// `None` removes the value.
+pub type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
 pub type Values = HashMap<(PublicKey, Slot), Vec<u8>>;
 
 pub struct Ledger {
     folder: PathBuf,
-    /// How the names of its files begin.
     program: String,
     values: Values,
     /// The files that the next rewrite replaces, each with its lock. Commits go to the last.
@@ -71,8 +71,9 @@ impl Ledger {
         Ok(ledger)
     }
 
-    pub fn others(&self) -> Others {
-        Others::new(&self.folder, &self.program)
+    /// How the names of its files begin.
+    pub fn program(&self) -> &str {
+        &self.program
     }
 
     pub fn values(&self) -> &Values {

@@ -3,6 +3,7 @@
 
 mod ledger;
 mod others;
+mod slot;
 
 use std::io;
 use std::path::Path;
@@ -12,52 +13,15 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::RunId;
 use foldhash::HashMap;
-use ledger::Ledger;
+use ledger::{Changes, Ledger};
 pub(crate) use ledger::{peek, peek_all};
 use others::Others;
 use parking_lot::{Condvar, Mutex};
-use serde::{Deserialize, Serialize};
+pub use slot::{Kept, Slot};
 
 /// How long a write that nobody waits for may gather others. Most runs are saved by then, and never reach the disk.
 const GATHER: Duration = Duration::from_millis(250);
-
-/// One value of one client.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Slot {
-    /// The number of the newest snapshot used.
-    Snapshot,
-    /// What releases up to 0.3.0 kept in place of [`Slot::Contacts`].
-    MixedContacts,
-    /// What releases up to 0.6.0 kept in place of [`Slot::Choices`].
-    ReleasedChoices,
-    /// Why a position had expired, in those releases.
-    Expiry(u64),
-    /// A signed run that is not yet saved, with its context.
-    Run(RunId),
-    Contacts,
-    /// This, the next and [`Slot::Sightings`] are what those releases kept of the network's clocks.
-    DateLeads,
-    LastDate,
-    /// The bureaus that earlier contacts named, which may only be down.
-    BureauNames,
-    Sightings,
-    /// Guards and plans.
-    Choices,
-}
-
-impl Slot {
-    /// Whether only earlier releases wrote it, and a client removes it.
-    pub fn is_retired(self) -> bool {
-        matches!(self, Self::Expiry(_) | Self::DateLeads | Self::LastDate | Self::Sightings)
-    }
-}
-
-/// All that one client had kept.
-pub type Kept = HashMap<Slot, Vec<u8>>;
-/// `None` removes the value.
-type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
 
 pub struct Store {
     shared: Arc<Pending>,
@@ -93,7 +57,7 @@ impl Store {
         for (&(client, slot), value) in ledger.values() {
             kept.entry(client).or_default().insert(slot, value.clone());
         }
-        let (shared, others) = (Arc::<Pending>::default(), ledger.others());
+        let (shared, others) = (Arc::<Pending>::default(), Others::new(folder, ledger.program()));
         // The first commit shows whether the folder can be written.
         shared.queue.lock().urgent = true;
         let writer = std::thread::Builder::new().name("store".into()).spawn({
@@ -176,6 +140,8 @@ impl Pending {
 
 #[cfg(test)]
 mod tests {
+    use alibi_records::receipts::RunId;
+
     use super::*;
 
     const CLIENT: PublicKey = PublicKey([7; 32]);
@@ -254,7 +220,6 @@ mod tests {
             }
         });
     }
-
 
     #[test]
     fn a_program_that_is_stopped_with_any_lock_holds_up_no_other() {
