@@ -12,14 +12,33 @@ fn json_has_the_codes_and_the_limit_and_takes_negative_coordinates() {
     let (code, text) = explain("--from -33.9,18.4 --via -23.5,-46.6 --to -34.6,-58.4 --never {uk},{us} --json");
     let answer: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!((code, &answer["never"]), (Some(0), &serde_json::json!(["GB", "US"])));
-    // The route is about 8,000 km long, and passes near Tristan da Cunha, so it leaves almost no room.
-    assert!((75_000..77_000).contains(&answer["max_rtt_us"].as_u64().unwrap()), "{text}");
+    let [first_us, last_us]: [u64; 2] = serde_json::from_value(answer["max_stage_rtt_us"].clone()).unwrap();
+    // São Paulo is about 3,200 km from the Falklands, which light in fibre goes to and from in 31 ms.
+    assert!((29_000..32_000).contains(&first_us) && answer["max_rtt_us"] == first_us + last_us, "{text}");
+}
+
+#[test]
+fn no_limit_depends_on_where_she_is() {
+    let [near, inside] =
+        ["Madrid,ES", "Moscow,RU"].map(|from| explain(&format!("--from {from} --to Paris,FR --never ru --json")));
+    let answer: serde_json::Value = serde_json::from_str(&near.1).unwrap();
+    assert_eq!((&near, &answer["max_stage_rtt_us"]), (&inside, &serde_json::json!([answer["max_rtt_us"]])));
+}
+
+#[test]
+fn never_twice_takes_a_landmark_at_each_end() {
+    let asked = |route: &str| explain(&format!("{route} --to Berlin,DE --never-twice")).1;
+    assert!(asked("--from Lisbon,PT").contains("takes two landmarks"));
+    assert!(asked("--from Lisbon,PT --via Madrid,ES --via Potsdam,DE").contains("must fit one of these rows"));
+    assert!(asked("--from Lisbon,PT --via Prague,CZ --via Potsdam,DE").contains("cannot be proved"));
 }
 
 #[test]
 fn words_name_the_country_that_matters() {
     assert!(explain("--from Berlin --to Paris,FR --never ru,cn").1.contains("The limit is set by Russia"));
-    assert!(explain("--from Helsinki --to Tokyo --never ru").1.contains("crosses or passes too near Russia"));
+    assert!(explain("--from Helsinki --to Tokyo --never ru").1.contains("Tokyo, JP is too near Russia"));
+    let across = explain("--from Stockholm,SE --via Stockholm,SE --to Tokyo --never ru");
+    assert!(across.1.contains("crosses or passes too near Russia"));
     assert!(explain("--from Minsk,BY --to Berlin --never ru,by").1.contains("Minsk, BY is in or too near Belarus"));
 }
 
@@ -28,7 +47,7 @@ fn each_stage_has_its_own_limit_and_is_compared_with_real_routes() {
     let route = "--from Madrid,ES --via Lisbon,PT --to Paris,FR --never ru";
     let answer: serde_json::Value = serde_json::from_str(&explain(&format!("{route} --json")).1).unwrap();
     let limits: [u64; 2] = serde_json::from_value(answer["max_stage_rtt_us"].clone()).unwrap();
-    assert!(limits[0] + limits[1] > answer["max_rtt_us"].as_u64().unwrap() + 10_000, "{answer}");
+    assert!(limits.iter().all(|limit_us| (24_000..34_000).contains(limit_us)), "{answer}");
     assert!(explain(route).1.contains("Stage 2, Lisbon, PT to Paris, FR and back, must take at most"));
     assert!(explain("--from Berlin --to Paris,FR --never ru").1.contains("unlikely to be proved"));
     assert!(explain("--from Berlin --to Paris,FR --never cn").1.contains("most would do"));

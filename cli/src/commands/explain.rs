@@ -7,10 +7,10 @@ use std::sync::OnceLock;
 
 use alibi_base::BadInput;
 use alibi_places::{Location, PolicyText, country_name, describe, locate_for_forecast};
-use alibi_proof::{Borders, Country, Disc, Landmark, LegLimits, Policy, Stage, Terms};
+use alibi_proof::{Borders, Country, Disc, LegLimits, Policy, Stage, Terms};
 
-/// Old receipts may have a landmark as their entry too, but no client builds such a circuit.
-const MOST_LANDMARKS: usize = Terms::MOST_LANDMARKS - 1;
+/// Planners offer circuits of three relays.
+const MOST_LANDMARKS: usize = 2;
 /// Two thirds of the speed of light.
 const FIBRE_M_PER_US: f64 = 199.86;
 /// What routes between data centres take, as `factor × t^power` for `t` ms of straight fibre: the fastest tenth, and the
@@ -25,13 +25,13 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Explain {
-    /// Where the client is: LAT,LON or a city
+    /// Where the client is: LAT,LON or a city. No limit depends on it, only the estimate of what real routes take
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     from: String,
     /// Where the endpoint is
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     to: String,
-    /// A steady landmark on the way; give it twice for two
+    /// A landmark on the way; give it twice for two
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     via: Vec<String>,
     /// Print one JSON object
@@ -110,9 +110,8 @@ impl PolicyArgs {
 #[derive(serde::Serialize)]
 struct Answer<'a> {
     never: Vec<Country>,
-    max_rtt_us: Option<u32>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
     max_stage_rtt_us: Vec<u32>,
+    max_rtt_us: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_limits: Option<&'a [LegLimits]>,
 }
@@ -128,14 +127,9 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
     let terms = terms(&route, &policy)?;
     let text = if asked.json {
         let never = policy.never.iter().copied().collect();
-        let stages = terms.stages().iter().filter(|_| !asked.via.is_empty());
-        let max_stage_rtt_us = stages.filter_map(Stage::max_rtt_us).collect();
-        serde_json::to_string(&Answer {
-            never,
-            max_rtt_us: terms.max_rtt_us(),
-            max_stage_rtt_us,
-            leg_limits: terms.leg_limits(),
-        })?
+        let max_stage_rtt_us = Vec::from_iter(terms.stages().iter().filter_map(Stage::max_rtt_us));
+        let max_rtt_us = max_stage_rtt_us.iter().copied().reduce(u32::saturating_add);
+        serde_json::to_string(&Answer { never, max_stage_rtt_us, max_rtt_us, leg_limits: terms.leg_limits() })?
     } else {
         in_words(&route, &policy, &terms).join("\n")
     };
@@ -143,12 +137,10 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The terms with every radius zero.
+/// The terms with every radius zero. The client, who comes first, is no part of them.
 fn terms(route: &[Location], policy: &Policy) -> Result<Terms, BadInput> {
-    let discs: Vec<Disc> = route.iter().map(|place| place.point.into()).collect();
-    let [client, landmarks @ .., endpoint] = &discs[..] else { unreachable!("a route has two ends") };
-    let landmarks: Vec<Landmark> = landmarks.iter().map(|&disc| Landmark { disc, steady: true }).collect();
-    Terms::staged(Borders::current(), policy, *client, &landmarks, *endpoint).map_err(BadInput::new)
+    let anchors = Vec::from_iter(route[1..].iter().map(|place| Disc::from(place.point)));
+    Terms::new(Borders::current(), policy, &anchors).map_err(BadInput::new)
 }
 
 fn in_words(route: &[Location], policy: &Policy, terms: &Terms) -> Vec<String> {
@@ -158,58 +150,79 @@ fn in_words(route: &[Location], policy: &Policy, terms: &Terms) -> Vec<String> {
         format!("Route:  {} ({:.0} km)", names.join(" -> "), length_m / 1000.0),
         format!("Policy: {}", describe(policy)),
     ];
-    for (number, (ends, stage)) in (1..).zip(route.windows(2).zip(terms.stages())) {
+    for (index, (ends, stage)) in route.windows(2).zip(terms.stages()).enumerate() {
         let Some(max_rtt_us) = stage.max_rtt_us() else { continue };
         let what = match route.len() {
             2 => "A round trip".into(),
-            _ => format!("Stage {number}, {} to {} and back,", ends[0].name, ends[1].name),
+            _ => format!("Stage {}, {} to {} and back,", index + 1, ends[0].name, ends[1].name),
         };
-        let fibre_us = (2.0 * ends[0].point.approx_distance_m(ends[1].point) / FIBRE_M_PER_US) as u32;
         lines.push(format!(
-            "
-{what} must take at most {}. Straight fibre takes {}.",
+            "\n{what} must take at most {}. Straight fibre takes {}.",
             ms(max_rtt_us),
-            ms(fibre_us)
+            ms(fibre_us(ends))
         ));
-        lines.push(outlook(ends, policy, max_rtt_us, fibre_us));
+        lines.push(outlook(route, index, policy, max_rtt_us));
     }
-    match terms.leg_limits() {
-        None => {}
-        Some([]) => lines.push("\nNever-twice cannot be proved: one country or alliance is at both ends.".into()),
-        Some(ways) => {
-            lines.push("\nFor never-twice, the round trips of the two outer legs must fit one of these rows:".into());
-            let row =
-                |way: &LegLimits| format!("  entry {:>11}   exit {:>11}", ms(way.entry_rtt_us), ms(way.exit_rtt_us));
-            lines.extend(ways.iter().map(row));
-        }
-    }
+    lines.extend(terms.leg_limits().map(|ways| never_twice(route, ways)));
     lines
 }
 
-/// Whether the never-once limit can be met, what sets it, and what would help.
-fn outlook(route: &[Location], policy: &Policy, max_rtt_us: u32, fibre_us: u32) -> String {
-    let alone = |country| Policy { margin_ppm: policy.margin_ppm, ..Policy::new([country], false) };
-    let sets_limit =
-        |&country: &Country| terms(route, &alone(country)).is_ok_and(|one| one.max_rtt_us() == Some(max_rtt_us));
+/// Whether one stage's never-once limit can be met, what sets it, and what would help.
+fn outlook(route: &[Location], stage: usize, policy: &Policy, max_rtt_us: u32) -> String {
+    let (ends, alone) =
+        (&route[stage..][..2], |country| Policy { margin_ppm: policy.margin_ppm, ..Policy::new([country], false) });
+    let sets_limit = |&country: &Country| {
+        terms(route, &alone(country)).is_ok_and(|one| one.stages()[stage].max_rtt_us() == Some(max_rtt_us))
+    };
     let name = |country: Option<Country>| country.and_then(country_name).unwrap_or("your own area");
     let holds = |policy: &Policy, place: &Location| {
         Borders::current().regions(policy).is_ok_and(|regions| regions.touches(place.point.into()))
     };
-    if let Some(place) = route.iter().find(|place| holds(policy, place)) {
+    if let Some(place) = ends.iter().find(|place| holds(policy, place)) {
         let region = name(policy.never.iter().copied().find(|&country| holds(&alone(country), place)));
         return format!("It cannot be proved: {} is in or too near {region}.", place.name);
     }
-    let nearest = name(policy.never.iter().copied().find(sets_limit));
-    match max_rtt_us.checked_sub(fibre_us) {
+    let (nearest, [from, to]) =
+        (name(policy.never.iter().copied().find(sets_limit)), [0, 1].map(|end| &ends[end].name));
+    match max_rtt_us.checked_sub(fibre_us(ends)) {
         Some(spare_us) => {
-            let real = on_real_routes(max_rtt_us, fibre_us);
+            let real = on_real_routes(max_rtt_us, fibre_us(ends));
             format!("That leaves {} for bends, relays and queues. The limit is set by {nearest}.\n{real}", ms(spare_us))
         }
+        None if stage == 0 => format!(
+            "It cannot be proved: {to} is too near {nearest} for a reporter as far off as {from}. Try a first landmark \
+             (--via) that is nearer to her."
+        ),
         None => format!(
             "It cannot be proved: the route crosses or passes too near {nearest}. Try a landmark (--via) that leads \
              around it, or another endpoint."
         ),
     }
+}
+
+/// The ways to meet never-twice that straight fibre could, or why there are none.
+fn never_twice(route: &[Location], ways: &[LegLimits]) -> String {
+    if route.len() < 2 + MOST_LANDMARKS {
+        return "\nNever-twice takes two landmarks: give --via once near the reporter, and once near the endpoint."
+            .into();
+    }
+    let [first_us, last_us] = [&route[..2], &route[route.len() - 2..]].map(fibre_us);
+    let row = |way: &LegLimits| format!("\n  first {:>11}   last {:>11}", ms(way.entry_rtt_us), ms(way.exit_rtt_us));
+    match String::from_iter(ways.iter().filter(|way| way.allow(first_us, last_us)).map(row)) {
+        rows if rows.is_empty() => {
+            "\nNever-twice cannot be proved: one country or alliance is within reach of both the first stage and the last.".into()
+        }
+        rows => format!(
+            "\nFor never-twice, the first stage and the last must fit one of these rows. Straight fibre takes {} and {}.{rows}",
+            ms(first_us),
+            ms(last_us)
+        ),
+    }
+}
+
+/// There and back between two places.
+fn fibre_us(ends: &[Location]) -> u32 {
+    (2.0 * ends[0].point.approx_distance_m(ends[1].point) / FIBRE_M_PER_US) as u32
 }
 
 fn on_real_routes(max_rtt_us: u32, fibre_us: u32) -> String {

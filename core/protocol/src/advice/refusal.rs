@@ -109,7 +109,7 @@ impl fmt::Display for Cause {
             Self::ClientInside(countries) => {
                 write!(
                     out,
-                    "you are in {}, or too near its border; move away or drop it from the policy",
+                    "you are in {}, or too near its border; move away, drop it from the policy, or if you are elsewhere say so with `alibi position`",
                     named(countries)
                 )
             }
