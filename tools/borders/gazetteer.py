@@ -3,7 +3,6 @@
 
 import gzip
 import json
-import math
 import re
 import sys
 import unicodedata
@@ -23,11 +22,6 @@ LEAST_POPULATION = 15_000
 LEAST_NAMESAKE = 500
 # What follows the everyday name in Newcastle upon Tyne, Rostov-on-Don or Frankfurt (Oder).
 QUALIFIER = re.compile(r"[ -](upon|on|under|am|an|im|in|bei|ob|sur|sous|en|de|del|do|da|di|nad|na|aan|op)[ -]| \(")
-# What a division adds to a city's name when it is the city, as Harbin Shi is. Kings County is not.
-MUNICIPAL = re.compile(r"^(City|Municipality) of | (Shi|City|Municipality|Prefecture)$")
-EARTH_RADIUS_KM = 6_400
-# Every city's disc is this large.
-LEAST_REACH_KM = 10
 
 City = dict[str, Any]
 
@@ -74,35 +68,6 @@ def towns_with_divisions() -> list[City]:
     return list(json.loads(gzip.decompress(extract.read_bytes())))
 
 
-def apart_km(one: City, other: City) -> float:
-    def unit(town: City) -> tuple[float, float, float]:
-        lat, lon = math.radians(town["latitude"]), math.radians(town["longitude"])
-        return math.cos(lat) * math.cos(lon), math.cos(lat) * math.sin(lon), math.sin(lat)
-
-    return 2 * EARTH_RADIUS_KM * math.asin(math.dist(unit(one), unit(other)) / 2)
-
-
-def write_reaches(cities: list[City], towns: list[City], path: Path) -> None:
-    """How far from each city lies the farthest town of the province or county that has the city's own name."""
-    within: dict[tuple[str, str], list[list[City]]] = defaultdict(list)
-    divisions: dict[tuple[str, ...], list[City]] = defaultdict(list)
-    for town in towns:
-        province = town["country_code"], town.get("state", "")
-        divisions[*province, town.get("county", "")].append(town)
-        # With its hamlets the province of Tokyo would reach 990 km out to sea.
-        if town["population"] >= LEAST_POPULATION:
-            divisions[province].append(town)
-    for (country, *_, name), members in divisions.items():
-        within[country, letters(MUNICIPAL.sub("", name))].append(members)
-    with path.open("w", encoding="utf-8", newline="\n") as file:
-        for city in sorted(cities, key=lambda city: city["geonameid"]):
-            named = within[city["countrycode"], letters(city["name"])]
-            spans = [[apart_km(city, town) for town in members] for members in named]
-            reach_km = max((max(span) for span in spans if min(span) <= LEAST_REACH_KM), default=0)
-            if reach_km > LEAST_REACH_KM:
-                print(place_of(city), math.ceil(reach_km), city["name"], sep="\t", file=file)
-
-
 def write_provinces(cities: list[City], towns: list[City], path: Path) -> None:
     """One extract of GeoNames has each town's province by code and another by name, so the towns join the two."""
     names = {(town["country_code"], town["latitude"], town["longitude"]): town.get("state") for town in towns}
@@ -121,9 +86,7 @@ def main(country_coder: Path, out: Path) -> None:
     cities = [city for city in source.get_cities().values() if city["countrycode"] in CODES]
     write_cities(cities, spellings, out / "cities.tsv")
     write_villages(cities, out / "villages.tsv")
-    towns = towns_with_divisions()
-    write_provinces(cities, towns, out / "provinces.tsv")
-    write_reaches(cities, towns, out / "reaches.tsv")
+    write_provinces(cities, towns_with_divisions(), out / "provinces.tsv")
     with (out / "countries.tsv").open("w", encoding="utf-8", newline="\n") as file:
         for code in sorted(CODES):
             country, iso = source.get_countries()[code], pycountry.countries.get(alpha_2=code)

@@ -10,10 +10,10 @@ pub fn is_uri(typed: &str) -> bool {
 }
 
 /// Reads `48.85,2.35`, `(48.85 2.35)`, `48,85, 2,35`, `geo:48.85,2.35;u=35`, `48.85°N, 2.35°E` or
-/// `48°51′24″N 2°21′08″E`. Returns the point, and the metres by which the text says that it may be off.
+/// `48°51′24″N 2°21′08″E`.
 ///
 /// A sign beside a hemisphere can be read in two ways, and is refused.
-pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
+pub fn parse(typed: &str) -> Result<Point, BadInput> {
     if is_uri(typed) {
         return uri(&typed[4..]);
     }
@@ -22,14 +22,13 @@ pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
     let text = with_hemispheres_last(&text).unwrap_or(text);
     let degrees = text.split_inclusive(['N', 'S']).collect::<Vec<_>>();
     let words = text.split([' ', '\t', ';']).map(|word| word.trim_end_matches(',')).filter(|word| !word.is_empty());
-    let point = match (&degrees[..], &words.collect::<Vec<_>>()[..]) {
+    match (&degrees[..], &words.collect::<Vec<_>>()[..]) {
         ([lat, lon], _) if let Some((lat, lon)) = angle(lat, ['N', 'S']).zip(angle(lon, ['E', 'W'])) => {
             Point::from_degrees(lat, lon)
         }
         (_, [lat, lon]) if let Some((lat, lon)) = fraction(lat).zip(fraction(lon)) => Point::from_degrees(lat, lon),
         _ => text.parse(),
-    };
-    Ok((point?, 0))
+    }
 }
 
 /// `48.85n 2.35e`. With any other letter, or a third of these, an `s` might stand for seconds.
@@ -53,20 +52,19 @@ fn fraction(word: &str) -> Option<f64> {
 }
 
 /// What follows `geo:` in RFC 5870, or in a phone's link with a zoom.
-fn uri(text: &str) -> Result<(Point, u32), BadInput> {
+fn uri(text: &str) -> Result<Point, BadInput> {
     let mut parts = text.split([';', '?', '&']);
     let numbers: Vec<&str> = parts.next().unwrap_or_default().splitn(3, ',').collect();
     let has_height = |height: &&str| height.parse::<f64>().is_ok();
     let point = numbers[..numbers.len() - usize::from(numbers.get(2).is_some_and(has_height))].join(",").parse()?;
-    let mut error_m = 0;
     for part in parts {
         match part.to_lowercase().split_once('=') {
-            Some(("u", metres)) if let Ok(metres @ 0.0..) = metres.parse::<f64>() => error_m = metres.ceil() as u32,
+            Some(("u", metres)) if matches!(metres.parse(), Ok(0.0..)) => {}
             Some(("crs", "wgs84") | ("z", _)) => {}
             _ => return Err(BadInput(format!("{part:?} may change which place is meant; write LAT,LON"))),
         }
     }
-    Ok((point, error_m))
+    Ok(point)
 }
 
 /// Degrees, then any minutes and seconds, then a hemisphere. Only the last number may have a fraction.

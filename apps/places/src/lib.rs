@@ -21,7 +21,7 @@ use unicode_normalization::char::is_combining_mark;
 pub use cities::{City, cities, villages};
 pub use countries::{country_name, possible_meanings};
 pub use lists::parse_countries;
-pub use location::{Location, locate, locate_for_forecast, nearest_town};
+pub use location::{Location, locate, nearest_town};
 pub use policy::{PolicyText, describe, describe_area};
 
 /// A name without its case, accents, punctuation or spacing, so that `Côte d'Ivoire` is `cotedivoire`.

@@ -1,55 +1,38 @@
 //! A position, typed as coordinates or as a city.
 
 use alibi_base::BadInput;
-use alibi_proof::{Disc, Point};
+use alibi_proof::Point;
 
 use crate::countries::meaning;
-use crate::namesakes::{Namesakes, Purpose};
+use crate::namesakes::Namesakes;
 use crate::{City, cities, coordinates, fold};
 
 const LONGEST_TEXT: usize = 200;
-/// The error in coordinates that a coarse disc already allows for.
-const SPARE_M: u32 = 5_000;
 
 /// Where someone says that they are.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Location {
     /// The coordinates as typed, or the city's centre.
     pub point: Point,
-    /// What a client should declare: the coarse disc around coordinates, or one around the whole city.
-    pub disc: Disc,
     /// What was understood, to show back to the person.
     pub name: String,
 }
 
 /// Reads `52.52,13.40`, `Lyon`, `Paris, FR` or `Portland, Oregon`.
 ///
-/// A wrong position could be Proved from inside a forbidden region, so a name that two places share is never guessed.
+/// `Berlin` is the city, and none of its far smaller namesakes. Any other name that two places share is never guessed.
 pub fn locate(text: &str) -> Result<Location, BadInput> {
-    read(text, Purpose::Position)
-}
-
-/// As [`locate`], for a place that no proof rests on: `Berlin` is the city, and none of its far smaller namesakes.
-pub fn locate_for_forecast(text: &str) -> Result<Location, BadInput> {
-    read(text, Purpose::Forecast)
-}
-
-fn read(text: &str, purpose: Purpose) -> Result<Location, BadInput> {
     let text = text.trim();
     if text.len() > LONGEST_TEXT {
         return Err(BadInput(format!("a place may have {LONGEST_TEXT} bytes, not {}", text.len())));
     }
     match coordinates::parse(text) {
-        Ok((point, error_m)) => {
-            let Disc { centre, radius_m } = Disc::coarse(point);
-            let disc = Disc::new(centre, radius_m.saturating_add(error_m.saturating_sub(SPARE_M)));
-            return Ok(Location { point, disc, name: point.to_string() });
-        }
+        Ok(point) => return Ok(Location { point, name: point.to_string() }),
         Err(why) if !text.contains(char::is_alphabetic) || coordinates::is_uri(text) => return Err(why),
         Err(_) => {}
     }
     let (namesakes, around) = split(text);
-    let found = namesakes.within(&around, purpose);
+    let found = namesakes.within(&around);
     // Armenia is also a town in Colombia, and Usa one in Japan.
     if let Some(countries) = meaning(text)
         && !matches!(found[..], [city] if countries.contains(&city.country) && fold(city.name) == fold(text))
@@ -66,9 +49,7 @@ fn read(text: &str, purpose: Purpose) -> Result<Location, BadInput> {
             "{text:?} is both a province of {country} and a town elsewhere: name a town in the province, or write {}",
             namesakes.choices(&found)
         ))),
-        [city] => {
-            Ok(Location { point: city.point, disc: city.disc(), name: format!("{}, {}", city.name, city.country) })
-        }
+        [city] => Ok(Location { point: city.point, name: format!("{}, {}", city.name, city.country) }),
         ref several => {
             let choices = namesakes.choices(several);
             Err(BadInput(format!("{} places are called {text:?}: write {choices}", several.len())))

@@ -10,7 +10,7 @@ use crate::surroundings::lies_in;
 use crate::{City, cities, fold, villages, words};
 
 const MOST_SUGGESTIONS: usize = 5;
-/// What a forecast passes over: `Berlin` is also eight villages, and North Canton's old name.
+/// What a name passes over: `Berlin` is also eight villages, and North Canton's old name.
 const FAR_SMALLER: u32 = 50;
 /// A city with no town of a province this near is not that province's own.
 const BESIDE_PROVINCE_M: f64 = 100_000.0;
@@ -24,15 +24,6 @@ enum Fit {
     /// It has the own name of a town that this is another name of.
     Twin,
     Village,
-}
-
-/// What a place is wanted for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    /// Proofs may rest on it, so every namesake counts.
-    Position,
-    /// Nothing is proved from it, so a name means the city that is far larger than its villages.
-    Forecast,
 }
 
 type Fitting = (&'static City, Fit);
@@ -78,7 +69,7 @@ impl Namesakes {
     }
 
     /// Those that the name may mean within each of these countries or provinces. None, unless a city is among them.
-    pub fn within(&self, parts: &[&str], purpose: Purpose) -> Vec<&'static City> {
+    pub fn within(&self, parts: &[&str]) -> Vec<&'static City> {
         let mut found = self.places.to_vec();
         // The gazetteer may give a spelling to only one of a country's towns that have the same name. A name
         // that adds to the town's own, as `Washington DC` does, is no such spelling.
@@ -98,7 +89,7 @@ impl Namesakes {
         }
         let Some(&(first, best)) = found.iter().find(|&&(_, fit)| fit <= Fit::OtherName) else { return Vec::new() };
         let counts = |&(place, fit): &Fitting| {
-            let may_yield = purpose == Purpose::Forecast && (fit > Fit::OtherName || fit > best);
+            let may_yield = fit > Fit::OtherName || fit > best;
             let yields = may_yield && place.population < first.population / FAR_SMALLER;
             std::ptr::eq(place, first) || !yields && !first.takes_in(place)
         };
@@ -119,7 +110,7 @@ impl Namesakes {
     }
 
     pub fn hint(&self) -> String {
-        match &self.within(&[], Purpose::Position)[..] {
+        match &self.within(&[])[..] {
             [] => String::new(),
             places => format!("; of that name there is {}", self.choices(places)),
         }
@@ -132,9 +123,7 @@ fn spell(place: &City) -> String {
     let namesakes = Namesakes::of(name);
     // What follows a comma in the name itself would be read as its country.
     let is_alone = |parts: &[&str]| {
-        !name.contains(',')
-            && namesakes.within(parts, Purpose::Position) == [place]
-            && namesakes.far_province(place, parts).is_none()
+        !name.contains(',') && namesakes.within(parts) == [place] && namesakes.far_province(place, parts).is_none()
     };
     if is_alone(&[country.as_str()]) {
         format!("\"{name}, {country}\"")

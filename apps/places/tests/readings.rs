@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use alibi_places::{City, PolicyText, cities, locate, locate_for_forecast, parse_countries, villages};
-use alibi_proof::{Country, Disc, Point};
+use alibi_places::{City, PolicyText, cities, locate, parse_countries, villages};
+use alibi_proof::Country;
 use rayon::prelude::*;
 
 const SEPARATORS: [&str; 11] = [" ", ",", ", ", "; ", "+", "/", " and ", " & ", ", and ", "\n", "},{"];
@@ -24,10 +24,6 @@ fn items() -> Vec<(&'static str, Countries)> {
 
 fn forbidden_by_only(list: &str) -> Option<Countries> {
     PolicyText { only: vec![list.into()], ..PolicyText::default() }.parse().ok().map(|policy| policy.never)
-}
-
-fn holds(disc: Disc, point: Point) -> bool {
-    disc.centre.approx_distance_m(point) <= disc.radius_m.into()
 }
 
 /// A comma is tried between every two, since it alone can turn a name round. The other separators take turns.
@@ -110,14 +106,14 @@ fn a_word_of_a_phrase_never_allows_a_country() {
     assert!(["IN, EU", "eu in", "DE AT CH", "DK, NO, SE"].iter().all(|list| forbidden_by_only(list).is_some()));
 }
 
-/// The places that some name of theirs does not lead to, each with the city that it leads to.
+/// The places that some name of theirs does not lead to, each with the city that it leads to. A name may lead to a city
+/// beside the place, or to one fifty times its size.
 fn misplaced(places: &'static [City], names: fn(&'static City) -> Vec<String>) -> Vec<(&'static City, &'static City)> {
     let of_place = |place: &'static City| {
-        let elsewhere = names(place)
-            .into_iter()
-            .filter_map(|name| locate(&name).ok())
-            .filter(|found| !holds(found.disc, place.point));
-        elsewhere.filter_map(move |found| Some((place, cities().iter().find(|city| city.point == found.point)?)))
+        let found = names(place).into_iter().filter_map(|name| locate(&name).ok());
+        let elsewhere = found.filter(|found| found.point.approx_distance_m(place.point) > 50_000.0);
+        let cities = elsewhere.filter_map(|found| cities().iter().find(|city| city.point == found.point));
+        cities.filter(|city| place.population >= city.population / 50).map(move |city| (place, city))
     };
     places.par_iter().flat_map_iter(of_place).collect()
 }
@@ -135,16 +131,15 @@ fn no_towns_own_name_gives_another_town() {
 }
 
 #[test]
-fn no_other_name_of_a_place_however_small_gives_another_town() {
+fn no_other_name_of_a_place_gives_another_town() {
     let wrong = [misplaced(cities(), every_name), misplaced(villages(), |village| vec![village.name.into()])].concat();
     assert_eq!(wrong.first().map(|(meant, found)| (meant.name, found.name)), None);
 }
 
 #[test]
-fn only_a_forecast_passes_over_far_smaller_namesakes() {
-    assert!(locate("Berlin").unwrap_err().0.contains(r#"write "Berlin, DE" or"#));
-    assert_eq!(locate_for_forecast("Berlin"), locate("Berlin, DE"));
-    assert!(locate_for_forecast("Paris").is_err());
+fn a_name_passes_over_far_smaller_namesakes() {
+    assert_eq!(locate("Berlin"), locate("Berlin, DE"));
+    assert!(locate("Paris").is_err());
 }
 
 #[test]
@@ -175,25 +170,4 @@ fn a_place_with_two_readings_names_both() {
         let error = locate(typed).unwrap_err().0;
         assert!(readings.iter().all(|reading| error.contains(reading)), "{error}");
     }
-}
-
-#[test]
-fn a_citys_disc_holds_its_far_districts() {
-    for (city, district) in [
-        ("Sochi", "43.909,39.331"),
-        ("Kryvyy Rih", "47.73,33.252"),
-        ("Los Angeles, CA, US", "34.257,-118.601"),
-        ("Chongqing, CN", "30.81,108.41"),
-        ("Harbin, CN", "45.21,127.97"),
-        ("Tianjin, CN", "40.045,117.408"),
-    ] {
-        assert!(holds(locate(city).unwrap().disc, district.parse().unwrap()), "{city}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_citys_disc_holds_the_districts_that_the_gazetteer_does_not_give_it() {
-    let zhalantun = locate("Zhalantun, CN").unwrap().point;
-    assert!(holds(locate("Hulunbuir, CN").unwrap().disc, zhalantun), "a known issue");
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use alibi_base::BadInput;
-use alibi_places::{Location, PolicyText, country_name, describe, locate_for_forecast};
+use alibi_places::{Location, PolicyText, country_name, describe, locate};
 use alibi_proof::{Borders, Country, Disc, LegLimits, Policy, Stage, Terms};
 
 /// Planners offer circuits of three relays.
@@ -123,7 +123,7 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
         return Err(BadInput(why).into());
     }
     let places = [&asked.from].into_iter().chain(&asked.via).chain([&asked.to]);
-    let route = places.map(|place| locate_for_forecast(place)).collect::<Result<Vec<_>, _>>()?;
+    let route = places.map(|place| locate(place)).collect::<Result<Vec<_>, _>>()?;
     let terms = terms(&route, &policy)?;
     let text = if asked.json {
         let never = policy.never.iter().copied().collect();

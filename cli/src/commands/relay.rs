@@ -75,8 +75,7 @@ pub fn run(Command::Relay { action, start }: Command) -> anyhow::Result<ExitCode
 
 fn relay(start: Start) -> anyhow::Result<ExitCode> {
     let Start { home, network, place, listen, rate_mbit, monthly_gb, no_monthly_cap, operator_key } = start;
-    let (home, place) =
-        (super::service::own_home(home)?, place.as_deref().map(alibi_places::locate_for_forecast).transpose()?);
+    let (home, place) = (super::service::own_home(home)?, place.as_deref().map(alibi_places::locate).transpose()?);
     let monthly_gb = (no_monthly_cap || monthly_gb.is_some()).then_some(monthly_gb);
     let position = place.as_ref().map(|place| place.point);
     Settings { network, position, listen, rate_mbit, monthly_gb, operator_key }.apply(&home)?;
