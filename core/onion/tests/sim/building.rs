@@ -1,7 +1,8 @@
 //! Building and ending circuits, and learning which hop failed.
 
-use alibi_onion::client::{Cause, Ending, Event, Flaw};
+use alibi_onion::client::{Cause, Ending, Event, Flaw, Route};
 use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, MAX_HELLO_BYTES, SendError};
+use alibi_proof::Timing::{Echo, Own};
 
 use crate::network::*;
 
@@ -9,7 +10,7 @@ const ONE_RTT: u64 = RTT_US as u64 / 1000 + 1;
 
 #[test]
 fn a_circuit_takes_one_round_trip_to_build() {
-    let mut net = Network::new(1, false);
+    let mut net = Network::new(1, Own);
     net.client.send_control(b"early".to_vec(), net.now(CLIENT)).unwrap();
     net.run(ms(ONE_RTT));
     assert!(net.client.is_open());
@@ -21,7 +22,7 @@ fn a_circuit_takes_one_round_trip_to_build() {
 #[test]
 fn losing_any_one_packet_only_delays_it() {
     for nth in 0..8 {
-        let mut net = Network::new(2, false);
+        let mut net = Network::new(2, Own);
         net.drop_nth(nth, |_| true);
         net.run(ms(400));
         assert_eq!(net.circuit_counts(), [1; 4]);
@@ -32,8 +33,8 @@ fn losing_any_one_packet_only_delays_it() {
 #[test]
 fn a_refusal_or_a_stale_key_names_its_hop_within_one_rtt() {
     for hop in 0..4 {
-        let mut net = Network::new(3, false);
-        net.refusing = Some(hop + 1);
+        let mut net = Network::new(3, Own);
+        net.refusing = Some([1, 2, 3, ENDPOINT][hop]);
         net.run(ms(ONE_RTT));
         let refusal = Ending::Endpoint { reason: b"go away".to_vec() };
         assert_eq!(net.ending(), Some(&if hop == 3 { refusal } else { Ending::Hop { hop, cause: Cause::Busy } }));
@@ -50,21 +51,33 @@ fn a_refusal_or_a_stale_key_names_its_hop_within_one_rtt() {
 
 #[test]
 fn a_silent_hop_is_named_within_a_second() {
-    for hop in 0..4 {
-        let mut net = Network::new(4, false);
+    for (shape, hop) in ["vvv", "vLvvLv"].into_iter().flat_map(|shape| (0..=shape.len()).map(move |hop| (shape, hop))) {
+        let mut net = Network::shaped(4, Own, shape);
         net.route.hops[hop].address = address(99);
         net.rebuild();
         net.run(ms(1000));
         assert_eq!(net.ending(), Some(&Ending::Hop { hop, cause: Cause::Silent }));
         net.run(ms(45_000));
-        assert_eq!(net.circuit_counts(), [0; 4]);
+        assert!(net.circuit_counts().iter().all(|count| *count == 0));
     }
+}
+
+#[test]
+fn a_route_has_three_to_six_relays_and_no_landmark_first() {
+    let mut net = Network::new(4, Echo);
+    let mut build = |relays: usize, landmark: usize| {
+        let stamping = std::array::from_fn(|hop| hop == landmark);
+        let route = Route { stamping, ..Route::new(vec![net.route.hops[0]; relays + 1]) };
+        ClientCircuit::new(Default::default(), &mut net.rng, &route, |_| vec![0; MAX_HELLO_BYTES]).err()
+    };
+    assert_eq!([build(3, 2), build(6, 5)], [None; 2]);
+    assert_eq!([build(2, 1), build(7, 1), build(3, 0), build(3, 3)], [Some(SendError::BadRoute); 4]);
 }
 
 #[test]
 fn one_identity_key_makes_a_circuit_that_carries_no_payload() {
     for hop in 0..4 {
-        let mut net = Network::new(5, false);
+        let mut net = Network::new(5, Own);
         net.route.hops[hop].circuit_key = None;
         net.rebuild();
         net.client.send_control(b"lease".to_vec(), net.now(CLIENT)).unwrap();
@@ -76,15 +89,15 @@ fn one_identity_key_makes_a_circuit_that_carries_no_payload() {
 
 #[test]
 fn a_hello_serves_one_circuit_and_has_a_limit() {
-    let mut net = Network::new(6, false);
-    let (now, mut first) = (net.now(CLIENT), Vec::new());
+    let mut net = Network::new(6, Own);
+    let (now, mut first, room) = (net.now(CLIENT), Vec::new(), net.route.hello_room());
     let mut build = |hello: &mut dyn FnMut([u8; 32]) -> Vec<u8>| {
         ClientCircuit::new(now, &mut net.rng, &net.route, |binding| hello(binding.0))
     };
-    assert!(matches!(build(&mut |_| vec![0; MAX_HELLO_BYTES + 1]), Err(SendError::TooLong { .. })));
+    assert!(matches!(build(&mut |_| vec![0; room + 1]), Err(SendError::TooLong { .. })));
     build(&mut |binding| {
         first = binding.to_vec();
-        vec![0; MAX_HELLO_BYTES]
+        vec![0; room]
     })
     .unwrap();
     net.client = build(&mut |_| first.clone()).unwrap();
@@ -95,7 +108,7 @@ fn a_hello_serves_one_circuit_and_has_a_limit() {
 #[test]
 fn a_hop_that_forgot_the_circuit_ends_it_at_the_next_cell() {
     for hop in 0..3 {
-        let mut net = Network::open(7, false);
+        let mut net = Network::open(7, Own);
         net.relays[hop].clear();
         let trip = net.send(request(400, 400), 1);
         net.run(ms(ONE_RTT));
@@ -106,7 +119,7 @@ fn a_hop_that_forgot_the_circuit_ends_it_at_the_next_cell() {
 
 #[test]
 fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
-    let mut net = Network::open(8, false);
+    let mut net = Network::open(8, Own);
     net.refusing = Some(2);
     let dropped = net.send(request(400, 400), 1);
     net.run(ms(ONE_RTT));
@@ -121,7 +134,7 @@ fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
 #[test]
 fn every_relay_learns_that_a_circuit_is_tolerant() {
     for relay in 1..=3 {
-        let mut net = Network::open(8, false);
+        let mut net = Network::open(8, Own);
         (net.refusing, net.route.tolerant) = (Some(relay), true);
         net.rebuild();
         net.run(ms(200));
@@ -148,7 +161,7 @@ fn any_party_can_close_a_circuit_and_every_table_empties() {
         (|net| net.run(IDLE_TIMEOUT), Ending::Idle),
     ];
     for (close, ending) in closers {
-        let mut net = Network::open(8, false);
+        let mut net = Network::open(8, Own);
         close(&mut net);
         net.run(ms(100));
         assert_eq!((net.ending(), net.circuit_counts()), (Some(&ending), vec![0; 4]));
@@ -158,7 +171,7 @@ fn any_party_can_close_a_circuit_and_every_table_empties() {
 
 #[test]
 fn the_circuit_of_a_client_that_vanished_expires() {
-    let mut net = Network::open(9, false);
+    let mut net = Network::open(9, Own);
     net.link = Box::new(|packet| {
         packet.extra = None;
         Vec::new()

@@ -1,14 +1,15 @@
-//! Control messages, trailers and pings.
+//! Control messages, pings and warnings.
 
-use alibi_onion::client::{Event, Flaw};
+use alibi_onion::client::Event;
 use alibi_onion::{MAX_CONTROL_BYTES, Purpose, SendError};
+use alibi_proof::Timing::{Echo, Own};
 use rand::prelude::*;
 
 use crate::network::*;
 
 #[test]
 fn a_message_with_nothing_to_ride_on_leaves_at_the_earliest_deadline_and_costs_one_cell() {
-    let mut net = Network::open(1, true);
+    let mut net = Network::open(1, Echo);
     net.client.send_control(b"later".to_vec(), net.now(CLIENT) + ms(900)).unwrap();
     net.client.send_control(b"sooner".to_vec(), net.now(CLIENT) + ms(500)).unwrap();
     net.run(ms(499));
@@ -16,12 +17,12 @@ fn a_message_with_nothing_to_ride_on_leaves_at_the_earliest_deadline_and_costs_o
     net.run(ms(20));
     assert_eq!(net.controls, [&b"later"[..], b"sooner"]);
     net.run(ms(5000));
-    assert_eq!(net.log.len(), 4, "no ack, doorbell or answer");
+    assert_eq!(net.log.len(), 4, "no question or answer");
 }
 
 #[test]
 fn messages_of_every_size_arrive_whole_or_not_at_all() {
-    let mut net = Network::open(2, false);
+    let mut net = Network::open(2, Own);
     let mut rng = StdRng::seed_from_u64(2);
     net.link = Box::new(move |packet| {
         packet.extra = rng.random_ratio(399, 400).then(|| ms(1).mul_f64(rng.random()));
@@ -48,7 +49,7 @@ fn messages_of_every_size_arrive_whole_or_not_at_all() {
 
 #[test]
 fn the_queue_is_bounded() {
-    let mut net = Network::open(3, false);
+    let mut net = Network::open(3, Own);
     let later = net.now(CLIENT) + ms(1000);
     assert!(matches!(net.client.send_control(vec![0; MAX_CONTROL_BYTES + 1], later), Err(SendError::TooLong { .. })));
     let refusal = (0..10).find_map(|_| net.client.send_control(vec![0; MAX_CONTROL_BYTES], later).err());
@@ -57,7 +58,7 @@ fn the_queue_is_bounded() {
 
 #[test]
 fn each_relay_answers_a_ping() {
-    let mut net = Network::open(4, false);
+    let mut net = Network::open(4, Own);
     (0..3).for_each(|hop| net.client.ping(hop));
     net.run(ms(100));
     let pongs = net.events.iter().map(|event| match event {
@@ -68,22 +69,8 @@ fn each_relay_answers_a_ping() {
 }
 
 #[test]
-fn a_trailer_follows_each_reply_at_once_with_the_exit_leg_s_worst() {
-    let mut net = Network::open(11, true);
-    net.link = Box::new(|packet| {
-        packet.extra = Some(ms(2 * u64::from(packet.from == ENDPOINT && packet.tag != 0)));
-        Vec::new()
-    });
-    let trip = net.send(request(400, 400), 1);
-    net.run(ms(100));
-    assert!(net.outcome(trip).unwrap().exit_rtt_us >= Some(8000));
-    net.drop_nth(0, |packet| packet.purpose == Purpose::Ack && packet.to == ENDPOINT);
-    assert_eq!(net.trip(400, 400), Err(Flaw::NoTrailer));
-}
-
-#[test]
 fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
-    let mut net = Network::open(12, false);
+    let mut net = Network::open(12, Own);
     net.endpoint.stand(false, 0);
     assert!(net.trip(400, 400).is_err() && net.served.is_empty());
     net.rebuild();
@@ -99,7 +86,7 @@ fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
 
 #[test]
 fn a_reply_that_is_owed_does_not_leave_an_endpoint_while_its_place_is_in_doubt() {
-    let mut net = Network::open(12, false);
+    let mut net = Network::open(12, Own);
     net.service_time = ms(300);
     let trip = net.send(request(400, 400), 1);
     net.run(ms(200));
@@ -114,7 +101,7 @@ fn a_reply_that_is_owed_does_not_leave_an_endpoint_while_its_place_is_in_doubt()
 
 #[test]
 fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() {
-    let mut net = Network::open(5, false);
+    let mut net = Network::open(5, Own);
     for _ in 0..2 {
         net.log.clear();
         net.trip(400, 400).unwrap();
@@ -138,7 +125,7 @@ fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() 
 #[should_panic(expected = "a known issue")]
 fn known_issue_an_entry_cannot_tell_that_its_client_is_warned() {
     let [calm, warned] = [false, true].map(|is_warned| {
-        let mut net = Network::open(5, false);
+        let mut net = Network::open(5, Own);
         net.log.clear();
         net.trip(400, 400).unwrap();
         let mut warning = net.log.drain(..).find(|packet| packet.from == ENDPOINT).unwrap();

@@ -1,7 +1,8 @@
 //! Relays that hold their own keys and cheat with them.
 
+use alibi_onion::Direction;
 use alibi_onion::client::Flaw;
-use alibi_onion::{Direction, Purpose};
+use alibi_proof::Timing::{Echo, Own};
 
 use crate::network::*;
 
@@ -10,7 +11,7 @@ fn an_entry_and_an_exit_cannot_skip_the_landmark_between_them() {
     // The exit's layers start this much later in a cell than the entry's do.
     for shift in [0, 9, 18] {
         for skipped in [Direction::Forward, Direction::Backward] {
-            let mut net = Network::open(1, false);
+            let mut net = Network::open(1, Own);
             let (mut circuits, (near, far)) = ([None; 4], if skipped == Direction::Forward { (1, 3) } else { (3, 1) });
             net.plot = Box::new(move |cell| {
                 circuits[cell.node] = Some(cell.circuit);
@@ -33,8 +34,8 @@ fn an_entry_and_an_exit_cannot_skip_the_landmark_between_them() {
 
 #[test]
 fn an_early_answer_is_ignored_whatever_it_is_made_of() {
-    for cheat in 1..=3 {
-        let (mut net, mut earlier) = (Network::open(2, false), Vec::new());
+    for (cheat, timing) in (1..=3).flat_map(|cheat| [(cheat, Own), (cheat, Echo)]) {
+        let (mut net, mut earlier) = (Network::open(2, timing), Vec::new());
         net.plot = Box::new(move |cell| {
             (cell.node == cheat).then_some(())?;
             earlier.push(Seen { direction: Direction::Backward, ..cell.clone() });
@@ -50,7 +51,7 @@ fn an_early_answer_is_ignored_whatever_it_is_made_of() {
 #[test]
 fn a_cell_that_a_relay_replays_or_alters_dies_at_the_next_hop() {
     for cheat in 1..=3 {
-        let mut net = Network::open(3, false);
+        let mut net = Network::open(3, Own);
         net.plot = Box::new(move |cell| {
             let altered = (0..cell.layers.len()).step_by(7).map(|at| {
                 let mut altered = cell.clone();
@@ -68,9 +69,9 @@ fn a_cell_that_a_relay_replays_or_alters_dies_at_the_next_hop() {
 
 #[test]
 fn a_packet_that_a_stranger_replays_or_alters_dies_at_once() {
-    let mut clean = Network::open(4, true);
+    let mut clean = Network::shaped(4, Echo, "vLvL").opened();
     clean.trip(400, 400).unwrap();
-    let mut net = Network::open(4, true);
+    let mut net = Network::shaped(4, Echo, "vLvL").opened();
     net.link = Box::new(|packet| {
         let altered = (9..packet.bytes.len()).step_by(5).map(|at| {
             let mut altered = packet.clone();
@@ -86,52 +87,8 @@ fn a_packet_that_a_stranger_replays_or_alters_dies_at_once() {
 }
 
 #[test]
-fn payload_that_skips_its_doorbell_is_a_flaw() {
-    for (cheat, direction) in [(3, Direction::Forward), (2, Direction::Forward), (1, Direction::Backward)] {
-        for nth in 0..3 {
-            let (mut net, mut count) = (Network::open(5, true), 0..);
-            net.plot = Box::new(move |cell| {
-                let plotted =
-                    (cell.node, cell.direction, cell.tag) == (cheat, direction, 1) && count.next() == Some(nth);
-                plotted.then(|| vec![Seen { timed: false, ..cell.clone() }])
-            });
-            assert_eq!(net.trip(3000, 3000), Err(Flaw::NoToken));
-            assert!(net.reply(0).is_some());
-        }
-    }
-}
-
-#[test]
-fn a_slow_doorbell_raises_the_leg_and_the_rtt() {
-    let mut net = Network::open(6, true);
-    net.link = Box::new(|packet| {
-        packet.extra = Some(ms(if packet.purpose == Purpose::Doorbell { 10 } else { 0 }));
-        Vec::new()
-    });
-    let timed = net.trip(400, 400).unwrap();
-    assert!(timed.entry_rtt_us >= Some(14_000) && timed.exit_rtt_us >= Some(16_000), "{timed:?}");
-    assert!(timed.rtt_us >= RTT_US + 30_000, "{timed:?}");
-}
-
-#[test]
-fn a_withheld_ack_or_trailer_is_a_flaw() {
-    type Match = fn(&Packet) -> bool;
-    let cases: [(Match, Flaw); 3] = [
-        (|packet| (packet.from, packet.purpose) == (1, Purpose::Ack), Flaw::NoAck),
-        (|packet| (packet.from, packet.purpose) == (3, Purpose::Ack), Flaw::NoTrailer),
-        (|packet| (packet.from, packet.purpose, packet.tag) == (2, Purpose::Backward, 0), Flaw::NoTrailer),
-    ];
-    for (withheld, flaw) in cases {
-        let mut net = Network::open(7, true);
-        net.drop_nth(0, withheld);
-        assert_eq!(net.trip(400, 3000), Err(flaw));
-        assert!(net.trip(400, 3000).is_ok(), "the next round trip has its own timings");
-    }
-}
-
-#[test]
 fn a_request_held_back_until_its_resend_has_run_never_runs_again() {
-    let (mut net, mut held) = (Network::open(8, false), None::<Seen>);
+    let (mut net, mut held) = (Network::open(8, Own), None::<Seen>);
     net.plot = Box::new(move |cell| match (cell.node, cell.direction, cell.tag, &held) {
         (3, Direction::Forward, 1, None) => {
             held = Some(cell.clone());

@@ -3,6 +3,7 @@
 use alibi_onion::client::{Cause, Ending};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{CELL_BYTES, NodeKeys, Purpose, Relay, relay};
+use alibi_proof::Timing::{Echo, Own};
 use rand::prelude::*;
 
 use crate::network::*;
@@ -28,7 +29,7 @@ fn mutate(rng: &mut StdRng, mut bytes: Vec<u8>) -> Vec<u8> {
 
 #[test]
 fn mutated_packets_get_no_more_than_they_bring_and_harm_no_circuit() {
-    let mut net = Network::new(1, true);
+    let mut net = Network::shaped(1, Echo, "vLv");
     net.run(ms(200));
     net.trip(3000, 3000).unwrap();
     let challenges = (1..=ENDPOINT).map(|node| Challenge { node: identity(node).public(), nonce: 5 }.encode().to_vec());
@@ -50,14 +51,14 @@ fn mutated_packets_get_no_more_than_they_bring_and_harm_no_circuit() {
 
 #[test]
 fn a_create_from_a_forged_address_brings_that_address_no_more_than_was_sent() {
-    let mut net = Network::new(2, false);
+    let mut net = Network::new(2, Own);
     net.drop_nth(0, |_| true);
     net.run(ms(0));
     let create = net.log.remove(0).bytes;
     net.client.close();
     // The middle is the forger's friend, and answers everything many times over.
     net.link = Box::new(|packet| vec![packet.clone(); if packet.from == 2 { 5 } else { 0 }]);
-    for stop in [3, 0, 1] {
+    for stop in [u8::MAX, 0, 1] {
         let mut create = create.clone();
         create[11] = stop;
         net.deliver(from_stranger(1, create));
@@ -72,7 +73,7 @@ fn a_create_from_a_forged_address_brings_that_address_no_more_than_was_sent() {
 #[test]
 fn creates_and_circuits_are_rationed() {
     for (limits, expected) in [((1000, 20), 10), ((3, 1000), 3)] {
-        let mut net = Network::new(3, false);
+        let mut net = Network::new(3, Own);
         let keys = NodeKeys::new(&identity(1), &mut net.rng);
         net.route.hops[0].circuit_key = Some(keys.circuit_key());
         net.relays[0] = Relay::new(keys, relay::Limits { circuits: limits.0, creates_per_s: limits.1 }, &mut net.rng);
@@ -88,12 +89,12 @@ fn creates_and_circuits_are_rationed() {
 
 #[test]
 fn a_node_answers_only_a_challenge_that_names_it() {
-    let mut net = Network::open(4, false);
+    let mut net = Network::open(4, Own);
     for (to, named) in [(1, 1), (1, 2), (ENDPOINT, ENDPOINT), (ENDPOINT, 1)] {
         net.deliver(from_stranger(to, Challenge { node: identity(named).public(), nonce: 42 }.encode().to_vec()));
         net.run(ms(0));
         let answer = net.log.pop().map(|packet| Answer::decode(&packet.bytes).unwrap());
-        let expected = net.route.hops[to - 1].circuit_key.filter(|_| to == named).map(|key| (42, key));
+        let expected = net.route.hops[(to - 1).min(3)].circuit_key.filter(|_| to == named).map(|key| (42, key));
         assert_eq!(answer.map(|answer| (answer.nonce, answer.circuit_key)), expected);
     }
 }
@@ -101,7 +102,7 @@ fn a_node_answers_only_a_challenge_that_names_it() {
 #[test]
 fn a_client_is_told_that_its_entry_reads_another_version() {
     for (shift, cause) in [(0x10_u8, Cause::Older), (0xf0, Cause::Newer)] {
-        let mut net = Network::new(5, false);
+        let mut net = Network::new(5, Own);
         net.link = Box::new(move |packet| {
             let shift = if packet.from == CLIENT { shift } else { shift.wrapping_neg() };
             packet.bytes[0] = packet.bytes[0].wrapping_add(shift);

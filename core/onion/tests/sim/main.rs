@@ -1,7 +1,8 @@
-//! A client, three relays and an endpoint on virtual time, over links that know what really happened.
+//! A client, three to six relays and an endpoint on virtual time, over links that know what really happened.
 
 mod building;
 mod control;
+mod echo;
 mod hostile;
 mod junk;
 mod network;

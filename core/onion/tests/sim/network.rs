@@ -1,4 +1,4 @@
-//! The simulated network. Node 0 is the client, 1 to 3 are the relays, and 4 is the endpoint.
+//! The simulated network. Node 0 is the client, the relays count from 1, and the endpoint comes after the most there can be.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -10,13 +10,14 @@ use alibi_onion::endpoint::{self, Decision, Handle};
 use alibi_onion::relay::{Application, Host, Passing};
 use alibi_onion::survey::Load;
 use alibi_onion::{ClientCircuit, Direction, Endpoint, Incoming, LinkId, NodeKeys, Outgoing, Purpose, Relay};
-use alibi_proof::Timings;
+use alibi_proof::{MOST_RELAYS, Timing, Timings};
 use rand::prelude::*;
 
 pub const CLIENT: usize = 0;
-pub const ENDPOINT: usize = 4;
-/// Each link's least delay, the entry leg's first.
-pub const LINK_US: [u64; 4] = [2000, 5000, 7000, 3000];
+pub const ENDPOINT: usize = MOST_RELAYS + 1;
+/// Each link's least delay, the client's first.
+pub const LINK_US: [u64; ENDPOINT] = [2000, 5000, 7000, 3000, 1000, 4000, 6000];
+/// With three relays.
 pub const RTT_US: u32 = 34_000;
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -51,7 +52,6 @@ pub struct Seen {
     pub node: usize,
     pub circuit: LinkId,
     pub direction: Direction,
-    pub timed: bool,
     pub tag: u64,
     pub layers: Vec<u8>,
 }
@@ -60,6 +60,14 @@ pub struct Seen {
 type Link = Box<dyn FnMut(&mut Packet) -> Vec<Packet>>;
 /// Replaces a cell inside a relay with any cells at any relays.
 type Plot = Box<dyn FnMut(&Seen) -> Option<Vec<Seen>>>;
+
+/// A time in which the client's clocks run at so many hundredths of their rate.
+#[derive(Debug, Clone, Copy)]
+pub struct Warp {
+    pub from: Duration,
+    pub lasts: Duration,
+    pub percent: u32,
+}
 
 pub struct Network {
     pub time: Duration,
@@ -73,6 +81,8 @@ pub struct Network {
     pub refusing: Option<usize>,
     /// How long each node has been suspended.
     pub asleep_ns: [u64; ENDPOINT + 1],
+    /// They do not overlap.
+    pub warps: Vec<Warp>,
     pub service_time: Duration,
     /// Every packet sent, as the link left it.
     pub log: Vec<Packet>,
@@ -83,6 +93,37 @@ pub struct Network {
     pub controls: Vec<Vec<u8>>,
     queue: BTreeMap<(Duration, usize), Packet>,
     replies: BTreeMap<(Duration, Trip), (Handle, Vec<u8>)>,
+}
+
+/// Shapes with each length and each kind of first anchor, under both timings.
+pub fn every_circuit() -> impl Iterator<Item = (&'static str, Timing)> + Clone {
+    let shapes = ["vvv", "vLv", "vvL", "vLL", "vLvL", "vvLvL", "vvvvvv", "vLLLLL"];
+    shapes.into_iter().flat_map(|shape| [(shape, Timing::Own), (shape, Timing::Echo)])
+}
+
+/// Delays, copies, corrupts and loses packets at random.
+pub fn storm(seed: u64) -> impl FnMut(&mut Packet) -> Vec<Packet> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    move |packet| {
+        let longest_us =
+            *[2000, 40_000, 900_000].choose_weighted(&mut rng, |us| 100_000_000 / us / us * 50 + 1).unwrap();
+        packet.extra = Some(Duration::from_micros(rng.random_range(0..longest_us)));
+        let mut copy =
+            Packet { extra: packet.extra.map(|extra| extra + ms(rng.random_range(1..50))), ..packet.clone() };
+        match rng.random_range(0..400) {
+            0 => packet.extra = None,
+            1..5 => return vec![copy],
+            5..10 => {
+                (copy.extra, *copy.bytes.choose_mut(&mut rng).unwrap()) = (Some(Duration::ZERO), rng.random());
+                // A copy that still opens would be the cell itself, arriving sooner than the log says.
+                return Vec::from_iter(
+                    (copy.bytes != packet.bytes && copy.bytes[..9] == packet.bytes[..9]).then_some(copy),
+                );
+            }
+            _ => {}
+        }
+        Vec::new()
+    }
 }
 
 pub fn identity(node: usize) -> Identity {
@@ -100,27 +141,34 @@ pub fn reply_to(request: &[u8]) -> Vec<u8> {
 }
 
 impl Network {
-    /// A network whose client has yet to send its create.
-    pub fn new(seed: u64, time_legs: bool) -> Self {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let keys: [_; 4] = std::array::from_fn(|hop| NodeKeys::new(&identity(hop + 1), &mut rng));
-        let hops = std::array::from_fn(|hop| Hop {
-            key: identity(hop + 1).public(),
-            address: address(hop + 1),
-            circuit_key: Some(keys[hop].circuit_key()),
+    /// A network of three volunteers, whose client has yet to send its create.
+    pub fn new(seed: u64, timing: Timing) -> Self {
+        Self::shaped(seed, timing, "vvv")
+    }
+
+    /// The same with a letter for each relay: `v` for a volunteer, and `L` for a landmark.
+    pub fn shaped(seed: u64, timing: Timing, shape: &str) -> Self {
+        let (mut rng, nodes) = (StdRng::seed_from_u64(seed), (1..=shape.len()).chain([ENDPOINT]));
+        let mut keys = Vec::from_iter(nodes.clone().map(|node| NodeKeys::new(&identity(node), &mut rng)));
+        let hops = nodes.zip(&keys).map(|(node, keys)| Hop {
+            key: identity(node).public(),
+            address: address(node),
+            circuit_key: Some(keys.circuit_key()),
         });
-        let route = Route { time_legs, expected_rtt: ms(50), ..Route::new(hops) };
+        let stamping = std::array::from_fn(|hop| shape.get(hop..=hop) == Some("L"));
+        let route = Route { stamping, timing, expected_rtt: ms(50), ..Route::new(Vec::from_iter(hops)) };
         Self {
             time: Duration::ZERO,
             client: ClientCircuit::new(Stamp::default(), &mut rng, &route, |binding| binding.0.to_vec()).unwrap(),
-            relays: keys[..3].iter().map(|keys| Relay::new(keys.clone(), Default::default(), &mut rng)).collect(),
-            endpoint: Endpoint::new(keys[3].clone(), Default::default(), &mut rng),
+            endpoint: Endpoint::new(keys.pop().unwrap(), Default::default(), &mut rng),
+            relays: keys.into_iter().map(|keys| Relay::new(keys, Default::default(), &mut rng)).collect(),
             rng,
             route,
             link: Box::new(|_| Vec::new()),
             plot: Box::new(|_| None),
             refusing: None,
             asleep_ns: [0; _],
+            warps: Vec::new(),
             service_time: Duration::ZERO,
             log: Vec::new(),
             events: Vec::new(),
@@ -132,13 +180,45 @@ impl Network {
         }
     }
 
-    /// A network with an open circuit, and empty records.
-    pub fn open(seed: u64, time_legs: bool) -> Self {
-        let mut network = Self::new(seed, time_legs);
-        network.run(ms(200));
-        assert_eq!(std::mem::take(&mut network.events), [Event::Ready { welcome: b"welcome".to_vec() }]);
-        network.log.clear();
-        network
+    pub fn open(seed: u64, timing: Timing) -> Self {
+        Self::new(seed, timing).opened()
+    }
+
+    /// It has an open circuit, and empty records.
+    pub fn opened(mut self) -> Self {
+        self.run(ms(200));
+        assert_eq!(std::mem::take(&mut self.events), [Event::Ready { welcome: b"welcome".to_vec() }]);
+        self.log.clear();
+        self
+    }
+
+    pub fn stage_of(&self, link: usize) -> usize {
+        self.route.stamping[..link].iter().filter(|stamps| **stamps).count()
+    }
+
+    /// Each stage's least time, there and back.
+    pub fn least_us(&self) -> Vec<u32> {
+        let mut stages = vec![0; self.stage_of(self.relays.len()) + 1];
+        (0..=self.relays.len()).for_each(|link| stages[self.stage_of(link)] += 2 * LINK_US[link] as u32);
+        stages
+    }
+
+    /// Checks a round trip's times against all that the links did to each of its payload cells.
+    pub fn check_against_the_log(&self, tag: u64, request: &[u8], timed: Timings) {
+        let cells: Vec<_> = self.log.iter().filter(|packet| packet.tag == tag).collect();
+        let expected = [request.len(), reply_to(request).len()].map(|bytes| bytes.div_ceil(self.route.chunk_bytes()));
+        let (links, least_us) = (self.relays.len() + 1, self.least_us());
+        assert_eq!(cells.len(), links * (expected[0] + expected[1]), "a timed round trip had a cell lost or resent");
+        assert_eq!(timed.stages.len(), least_us.len());
+        for cell in cells {
+            let extra_us = cell.extra.expect("a timed round trip lost a cell").as_micros() as u32;
+            let stage = self.stage_of(cell.link());
+            assert!(
+                timed.stages[stage] >= least_us[stage] + extra_us,
+                "{timed:?} hides {extra_us} us in stage {stage}"
+            );
+            assert!(timed.rtt_us >= least_us.iter().sum::<u32>() + extra_us, "{timed:?} hides {extra_us} us");
+        }
     }
 
     /// Starts another circuit on the route, in place of the client's.
@@ -148,10 +228,18 @@ impl Network {
         self.events.clear();
     }
 
-    /// The clocks err as far as they may toward a short RTT: the client's are slow, and the endpoint's fast.
+    /// The clocks err as far as they may toward a short RTT: the client's are slow, and the anchors' slow or fast.
     pub fn now(&self, node: usize) -> Stamp {
+        self.reading(node, self.time)
+    }
+
+    fn reading(&self, node: usize, time: Duration) -> Stamp {
         let (raw_ppm, boot_ppm) = Self::rates(node);
-        let read = |ppm: u128| (self.time.as_nanos() * ppm).div_ceil(1_000_000) as u64;
+        let warped = self.warps.iter().filter(|_| node == CLIENT).fold(time, |read, warp| {
+            let within = time.saturating_sub(warp.from).min(warp.lasts);
+            read + within * warp.percent / 100 - within
+        });
+        let read = |ppm: u128| (warped.as_nanos() * ppm).div_ceil(1_000_000) as u64;
         Stamp {
             raw_ns: read(raw_ppm),
             boot_ns: read(boot_ppm),
@@ -163,8 +251,8 @@ impl Network {
         match node {
             CLIENT => (999_801, 920_000),
             ENDPOINT => (1_000_199, 1_080_000),
-            2 => (1_000_199, 1_080_000),
-            3 => (999_801, 1_080_000),
+            2 | 5 => (1_000_199, 1_080_000),
+            3 | 4 | 6 => (999_801, 1_080_000),
             _ => (1_000_000, 1_000_000),
         }
     }
@@ -237,12 +325,21 @@ impl Network {
         panic!("some node spins without letting time pass");
     }
 
+    /// When a node's clock comes to a reading.
+    fn time_of(&self, node: usize, due: Stamp) -> Duration {
+        if node != CLIENT || self.warps.is_empty() {
+            return Duration::from_nanos((u128::from(due.raw_ns) * 1_000_000).div_ceil(Self::rates(node).0) as u64);
+        }
+        let is_early = |ns| self.reading(node, Duration::from_nanos(ns)) < due;
+        let last_early_ns = (0..50).rev().fold(0, |ns, bit| ns | u64::from(is_early(ns | 1 << bit)) << bit);
+        Duration::from_nanos(last_early_ns + 1)
+    }
+
     fn next_time(&self) -> Option<Duration> {
-        let relays = self.relays.iter().map(Relay::deadline);
-        let deadlines = [self.client.deadline()].into_iter().chain(relays).chain([self.endpoint.deadline()]);
-        let timers = deadlines.enumerate().filter_map(|(node, deadline)| {
-            Some(Duration::from_nanos((u128::from(deadline?.raw_ns) * 1_000_000).div_ceil(Self::rates(node).0) as u64))
-        });
+        let relays = (1..).zip(self.relays.iter().map(Relay::deadline));
+        let deadlines =
+            [(CLIENT, self.client.deadline()), (ENDPOINT, self.endpoint.deadline())].into_iter().chain(relays);
+        let timers = deadlines.filter_map(|(node, deadline)| Some(self.time_of(node, deadline?)));
         timers.chain(self.queue.keys().next().map(|key| key.0)).chain(self.replies.keys().next().map(|key| key.0)).min()
     }
 
@@ -254,7 +351,7 @@ impl Network {
         let mut out = Vec::new();
         self.step_client(&mut out);
         self.step_endpoint(&mut out);
-        for node in 1..ENDPOINT {
+        for node in 1..=self.relays.len() {
             let now = self.now(node);
             self.relays[node - 1].tick(now);
         }
@@ -302,7 +399,9 @@ impl Network {
                     _ => Decision::Refuse { reason: b"go away".to_vec() },
                 })
             }
-            1..ENDPOINT => self.at_relay(to, |relay, owner| _ = relay.receive(now, packet, owner)),
+            1..ENDPOINT if to <= self.relays.len() => {
+                self.at_relay(to, |relay, owner| _ = relay.receive(now, packet, owner))
+            }
             _ => {}
         }
     }
@@ -316,9 +415,8 @@ impl Network {
         injected.into_iter().for_each(|cell| self.inject(cell));
     }
 
-    fn inject(&mut self, Seen { node, circuit, direction, timed, tag, mut layers }: Seen) {
-        let (now, cell) =
-            (self.now(node), Passing { circuit, depth: node - 1, direction, timed, tag, layers: &mut layers });
+    fn inject(&mut self, Seen { node, circuit, direction, tag, mut layers }: Seen) {
+        let (now, cell) = (self.now(node), Passing { circuit, depth: node - 1, direction, tag, layers: &mut layers });
         self.at_relay(node, |relay, owner| relay.inject(now, cell, owner));
     }
 
@@ -327,7 +425,7 @@ impl Network {
         let (number, copies) = (self.log.len() << 8, [packet.clone()].into_iter().chain(others));
         for (copy, packet) in copies.enumerate() {
             if let Some(extra) = packet.extra {
-                let delay = Duration::from_micros(LINK_US[packet.link().min(3)]) + extra;
+                let delay = Duration::from_micros(LINK_US[packet.link().min(MOST_RELAYS)]) + extra;
                 self.queue.insert((self.time + delay, number + copy), packet);
             }
         }
@@ -365,8 +463,8 @@ impl Host for Owner<'_> {
         Load { packets_per_s: u32::MAX, circuits: 0, rise_us: u32::MAX, clock_us: u64::MAX / 1_000 }
     }
 
-    fn passing(&mut self, Passing { circuit, direction, timed, tag, layers, .. }: Passing<'_>) -> bool {
-        let seen = Seen { node: self.node, circuit, direction, timed, tag, layers: layers.to_vec() };
+    fn passing(&mut self, Passing { circuit, direction, tag, layers, .. }: Passing<'_>) -> bool {
+        let seen = Seen { node: self.node, circuit, direction, tag, layers: layers.to_vec() };
         (self.plot)(&seen).map(|instead| self.injected.extend(instead)).is_none()
     }
 }

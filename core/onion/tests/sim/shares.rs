@@ -1,12 +1,13 @@
 //! A relay whose table is full.
 
 use alibi_onion::{NodeKeys, Purpose, Relay, relay};
+use alibi_proof::Timing::Own;
 
 use crate::network::*;
 
 /// A network whose entry has room for eight circuits, with so many creates that nobody has sent.
 fn small_entry(creates: usize) -> (Network, Vec<Vec<u8>>) {
-    let mut net = Network::new(9, false);
+    let mut net = Network::new(9, Own);
     let keys = NodeKeys::new(&identity(1), &mut net.rng);
     net.route.hops[0].circuit_key = Some(keys.circuit_key());
     net.relays[0] = Relay::new(keys, relay::Limits { circuits: 8, ..Default::default() }, &mut net.rng);

@@ -6,34 +6,26 @@ use std::time::Duration;
 
 use alibi_onion::client::{Cause, Ending, Flaw};
 use alibi_onion::{Direction, Purpose};
+use alibi_proof::Timing::{Echo, Own};
 use rand::prelude::*;
 
 use crate::network::*;
 
-/// Which hops stamp, and the stage that each link is then in.
-const SHAPES: [([bool; 2], [usize; 4]); 3] =
-    [([true, false], [0, 0, 1, 1]), ([false, true], [0, 0, 0, 1]), ([true, true], [0, 0, 1, 2])];
-
-fn staged(seed: u64, stamping: [bool; 2]) -> Network {
-    let mut net = Network::new(seed, false);
-    net.route.stamping = stamping;
-    net.rebuild();
-    net.run(ms(200));
-    net
+fn staged(seed: u64, shape: &str) -> Network {
+    Network::shaped(seed, Own, shape).opened()
 }
 
 #[test]
 fn a_delay_counts_in_its_own_stage_whichever_cell_link_and_direction_it_hits() {
     let mut rng = StdRng::seed_from_u64(1);
-    for seed in 0..150 {
-        let (stamping, stage_of) = SHAPES[seed % SHAPES.len()];
-        let mut net = staged(seed as u64, stamping);
+    for (seed, (shape, timing)) in (0..300).zip(every_circuit().filter(|(shape, _)| shape.contains('L')).cycle()) {
+        let mut net = Network::shaped(seed as u64, timing, shape).opened();
         net.service_time = ms(rng.random_range(0..2_000));
         // Pings use up numbers in the outer layers only.
         net.client.ping(seed % 2);
         net.run(ms(100));
         // One cell is late in each of two stages, so the worst whole RTT shows only one of them.
-        let late = [rng.random_range(0..2), 3].map(|link| {
+        let late = [rng.random_range(0..2), shape.len()].map(|link| {
             let purpose = *[Purpose::Forward, Purpose::Backward].choose(&mut rng).unwrap();
             (link, purpose, rng.random_range(0..5), rng.random_range(1_000..20_000))
         });
@@ -47,11 +39,11 @@ fn a_delay_counts_in_its_own_stage_whichever_cell_link_and_direction_it_hits() {
             }
             Vec::new()
         });
-        let stages = net.trip(5_000, 5_000).unwrap().stages;
-        assert_eq!(stages.len(), stage_of[3] + 1);
+        let stages = net.trip(4_800, 4_800).unwrap().stages;
+        assert_eq!(stages.len(), shape.matches('L').count() + 1);
         for (stage, &measured_us) in stages.iter().enumerate() {
-            let links = (0..4).filter(|&link| stage_of[link] == stage);
-            let delays = late.iter().filter(|(link, ..)| stage_of[*link] == stage).map(|(.., late_us)| late_us);
+            let links = (0..=shape.len()).filter(|&link| net.stage_of(link) == stage);
+            let delays = late.iter().filter(|(link, ..)| net.stage_of(*link) == stage).map(|(.., late_us)| late_us);
             let true_us = links.map(|link| 2 * LINK_US[link]).sum::<u64>() + delays.sum::<u64>();
             assert!((true_us..true_us + 1_800).contains(&measured_us.into()), "{stages:?}, {late:?}");
         }
@@ -61,7 +53,7 @@ fn a_delay_counts_in_its_own_stage_whichever_cell_link_and_direction_it_hits() {
 #[test]
 fn an_exit_cannot_alter_a_stamp_or_give_a_cell_another_cells() {
     for altered in (0..16).map(Some).chain([None]) {
-        let (mut net, earlier) = (staged(2, [true, false]), Rc::new(RefCell::new(Vec::new())));
+        let (mut net, earlier) = (staged(2, "vLv"), Rc::new(RefCell::new(Vec::new())));
         net.plot = Box::new(move |cell| {
             (cell.node == 3 && cell.direction == Direction::Forward && cell.tag == 1).then_some(())?;
             let (mut cell, mut earlier) = (cell.clone(), earlier.borrow_mut());
@@ -81,7 +73,7 @@ fn an_exit_cannot_alter_a_stamp_or_give_a_cell_another_cells() {
 
 #[test]
 fn an_early_copy_of_a_reply_lends_its_stamp_to_no_later_one() {
-    let mut net = staged(3, [true, false]);
+    let mut net = staged(3, "vLv");
     // The exit sends junk at once and the reply late. The landmark stamps both, and only the reply opens.
     net.plot = Box::new(|cell| {
         let junk = Seen { layers: vec![7; cell.layers.len()], tag: 0, ..cell.clone() };
@@ -97,14 +89,31 @@ fn an_early_copy_of_a_reply_lends_its_stamp_to_no_later_one() {
 
 #[test]
 fn a_landmark_forgets_a_circuit_on_any_suspend() {
-    for in_flight in [false, true] {
-        let mut net = staged(4, [false, true]);
+    for (timing, after_ms) in [(Own, 0), (Own, 16), (Echo, 0), (Echo, 16), (Echo, 44), (Echo, 50)] {
+        let mut net = Network::shaped(4, timing, "vvL").opened();
         let trip = net.send(request(400, 400), 1);
-        net.run(ms(if in_flight { 16 } else { 0 }));
+        net.run(ms(after_ms));
         net.asleep_ns[3] = 200_000;
         net.run(ms(100));
         assert_eq!(net.outcome(trip), Err(Flaw::Closed));
         assert_eq!(net.ending(), Some(&Ending::Hop { hop: 2, cause: Cause::Forgotten }));
+    }
+}
+
+#[test]
+fn an_endpoint_forgets_its_circuits_on_any_suspend_and_builds_no_more() {
+    for timing in [Own, Echo] {
+        let mut net = Network::open(5, timing);
+        net.service_time = ms(300);
+        let trip = net.send(request(400, 400), 1);
+        net.run(ms(200));
+        net.asleep_ns[ENDPOINT] = 200_000;
+        net.log.clear();
+        net.run(TIMEOUT);
+        assert_eq!((net.outcome(trip), net.served.len(), net.endpoint.circuit_count()), (Err(Flaw::TimedOut), 1, 0));
+        net.rebuild();
+        net.run(ms(3_000));
+        assert!(net.endpoint.has_slept() && net.sent_by(ENDPOINT) == 0);
     }
 }
 
@@ -113,7 +122,7 @@ fn a_landmark_forgets_a_circuit_on_any_suspend() {
 #[should_panic(expected = "a known issue")]
 fn known_issue_a_hostile_middle_cannot_signal_to_the_endpoint() {
     const SIGNAL: [u8; 16] = *b"the entry is r17";
-    let (mut net, passed_on) = (Network::open(2, false), Rc::new(RefCell::new(Vec::new())));
+    let (mut net, passed_on) = (Network::open(2, Own), Rc::new(RefCell::new(Vec::new())));
     let by_the_exit = passed_on.clone();
     net.plot = Box::new(move |cell| {
         (cell.node > 1 && cell.direction == Direction::Forward).then_some(())?;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use alibi_onion::client::{Event, Flaw};
-use alibi_onion::{CELL_BYTES, MAX_MESSAGE_BYTES, Purpose, SendError, WINDOW};
-use alibi_proof::Timings;
+use alibi_onion::{CELL_BYTES, MAX_MESSAGE_BYTES, SendError, WINDOW};
+use alibi_proof::Timing::{Echo, Own};
 use rand::prelude::*;
 
 use crate::network::*;
@@ -15,7 +15,7 @@ fn assert_near(measured_us: u32, true_us: u32, slack_us: u32) {
 
 #[test]
 fn a_short_round_trip_is_one_cell_each_way_with_control_riding_on_it() {
-    let mut net = Network::open(1, false);
+    let mut net = Network::open(1, Own);
     net.service_time = ms(250);
     net.client.send_control(vec![1; 600], net.now(CLIENT) + ms(1000)).unwrap();
     net.endpoint.send_control(net.handle(), vec![2; 600], net.now(ENDPOINT) + ms(1000)).unwrap();
@@ -27,12 +27,12 @@ fn a_short_round_trip_is_one_cell_each_way_with_control_riding_on_it() {
     assert_eq!(net.controls, [vec![1; 600]]);
     assert!(net.events.contains(&Event::Control(vec![2; 600])));
     assert_near(timed.rtt_us, RTT_US, 5);
-    assert_eq!((timed.entry_rtt_us, timed.exit_rtt_us), (None, None));
+    assert_eq!(*timed.stages, [timed.rtt_us]);
 }
 
 #[test]
 fn a_very_slow_service_is_still_timed_and_nothing_is_resent() {
-    let mut net = Network::open(2, false);
+    let mut net = Network::open(2, Own);
     net.service_time = ms(20_000);
     assert_near(net.trip(400, 400).unwrap().rtt_us, RTT_US, 100);
     assert_eq!(net.log.iter().filter(|packet| packet.tag != 0).count(), 8);
@@ -40,54 +40,54 @@ fn a_very_slow_service_is_still_timed_and_nothing_is_resent() {
 }
 
 #[test]
-fn each_end_times_its_leg_and_no_wait_for_a_token_is_subtracted() {
-    let mut net = Network::open(3, true);
-    net.service_time = ms(100);
-    let Timings { rtt_us, entry_rtt_us, exit_rtt_us, .. } = net.trip(400, 400).unwrap();
-    assert_near(entry_rtt_us.unwrap(), 4000, 5);
-    // The endpoint takes the longer of its two clocks, and one of them is slewed by 8%.
-    assert_near(exit_rtt_us.unwrap(), 6480, 5);
-    assert_near(rtt_us, RTT_US + 4000 + 6000, 5);
-    // The two cells and the trailer cross four links; each outer leg adds an ack, a doorbell and a token.
-    assert_eq!(net.log.len(), 3 * 4 + 2 * 3);
-
-    let probe = net.client.probe(net.now(CLIENT)).unwrap();
-    net.run(ms(100));
-    assert_near(net.outcome(probe).unwrap().rtt_us, RTT_US + 4000 + 6000, 5);
-    assert_eq!(net.served, [0], "a probe reaches no service");
+fn a_probe_is_timed_as_payload_is_and_reaches_no_service() {
+    for (shape, timing) in every_circuit() {
+        let mut net = Network::shaped(3, timing, shape).opened();
+        let (timed, probe) = (net.trip(400, 400).unwrap(), net.client.probe(net.now(CLIENT)).unwrap());
+        net.run(ms(300));
+        for (stage, least_us) in net.least_us().into_iter().enumerate() {
+            assert_near(timed.stages[stage], least_us, 50);
+            assert_near(net.outcome(probe).unwrap().stages[stage], least_us, 50);
+        }
+        assert_eq!(net.served, [0]);
+    }
 }
 
 #[test]
-fn a_detour_by_any_one_payload_cell_shows_in_the_times() {
+fn a_detour_by_any_one_payload_cell_shows_in_its_own_stage_and_no_other() {
     const DETOUR_US: u32 = 9000;
-    for (time_legs, nth) in [false, true].into_iter().flat_map(|legs| (0..4 * (3 + 4)).map(move |nth| (legs, nth))) {
-        let (mut net, mut count) = (Network::open(4, time_legs), 0..);
-        net.link = Box::new(move |packet| {
-            if packet.tag != 0 && count.next() == Some(nth) {
-                packet.extra = Some(Duration::from_micros(DETOUR_US.into()));
+    for (shape, timing) in every_circuit() {
+        for nth in 0..(shape.len() + 1) * (3 + 4) {
+            let (mut net, mut count) = (Network::shaped(4, timing, shape).opened(), 0..);
+            net.link = Box::new(move |packet| {
+                if packet.tag != 0 && count.next() == Some(nth) {
+                    packet.extra = Some(Duration::from_micros(DETOUR_US.into()));
+                }
+                Vec::new()
+            });
+            let timed = net.trip(2_800, 3_800).unwrap();
+            let link = net.log.iter().find(|packet| packet.extra != Some(Duration::ZERO)).unwrap().link();
+            for (stage, least_us) in net.least_us().into_iter().enumerate() {
+                assert_near(timed.stages[stage], least_us + DETOUR_US * u32::from(stage == net.stage_of(link)), 1_800);
             }
-            Vec::new()
-        });
-        let timed = net.trip(3000, 4000).unwrap();
-        let link = net.log.iter().find(|packet| packet.extra != Some(Duration::ZERO)).unwrap().link();
-        assert!(timed.rtt_us >= RTT_US + DETOUR_US, "{timed:?} for cell {nth}");
-        if time_legs {
-            assert_eq!(timed.entry_rtt_us.unwrap() >= 4000 + DETOUR_US, link == 0, "{timed:?} for link {link}");
-            assert_eq!(timed.exit_rtt_us.unwrap() >= 6000 + DETOUR_US, link == 3, "{timed:?} for link {link}");
         }
     }
 }
 
 #[test]
-fn losing_any_one_packet_spoils_the_round_trip_but_not_its_reply() {
-    for (time_legs, bytes) in [(false, 400), (false, 2048), (true, 400), (true, 2048)] {
-        let mut clean = Network::open(5, time_legs);
+fn losing_any_one_payload_packet_spoils_the_round_trip_but_not_its_reply() {
+    for ((shape, timing), bytes) in every_circuit().flat_map(|circuit| [(circuit, 400), (circuit, 2048)]) {
+        let mut clean = Network::shaped(5, timing, shape).opened();
         clean.trip(bytes, bytes as u32).unwrap();
-        for nth in 0..clean.log.len() {
-            let mut net = Network::open(5, time_legs);
+        for (nth, lost) in clean.log.iter().enumerate() {
+            let mut net = Network::shaped(5, timing, shape).opened();
             net.drop_nth(nth, |_| true);
-            let outcome = net.trip(bytes, bytes as u32);
-            assert!(matches!(outcome, Err(Flaw::Lost | Flaw::NoAck | Flaw::NoTrailer)), "{outcome:?} for packet {nth}");
+            match net.trip(bytes, bytes as u32) {
+                Ok(timed) if lost.tag == 0 && timing == Echo => {
+                    net.check_against_the_log(1, &request(bytes, bytes as u32), timed)
+                }
+                outcome => assert_eq!(outcome, Err(Flaw::Lost), "{shape}, {timing:?}, packet {nth}"),
+            }
             assert_eq!(net.reply(0), clean.reply(0));
             assert_eq!(net.served, [0]);
         }
@@ -96,10 +96,9 @@ fn losing_any_one_packet_spoils_the_round_trip_but_not_its_reply() {
 
 #[test]
 fn the_endpoint_sends_a_reply_once_unless_it_is_asked() {
-    let mut net = Network::open(6, true);
+    let mut net = Network::open(6, Own);
     net.link = Box::new(|packet| {
-        packet.extra =
-            packet.extra.filter(|_| packet.to != CLIENT && (packet.from, packet.purpose) != (3, Purpose::Ack));
+        packet.extra = packet.extra.filter(|_| packet.to != CLIENT);
         Vec::new()
     });
     assert_eq!(net.trip(400, 5000), Err(Flaw::TimedOut));
@@ -109,14 +108,14 @@ fn the_endpoint_sends_a_reply_once_unless_it_is_asked() {
 
 #[test]
 fn a_client_that_stops_at_a_flaw_lets_no_resend_leave_either_end() {
-    for loser in [CLIENT, ENDPOINT] {
-        let mut net = Network::open(7, false);
+    for (loser, timing) in [(CLIENT, Own), (ENDPOINT, Own), (CLIENT, Echo), (ENDPOINT, Echo)] {
+        let mut net = Network::open(7, timing);
         net.react = |event, client| {
             if matches!(event, Event::Spoiled { .. }) {
                 client.stop_payload();
             }
         };
-        net.drop_nth(0, move |packet| packet.from == loser);
+        net.drop_nth(0, move |packet| packet.from == loser && packet.tag != 0);
         assert_eq!(net.trip(400, 400), Err(Flaw::Lost));
         assert_eq!(net.log.iter().filter(|packet| packet.from == loser && packet.tag != 0).count(), 1);
 
@@ -129,7 +128,7 @@ fn a_client_that_stops_at_a_flaw_lets_no_resend_leave_either_end() {
 
 #[test]
 fn stopping_cuts_a_long_request_short_and_each_cell_that_left_was_announced() {
-    let mut net = Network::open(8, false);
+    let mut net = Network::open(8, Own);
     let trip = net.send(request(MAX_MESSAGE_BYTES, 1), 1);
     net.run(ms(3));
     net.client.stop_payload();
@@ -142,8 +141,41 @@ fn stopping_cuts_a_long_request_short_and_each_cell_that_left_was_announced() {
 }
 
 #[test]
+fn the_longest_message_crosses_every_circuit() {
+    for (shape, timing) in every_circuit() {
+        let (mut net, longest) = (Network::shaped(9, timing, shape).opened(), MAX_MESSAGE_BYTES as u32);
+        let timed = net.trip(MAX_MESSAGE_BYTES, longest).unwrap();
+        assert_eq!(net.reply(0), Some(&reply_to(&request(MAX_MESSAGE_BYTES, longest))));
+        net.check_against_the_log(1, &request(MAX_MESSAGE_BYTES, longest), timed);
+        // The endpoint's hold is by the slower of its clocks, and a mid-reply cell waits a millisecond for its question.
+        timed.stages.iter().zip(net.least_us()).for_each(|(us, least_us)| assert_near(*us, least_us, 1_100));
+    }
+}
+
+#[test]
+fn a_pair_of_over_thirty_seconds_and_a_sleep_in_flight_have_no_time() {
+    for timing in [Own, Echo] {
+        let mut net = Network::shaped(9, timing, "vLv").opened();
+        let outcomes = [29_800, 30_000].map(|service_ms| {
+            net.service_time = ms(service_ms);
+            let trip = net.client.send(net.now(CLIENT), request(400, 400), 1, 2 * TIMEOUT).unwrap();
+            net.run(2 * TIMEOUT);
+            net.outcome(trip).map(drop)
+        });
+        assert_eq!(outcomes, [Ok(()), Err(Flaw::Overlong)]);
+
+        net.service_time = ms(100);
+        let trip = net.send(request(400, 400), 1);
+        net.run(ms(50));
+        net.asleep_ns[CLIENT] = 200_000;
+        net.run(ms(300));
+        assert_eq!(net.outcome(trip).err(), (timing == Own).then_some(Flaw::Slept));
+    }
+}
+
+#[test]
 fn limits_are_refusals() {
-    let mut net = Network::open(9, false);
+    let mut net = Network::open(9, Own);
     let now = net.now(CLIENT);
     let too_long = net.client.send(now, vec![0; MAX_MESSAGE_BYTES + 1], 1, TIMEOUT);
     assert!(matches!(too_long, Err(SendError::TooLong { .. })));
@@ -158,36 +190,11 @@ fn limits_are_refusals() {
     assert_eq!(net.endpoint.buffered_bytes(), 0, "the client's next cell frees what is done");
 }
 
-/// Delays, copies, corrupts and loses packets at random.
-fn storm(seed: u64) -> impl FnMut(&mut Packet) -> Vec<Packet> {
-    let mut rng = StdRng::seed_from_u64(seed);
-    move |packet| {
-        let longest_us =
-            *[2000, 40_000, 900_000].choose_weighted(&mut rng, |us| 100_000_000 / us / us * 50 + 1).unwrap();
-        packet.extra = Some(Duration::from_micros(rng.random_range(0..longest_us)));
-        let mut copy =
-            Packet { extra: packet.extra.map(|extra| extra + ms(rng.random_range(1..50))), ..packet.clone() };
-        match rng.random_range(0..400) {
-            0 => packet.extra = None,
-            1..5 => return vec![copy],
-            5..10 => {
-                (copy.extra, *copy.bytes.choose_mut(&mut rng).unwrap()) = (Some(Duration::ZERO), rng.random());
-                // A copy that still opens would be the cell itself, arriving sooner than the log says.
-                return Vec::from_iter(
-                    (copy.bytes != packet.bytes && copy.bytes[..9] == packet.bytes[..9]).then_some(copy),
-                );
-            }
-            _ => {}
-        }
-        Vec::new()
-    }
-}
-
 #[test]
 fn in_a_storm_no_time_is_below_the_truth_and_no_request_runs_twice() {
     let (mut timed_count, mut flawed_count) = (0, 0);
-    for seed in 0..60 {
-        let mut net = Network::open(seed, seed % 2 == 0);
+    for (seed, (shape, timing)) in (0..60).zip(every_circuit().cycle()) {
+        let mut net = Network::shaped(seed, timing, shape).opened();
         net.link = Box::new(storm(seed));
         let mut requests = Vec::new();
         for tag in 1..=40 {
@@ -206,26 +213,11 @@ fn in_a_storm_no_time_is_below_the_truth_and_no_request_runs_twice() {
             match net.outcome(trip) {
                 Ok(timed) => {
                     timed_count += 1;
-                    check_against_the_log(&net, u64::from(trip) + 1, request, timed);
+                    net.check_against_the_log(u64::from(trip) + 1, request, timed);
                 }
                 Err(_) => flawed_count += 1,
             }
         }
     }
     assert!(timed_count > 1500 && flawed_count > 100, "{timed_count} timed and {flawed_count} flawed");
-}
-
-fn check_against_the_log(net: &Network, tag: u64, request: &[u8], timed: Timings) {
-    let cells: Vec<_> = net.log.iter().filter(|packet| packet.tag == tag).collect();
-    let expected = request.len().div_ceil(1024) + reply_to(request).len().div_ceil(1024);
-    assert_eq!(cells.len(), 4 * expected, "a timed round trip had a cell lost or resent");
-    for cell in cells {
-        let extra_us = cell.extra.expect("a timed round trip lost a cell").as_micros() as u32;
-        assert!(timed.rtt_us >= RTT_US + extra_us, "{timed:?} hides {extra_us} us");
-        let leg_us = [timed.entry_rtt_us, None, None, timed.exit_rtt_us][cell.link()];
-        assert!(
-            leg_us.is_none_or(|us| us >= 2 * LINK_US[cell.link()] as u32 + extra_us),
-            "{timed:?} hides {extra_us} us"
-        );
-    }
 }
