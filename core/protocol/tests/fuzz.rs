@@ -3,7 +3,7 @@
 use alibi_base::{Hash, Identity, codec};
 use alibi_proof::{Disc, Point};
 use alibi_protocol::service::{Reply, Request};
-use alibi_protocol::{Contacts, Down, Hello, Lease, LeaseRequest, Redemption, Up};
+use alibi_protocol::{Contacts, Down, Hello, Lease, LeaseRequest, Moment, Redemption, Up};
 use alibi_records::registration::{self, Answer, Descriptor, Endorsement, Registration, Ticket};
 use alibi_records::snapshot::{Anchors, CircuitKey, Entry, Head, Kind};
 use rand::prelude::*;
@@ -66,7 +66,7 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         nonce: 1,
         head: head.sign(&identity()),
         read_age_ms: 5,
-        read_begun_ms: 9,
+        read_begun: Moment::new(&[1; 32], 9),
         open_shards: vec![0],
         anchors: proven,
         unlisted: vec![],

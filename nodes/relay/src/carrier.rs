@@ -143,10 +143,11 @@ impl<H: Hook> Carrier<H> {
 #[cfg(test)]
 mod tests {
     use alibi_base::Peer;
-    use alibi_onion::ClientCircuit;
-    use alibi_onion::client::Route;
-    use alibi_onion::survey::Challenge;
-    use alibi_records::DirectoryReplica;
+    use alibi_onion::client::{Cause, Hop, Route};
+    use alibi_onion::relay::{Application, Host};
+    use alibi_onion::survey::{Challenge, Load};
+    use alibi_onion::{ClientCircuit, Outgoing};
+    use alibi_records::{Confirmation, DirectoryReplica};
 
     use super::*;
     use crate::hook::Honest;
@@ -187,5 +188,78 @@ mod tests {
         };
         assert_ne!((0..limits.circuits).filter(|_| is_admitted(2)).count(), 0);
         assert!(is_admitted(3));
+    }
+
+    /// Whether it takes a circuit as its second relay. `None` if it says nothing.
+    fn admits(carrier: &mut Carrier<Honest>, now: Stamp, carries_payload: bool, stamps: bool) -> Option<bool> {
+        let (random, address) = (&mut rand::rng(), ([127, 0, 0, 1], 7401).into());
+        let identity = Identity::from_seed([1; 32]);
+        let own = Hop { key: identity.public(), address, circuit_key: Some(carrier.keys.circuit_key()) };
+        let last = Hop { circuit_key: own.circuit_key.filter(|_| carries_payload), ..own };
+        let mut route = Route::new([own, own, own, last]);
+        route.stamping[1] = stamps;
+        let mut create = Vec::new();
+        ClientCircuit::new(now, random, &route, |_| Vec::new())
+            .unwrap()
+            .transmit(now, &mut |it| create = it.bytes.into());
+
+        let (mut entry, mut passed) = (Relay::new(carrier.keys.clone(), Limits::default(), random), Passed::default());
+        entry.receive(now, Incoming { from: address, bytes: &mut create, tag: 0 }, &mut passed);
+        let before = carrier.uplink.totals;
+        carrier.receive(now, Incoming { from: address, bytes: &mut passed.0, tag: 0 });
+        let after = carrier.uplink.totals;
+        (after.packets_sent > before.packets_sent).then_some(after.circuits_admitted > before.circuits_admitted)
+    }
+
+    #[derive(Default)]
+    struct Passed(Vec<u8>);
+
+    impl Host for Passed {
+        fn send(&mut self, packet: Outgoing<'_>) {
+            self.0 = packet.bytes.into();
+        }
+
+        fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
+            Ok(())
+        }
+
+        fn load(&mut self, _: Stamp) -> Load {
+            Load::default()
+        }
+    }
+
+    fn landmark() -> (Carrier<Honest>, Confirmation) {
+        let mut carrier = carrier(&Identity::from_seed([1; 32]), Vec::new());
+        let confirmation = carrier.registrar.hold().confirmation;
+        confirmation.confirm_until(Stamp::default() + Duration::from_secs(60));
+        (carrier, confirmation)
+    }
+
+    #[test]
+    fn only_a_steady_landmark_stamps_and_an_unsteady_one_carries_no_payload() {
+        let answers = |carrier: &mut Carrier<Honest>| {
+            let asked = [(false, false), (true, false), (true, true)];
+            asked.map(|(payload, stamps)| admits(carrier, Stamp::default(), payload, stamps).unwrap())
+        };
+        assert_eq!(answers(&mut carrier(&Identity::from_seed([1; 32]), Vec::new())), [true, true, false]);
+        let (mut carrier, confirmation) = landmark();
+        assert_eq!(answers(&mut carrier), [true, false, false]);
+        confirmation.set_steady(true);
+        assert_eq!(answers(&mut carrier), [true; 3]);
+        confirmation.set_steady(false);
+        carrier.tick(Stamp::default());
+        assert_eq!(carrier.relay.circuit_count(), 0);
+    }
+
+    #[test]
+    fn a_landmark_serves_nothing_after_a_suspend_and_a_volunteer_carries_on() {
+        let (awake, woken) = (Stamp::default(), Stamp { asleep_ns: 200_000, ..Stamp::default() });
+        let (mut landmark, confirmation) = landmark();
+        confirmation.set_steady(true);
+        assert_eq!([awake, woken].map(|now| admits(&mut landmark, now, true, true)), [Some(true), None]);
+        assert!(landmark.has_slept() && landmark.relay.circuit_count() == 0 && !landmark.tick(woken));
+
+        let mut volunteer = carrier(&Identity::from_seed([1; 32]), Vec::new());
+        assert_eq!([awake, woken].map(|now| admits(&mut volunteer, now, true, false)), [Some(true); 2]);
     }
 }

@@ -24,7 +24,7 @@ pub const TARGETS: &[Target] = &[
     Target {
         name: "cells-to-relay",
         run: |input| play(input, cells::hostile_neighbour).flatten().is_some(),
-        seeds: || script(&[[&[0; 104][..], &[alibi_base::version::CELLS << 4]].concat(), vec![0], vec![1]]),
+        seeds: || [script(&[vec![0], vec![0], vec![1]]), script(&[vec![0], vec![8, 0, 0, 1]])].concat(),
     },
     Target {
         name: "cells-to-endpoint",

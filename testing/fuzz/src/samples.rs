@@ -10,7 +10,7 @@ use alibi_log::calls::Submit;
 use alibi_planner::{Map, Planning};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_protocol::advice::{Feedback, Goal, Heard, Outcome, Timing};
-use alibi_protocol::{Claims, Down, Invitation, Lease, Up};
+use alibi_protocol::{Claims, Down, Invitation, Lease, Moment, Up};
 use alibi_records::Network;
 use alibi_records::receipts::{Checkpoint, Context, Listing, Record};
 use alibi_records::registration::{Descriptor, Endorsement, Registration, Request, Ticket};
@@ -85,8 +85,8 @@ pub static ENTRIES: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let entry = |number: u8| {
         let (key, place) = (PublicKey([number; 32]), point([PARIS, MADRID][usize::from(number % 2)]));
         let kind = match number {
-            0 => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1000), steady: false, root: None },
-            1 => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false, root: None },
+            0 => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1000), steady: true, root: None },
+            1 => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: true, root: None },
             _ => Kind::Volunteer { claimed: place, ipv6: None },
         };
         let address = ([192, 0, 2, number], 7400).into();
@@ -111,7 +111,7 @@ pub fn map() -> Map {
 
 pub fn goal() -> Goal {
     let policy = Policy::new(["RU".parse().unwrap()], false);
-    Goal { client: Disc::coarse(point(MADRID)).into(), endpoint: ENTRIES[0].key, policy }
+    Goal { town: Some(point(MADRID)).into(), endpoint: ENTRIES[0].key, policy }
 }
 
 pub fn registration() -> Registration {
@@ -127,12 +127,12 @@ pub fn registrations() -> Vec<Vec<u8>> {
 
 pub fn ups() -> Vec<Vec<u8>> {
     let plan = codec::encode(&Up::Plan { nonce: 1, request: alibi_protocol::advice::Request::new(goal()) });
-    let relays = [3, 2, 4].map(|index| (&ENTRIES[index].key).into());
+    let relays = [3, 2, 4].into_iter().map(|index| (&ENTRIES[index].key).into()).collect();
     let feedback = Up::Feedback(Feedback {
         relays,
         outcome: Outcome::Tight,
         late_stage: Some(1),
-        pings_us: Some([500, 12_000, 13_000]),
+        pings_us: [500, 12_000, 13_000].into_iter().collect(),
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run });
@@ -149,7 +149,7 @@ pub fn downs() -> Vec<Vec<u8>> {
         nonce: 1,
         head,
         read_age_ms: 5,
-        read_begun_ms: 9,
+        read_begun: Moment::new(&[1; 32], 9),
         open_shards: vec![0, 1],
         anchors,
         unlisted: Vec::new(),

@@ -17,7 +17,7 @@ use alibi_onion::client::{Event, Hop, Route};
 use alibi_onion::endpoint::{self, Decision};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{ClientCircuit, Endpoint, Incoming, LinkId, NodeKeys};
-use alibi_proof::{Timings, Verdict};
+use alibi_proof::{Timing, Timings, Verdict};
 use alibi_protocol::{Claims, Down, Up};
 use alibi_records::receipts::{Claim, Run, Saved};
 use anyhow::{Context, bail};
@@ -36,15 +36,16 @@ const CREATE_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Style {
-    /// Never-once, with each client's circuits on one socket, as each Tor client's share one connection.
+    /// Timed by `own`, with each client's circuits on one socket, as each Tor client's share one connection.
     Plain,
     /// Every circuit comes from its own address, so the entry can join no packets to or from clients.
     Scattered,
-    NeverTwice,
+    /// As plain, with the questions of `echo`. No relay is a landmark, so they go all the way to the endpoint.
+    Echo,
 }
 
 impl Style {
-    pub const ALL: [Self; 3] = [Self::Plain, Self::Scattered, Self::NeverTwice];
+    pub const ALL: [Self; 3] = [Self::Plain, Self::Scattered, Self::Echo];
 }
 
 /// What to run.
@@ -91,9 +92,10 @@ impl Network {
                 relays.push(Process::start(command.current_dir(folder))?);
                 *slot = wait_for("a relay", || survey(Peer { key: home.identity().ok()?.public(), address }))?;
             }
-            routes.push(Route { time_legs: style == Style::NeverTwice, ..Route::new(hops) });
+            let timing = if style == Style::Echo { Timing::Echo } else { Timing::Own };
+            routes.push(Route { timing, ..Route::new(hops) });
         }
-        let name = name + ["", ", an address a circuit", ", never-twice"][style as usize];
+        let name = name + ["", ", an address a circuit", ", echo"][style as usize];
         Ok(Self { name, style, circuits_each, routes, relays, clients: Vec::new() })
     }
 }
@@ -129,8 +131,7 @@ fn survey(relay: Peer) -> Option<Hop> {
 
 /// A run of one claim, and its saved notice, as they travel.
 fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
-    let measured =
-        Ok(Timings { rtt_us: 50_000, entry_rtt_us: Some(5000), exit_rtt_us: Some(5000), stages: Default::default() });
+    let measured = Ok(Timings::summed(&[20_000, 30_000]).into());
     let snapshot = alibi_records::snapshot::SnapshotId { number: 100_000, hash: Some([0; 8]) };
     let claim = Claim { seq: 100_000, snapshot, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);

@@ -36,7 +36,7 @@ struct Options {
     runs: usize,
     #[arg(long, default_value_t = 3.0)]
     seconds: f64,
-    /// Also run Alibi with never-twice circuits, and with an address for every circuit's client
+    /// Also run Alibi with circuits timed by echo, and with an address for every circuit's client
     #[arg(long)]
     variants: bool,
     /// Spread Alibi's circuits over this many sets of three relays, which then mostly sleep, as in a large network
