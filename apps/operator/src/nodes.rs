@@ -47,7 +47,8 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     let directory = replicas.iter().map(|(_, peer)| directory_replica(*peer)).collect();
     let name = layout.name.clone().unwrap_or_default();
     let [operator_keys, snapshot_keys, log_keys] = Default::default();
-    let network = Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory };
+    let network =
+        Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory, witnesses: None };
     let unfinished = Unfinished::begin(path)?;
     let folder = Folder::create(path, network)?;
     let Made { members, mut homes } = make(&folder.hosts(), layout, 0)?;

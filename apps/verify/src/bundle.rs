@@ -111,7 +111,7 @@ pub struct Bundle<W> {
 impl<W: Write> Bundle<W> {
     pub fn begin(out: W, network: &Network, question: &Question, permit: Permit) -> io::Result<Self> {
         let mut bundle = Self { out, chain: Chain::START, borders: BTreeSet::new() };
-        let network = Network { directory: Vec::new(), ..network.clone() };
+        let network = Network { directory: Vec::new(), witnesses: None, ..network.clone() };
         let Question { scope, policy, tolerance } = question.clone();
         bundle.write(&Header { bundle: FORMAT, network, scope, policy, tolerance, permit: Some(permit) })?;
         Ok(bundle)

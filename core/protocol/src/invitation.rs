@@ -73,8 +73,15 @@ mod tests {
     fn an_invitation_survives_folding_but_not_truncation() {
         let key = Identity::from_seed([3; 32]);
         let (operator_keys, name) = (vec![key.public()], "test".to_owned());
-        let network =
-            Network { format: 1, name, operator_keys, snapshot_keys: vec![], log_keys: vec![], directory: vec![] };
+        let network = Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys: vec![],
+            log_keys: vec![],
+            directory: vec![],
+            witnesses: None,
+        };
         let invitation = Invitation::new(&key, network, Contacts::default());
         let text = invitation.to_string();
         let folded = format!("\u{feff}> <{}\r\n> {}>.\n", &text[..40], &text[40..]);

@@ -13,6 +13,7 @@ mod scope;
 pub mod snapshot;
 mod stored;
 pub mod volunteers;
+pub mod witness;
 
 pub use confirmation::Confirmation;
 pub use network::{DirectoryReplica, Network};

@@ -6,7 +6,9 @@ use std::time::Duration;
 use std::{io, thread};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::witness::WitnessSet;
 
 const REREAD_EVERY: Duration = Duration::from_secs(3);
 
@@ -23,6 +25,19 @@ pub struct Network {
     /// Every key that has ever signed log checkpoints.
     pub log_keys: Vec<PublicKey>,
     pub directory: Vec<DirectoryReplica>,
+    /// `None` in the file of a release before 0.7, and in an invitation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "write_in_text", deserialize_with = "read_from_text")]
+    pub witnesses: Option<WitnessSet>,
+}
+
+/// The binary encoding names no field and is in every invitation, so it leaves the witnesses out. A reporter calls none.
+fn write_in_text<S: Serializer>(witnesses: &Option<WitnessSet>, to: S) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() { witnesses.serialize(to) } else { to.serialize_unit() }
+}
+
+fn read_from_text<'de, D: Deserializer<'de>>(from: D) -> Result<Option<WitnessSet>, D::Error> {
+    if from.is_human_readable() { Option::deserialize(from) } else { <()>::deserialize(from).map(|()| None) }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -434,8 +434,15 @@ mod tests {
         };
         let ([operator_keys, snapshot_keys, log_keys], directory) =
             (Default::default(), (1..=4).map(replica).collect());
-        let network =
-            Network { format: Network::FORMAT, name: String::new(), operator_keys, snapshot_keys, log_keys, directory };
+        let network = Network {
+            format: Network::FORMAT,
+            name: String::new(),
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses: None,
+        };
         let mut registrar = Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1));
         // They answer in the order of their ports, but for the last, which is dead.
         let attempt = |_| {

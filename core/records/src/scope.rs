@@ -61,7 +61,15 @@ mod tests {
         let directory =
             vec![DirectoryReplica { key: PublicKey([0; 32]), address: at(registry), registry: at(registry) }];
         let (operator_keys, snapshot_keys, log_keys) = Default::default();
-        let network = Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory };
+        let network = Network {
+            format: 1,
+            name: "test".into(),
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses: None,
+        };
         let never = ["0.0.0.0", "169.254.1.1", "224.0.0.1", "255.255.255.255", "fe80::1", "ff02::1", "64:ff9b::a00:1"];
         let others = ["127.9.9.9", "::1", "::ffff:127.0.0.1", "10.0.0.1", "100.64.0.1", "fd00::1", "203.0.113.7"];
         let scope = Scope::narrowest(at(listen), &network);

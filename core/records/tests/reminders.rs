@@ -17,8 +17,15 @@ fn a_forged_reminder_draws_no_more_bytes_than_it_has() {
     let descriptor = Descriptor { port: 1, ipv6: None, circuit_key, claimed, capacity: 9, endorsement };
     let directory = vec![DirectoryReplica { key: node.public(), address: registry, registry }];
     let [operator_keys, snapshot_keys, log_keys] = Default::default();
-    let network =
-        Network { format: Network::FORMAT, name: String::new(), operator_keys, snapshot_keys, log_keys, directory };
+    let network = Network {
+        format: Network::FORMAT,
+        name: String::new(),
+        operator_keys,
+        snapshot_keys,
+        log_keys,
+        directory,
+        witnesses: None,
+    };
     let mut registrar = Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1));
     let at = |second| Stamp::default() + Duration::from_secs(second);
     let nonce = Request::decode(&registrar.poll(at(0))[0].1).unwrap().unwrap().nonce;

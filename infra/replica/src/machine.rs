@@ -29,4 +29,16 @@ pub trait Machine: Send + Sync + Sized + 'static {
 
     /// All the state that is not in the files. Replicas save at different moments, so this must not change the files.
     fn save(&self) -> Vec<u8>;
+
+    /// A short account of the state, which the witnesses keep. It may take up to 16 KiB.
+    fn head(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Whether a head, of any replica in this epoch, is of this state or of an earlier one from which this one came.
+    ///
+    /// A replica that says no has parted from its group, and is refilled. An error says that it cannot tell for now.
+    fn descends_from(&self, _head: &[u8]) -> io::Result<bool> {
+        Ok(true)
+    }
 }

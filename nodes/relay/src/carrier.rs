@@ -136,7 +136,15 @@ mod tests {
 
     fn carrier(identity: &Identity, directory: Vec<DirectoryReplica>) -> Carrier<Honest> {
         let (operator_keys, snapshot_keys, log_keys) = Default::default();
-        let network = Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory };
+        let network = Network {
+            format: 1,
+            name: "test".into(),
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses: None,
+        };
         let config = "listen = '127.0.0.1:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400";
         Carrier::new(&toml::from_str(config).unwrap(), identity, &network, Honest, &mut rand::rng())
     }

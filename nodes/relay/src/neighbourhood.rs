@@ -209,7 +209,7 @@ mod tests {
         let replica = |it: &&str| DirectoryReplica { key: PublicKey([0; 32]), address: at(it), registry: at(it) };
         let (directory, (operator_keys, snapshot_keys, log_keys)) =
             (registries.iter().map(replica).collect(), Default::default());
-        Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory }
+        Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory, witnesses: None }
     }
 
     fn home() -> io::Result<Vec<(IpAddr, u32)>> {

@@ -111,6 +111,7 @@ impl Rig {
             snapshot_keys: vec![snapshot_key.public()],
             log_keys: vec![log_key.public()],
             directory: replicas.iter().zip((1..).step_by(2)).map(listed).collect(),
+            witnesses: None,
         };
         let folder = TempDir::new_in(within)?;
         let node = Node::caller(&operator, network.directory[0].address)?;

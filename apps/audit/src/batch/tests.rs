@@ -23,8 +23,15 @@ fn logged(
 ) -> (Unchecked, Line, Verifier) {
     let [client, directory, log] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
     let (snapshot_keys, log_keys) = (vec![directory.public()], vec![log.public()]);
-    let network =
-        Network { format: 1, name: "a test".into(), operator_keys: vec![], snapshot_keys, log_keys, directory: vec![] };
+    let network = Network {
+        format: 1,
+        name: "a test".into(),
+        operator_keys: vec![],
+        snapshot_keys,
+        log_keys,
+        directory: vec![],
+        witnesses: None,
+    };
     let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
     let (key, kind) = (
         PublicKey([4; 32]),

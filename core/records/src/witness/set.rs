@@ -1,0 +1,80 @@
+//! Who the witnesses are.
+
+use alibi_base::{Identity, Peer, PublicKey, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+const SET: &str = "alibi witnesses 1";
+
+/// The witnesses of a network, on the operator's word.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessSet {
+    /// When it was founded in place of a set that was lost, in Unix seconds. It knows nothing of the time before.
+    pub founded: Option<u64>,
+    /// How often its members have changed.
+    pub generation: u64,
+    signature: Signature,
+    pub members: Vec<Peer>,
+    /// The members of the generation before, from whom these copy the registers.
+    pub previous: Vec<Peer>,
+}
+
+impl WitnessSet {
+    /// For a network that has had none.
+    pub fn first(operator: &Identity, members: Vec<Peer>) -> Self {
+        Self::signed(operator, None, 0, members, Vec::new())
+    }
+
+    /// For a network that has no quorum of witnesses left. Each member must be new.
+    pub fn found(operator: &Identity, members: Vec<Peer>, now_s: u64) -> Self {
+        Self::signed(operator, Some(now_s), 0, members, Vec::new())
+    }
+
+    /// The set that takes over from this one, which must be the one in force.
+    pub fn changed(&self, operator: &Identity, members: Vec<Peer>) -> Self {
+        Self::signed(operator, self.founded, self.generation + 1, members, self.members.clone())
+    }
+
+    fn signed(
+        operator: &Identity,
+        founded: Option<u64>,
+        generation: u64,
+        members: Vec<Peer>,
+        previous: Vec<Peer>,
+    ) -> Self {
+        let unsigned = Self { founded, generation, signature: Signature([0; 64]), members, previous };
+        Self { signature: operator.sign(SET, &unsigned.message()), ..unsigned }
+    }
+
+    pub fn is_by(&self, operator: &PublicKey) -> bool {
+        operator.verifies(SET, &self.message(), &self.signature)
+    }
+
+    fn message(&self) -> Vec<u8> {
+        codec::encode(&(self.founded, self.generation, &self.members, &self.previous))
+    }
+
+    pub fn has(&self, key: &PublicKey) -> bool {
+        self.members.iter().any(|member| member.key == *key)
+    }
+
+    pub fn quorum(&self) -> usize {
+        Self::quorum_of(self.members.len())
+    }
+
+    /// Any two quorums share two witnesses, so that one of those two may be on an old disk. A set of one has no such slack.
+    pub fn quorum_of(witnesses: usize) -> usize {
+        (witnesses + 2).div_ceil(2).min(witnesses).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_two_quorums_share_two_witnesses() {
+        assert_eq!([0, 1, 2, 3, 4, 5, 6].map(WitnessSet::quorum_of), [1, 1, 2, 3, 3, 4, 4]);
+        assert!((2..100).all(|size| 2 * WitnessSet::quorum_of(size) >= size + 2));
+    }
+}

@@ -1,0 +1,101 @@
+//! Handing the registers from one set of witnesses to the next.
+//!
+//! A new witness copies from a quorum of the old set, and then *seals* a quorum of it with the new set. A sealed witness
+//! takes no more writes for the old set. Writes go on between those two steps, so the first copy is not enough: every
+//! member of the new set, kept ones too, counts only once it has copied from a sealed quorum, or from a quorum of the new set.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Peer;
+use alibi_records::witness::{Answer, Question, Standing, WitnessSet};
+use alibi_rpc::Node;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::Read;
+use crate::store::Store;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A witness that was down during a change, or whose disk is from before it, hears of it this soon.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
+
+pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>) {
+    let mut announced = Instant::now();
+    loop {
+        let step = async {
+            let standing = store.with(|registers| registers.standing.clone()).await?;
+            let Standing { set, .. } = &standing;
+            if !standing.serves() && set.has(&node.peer().key) {
+                join(&node, &store, &standing).await?;
+            } else if standing.serves() && set.generation > 0 && announced.elapsed() >= ANNOUNCE_EVERY {
+                announced = Instant::now();
+                let (node, set) = (node.clone(), set.clone());
+                tokio::spawn(async move { ask(&node, &set, true, |_| false).await });
+            }
+            io::Result::Ok(())
+        };
+        if let Err(error) = step.await {
+            tracing::error!(%error, "cannot write the registers");
+            sleep(ASK_TIMEOUT).await;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn join(node: &Node, store: &Arc<Store>, Standing { set, copied }: &Standing) -> io::Result<()> {
+    let is_quorum = |of: &[Peer], answers: &[Answer], counts: &dyn Fn(&Standing) -> bool| {
+        let counted = answers.iter().filter(|it| counts(&it.standing) && of.iter().any(|peer| peer.key == it.witness));
+        counted.count() >= WitnessSet::quorum_of(of.len())
+    };
+    let has_old = |it: &Standing| it.copied.is_some_and(|copied| copied + 1 >= set.generation);
+    let is_whole = |answers: &[Answer]| {
+        is_quorum(&set.previous, answers, &|it| it.set == *set && has_old(it))
+            || is_quorum(&set.members, answers, &|it| it.set == *set && it.serves())
+    };
+    if copied.is_none() {
+        // Sealing stops the old set, so it waits until enough of the new one run.
+        let may_seal = |answers: &[Answer]| {
+            is_whole(answers)
+                || is_quorum(&set.previous, answers, &has_old) && is_quorum(&set.members, answers, &|_| true)
+        };
+        let Some(answers) = ask(node, set, false, may_seal).await else { return Ok(()) };
+        copy(store, set, answers, false).await?;
+    }
+    let Some(answers) = ask(node, set, true, is_whole).await else { return Ok(()) };
+    copy(store, set, answers, true).await?;
+    tracing::info!(generation = set.generation, "this witness has copied the registers, and serves the new set");
+    Ok(())
+}
+
+/// Whatever any witness of this founding holds was committed, so more answers do no harm.
+async fn copy(store: &Arc<Store>, set: &WitnessSet, answers: Vec<Answer>, is_whole: bool) -> io::Result<()> {
+    let copied = store.with(|registers| {
+        let groups = answers.into_iter().flat_map(|answer| answer.groups);
+        groups.for_each(|(group, held)| registers.absorb(group, held));
+        if is_whole {
+            registers.standing.copied = Some(set.generation);
+        }
+    });
+    copied.await
+}
+
+/// Asks both sets once, until the answers are enough.
+async fn ask(node: &Node, set: &WitnessSet, seal: bool, is_enough: impl Fn(&[Answer]) -> bool) -> Option<Vec<Answer>> {
+    let read = Read { question: Question::fresh(None), seal: seal.then(|| set.clone()) };
+    let peers = BTreeSet::from_iter(set.members.iter().chain(&set.previous).copied());
+    let mut calls: FuturesUnordered<_> = peers.into_iter().map(|peer| node.call(peer, &read, ASK_TIMEOUT)).collect();
+    let mut answers = Vec::<Answer>::new();
+    while let Some(answer) = calls.next().await {
+        let is_new = |answer: &Answer| answers.iter().all(|other| other.witness != answer.witness);
+        answers.extend(answer.ok().filter(|answer| answer.standing.set.founded == set.founded && is_new(answer)));
+        if is_enough(&answers) {
+            return Some(answers);
+        }
+    }
+    None
+}

@@ -1,0 +1,30 @@
+//! Witnesses: the one memory outside a replicated group, by which it knows that its disks have gone back.
+//!
+//! A [`Server`] keeps a register for each group, and [`Witnesses`] reads and writes a quorum of them. A witness
+//! understands nothing of a group's head. Whether one value is another's ancestor is left to the group.
+
+mod calls;
+mod client;
+mod joining;
+mod quorum;
+mod registers;
+mod server;
+mod store;
+mod writer;
+
+pub use client::Witnesses;
+pub use server::{Server, create, run, trial};
+pub use writer::{Proposal, Writer};
+
+/// The most bytes that a group's head may take.
+pub const MAX_HEAD: usize = 16 << 10;
+
+/// Too few witnesses answered in time. A write may still have reached some.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{answered} of the witnesses answered, and {needed} are needed{}", .failures.iter().map(|it| format!("; {it}")).collect::<String>())]
+pub struct Error {
+    pub answered: usize,
+    pub needed: usize,
+    /// What went wrong with each of the others.
+    pub failures: Vec<String>,
+}

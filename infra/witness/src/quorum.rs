@@ -1,0 +1,107 @@
+//! Gathering the answers of a quorum, of whichever set is in force.
+//!
+//! A quorum that serves one set shows that set to be in force: the next serves only once a quorum of this one is sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use alibi_base::Peer;
+use alibi_records::witness::{Standing, WitnessSet};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{Error, Witnesses};
+
+const ASK_AGAIN: Duration = Duration::from_millis(200);
+
+/// A witness's standing, if it answered, and what it gave or why that does not count.
+pub(crate) type Reply<T> = (Option<Standing>, Result<T, String>);
+
+/// What a caller knows of the sets.
+pub(crate) struct Sets {
+    pub newest: WitnessSet,
+    /// The highest generation that a witness was seen to serve.
+    served: u64,
+}
+
+impl Sets {
+    pub fn new(newest: WitnessSet) -> Self {
+        Self { newest, served: 0 }
+    }
+
+    /// Takes the set of a `network.toml` that was handed out.
+    pub fn take(&mut self, set: WitnessSet) {
+        if set.founded != self.newest.founded {
+            *self = Self::new(set);
+        } else if set.generation > self.newest.generation {
+            self.newest = set;
+        }
+    }
+
+    /// A witness is known by its key, and does not lie.
+    fn hear(&mut self, standing: &Standing) {
+        let Standing { set, .. } = standing;
+        if set.founded == self.newest.founded {
+            self.served = self.served.max(if standing.serves() { set.generation } else { 0 });
+            if set.generation > self.newest.generation || standing.serves() && set.generation == self.newest.generation
+            {
+                self.newest = set.clone();
+            }
+        }
+    }
+
+    fn peers(&self) -> Vec<Peer> {
+        let previous = self.newest.previous.iter().filter(|_| self.served < self.newest.generation);
+        self.newest.members.iter().chain(previous).copied().collect()
+    }
+
+    fn counts(&self, peer: &Peer, standing: &Standing) -> bool {
+        let Standing { set, .. } = standing;
+        standing.serves() && set.has(&peer.key) && set.founded == self.newest.founded && set.generation >= self.served
+    }
+}
+
+impl Witnesses {
+    /// Asks every witness, again and again, until a quorum has given something. A call that is under way then goes on,
+    /// so that a far witness keeps up.
+    pub(crate) async fn gather<T: Send + 'static, F: Future<Output = Reply<T>> + Send + 'static>(
+        &self,
+        timeout: Duration,
+        ask: impl Fn(Peer) -> F + Clone + Send + 'static,
+    ) -> Result<(WitnessSet, Vec<T>), Error> {
+        let (deadline, (replies, mut replied)) = (Instant::now() + timeout, mpsc::unbounded_channel());
+        let (mut asking, mut given, mut failures) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
+        loop {
+            let peers = self.sets().peers();
+            for peer in peers.into_iter().filter(|peer| asking.insert(*peer)) {
+                let (ask, replies) = (ask.clone(), replies.clone());
+                failures.insert(peer, "no reply in time".to_owned());
+                tokio::spawn(async move {
+                    while !replies.is_closed() && replies.send((peer, ask(peer).await)).is_ok() {
+                        sleep(ASK_AGAIN).await;
+                    }
+                });
+            }
+            let Ok(Some((peer, (standing, result)))) = timeout_at(deadline, replied.recv()).await else { break };
+            let mut sets = self.sets();
+            standing.iter().for_each(|standing| sets.hear(standing));
+            match (standing, result) {
+                (Some(standing), _) if !sets.counts(&peer, &standing) => {
+                    failures.insert(peer, "it is not one of the set in force, or has yet to copy the registers".into());
+                }
+                (Some(Standing { set, .. }), Ok(value)) => {
+                    given.insert(peer.key, (set.clone(), value));
+                    if given.values().filter(|(of, _)| *of == set).count() >= set.quorum() {
+                        let values = given.into_values().filter(|(of, _)| *of == set).map(|(_, value)| value).collect();
+                        return Ok((set, values));
+                    }
+                }
+                (_, result) => failures.extend(result.err().map(|why| (peer, why))),
+            }
+        }
+        self.reread();
+        failures.retain(|peer, _| !given.contains_key(&peer.key));
+        let failures = failures.iter().map(|(peer, why)| format!("{}: {why}", peer.address)).collect();
+        Err(Error { answered: given.len(), needed: self.set().quorum(), failures })
+    }
+}

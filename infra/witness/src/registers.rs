@@ -1,0 +1,101 @@
+//! All that a witness holds, and the rules by which it changes.
+
+use std::collections::BTreeMap;
+
+use alibi_base::PublicKey;
+use alibi_records::Network;
+use alibi_records::witness::{GroupName, Held, Standing, WitnessSet};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::{Outcome, Swap, Turn, Write};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Registers {
+    pub standing: Standing,
+    groups: BTreeMap<GroupName, Slot>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Slot {
+    held: Held,
+    /// Whose value it is, if it is one that a writer swapped in.
+    turn: Option<Turn>,
+}
+
+impl Registers {
+    /// A member of a set that follows none has nothing to copy.
+    pub fn new(set: WitnessSet) -> Self {
+        let copied = set.previous.is_empty().then_some(set.generation);
+        Self { standing: Standing { set, copied }, groups: BTreeMap::new() }
+    }
+
+    pub fn read(&self, only: Option<GroupName>) -> Vec<(GroupName, Held)> {
+        let wanted = self.groups.iter().filter(|(group, _)| only.is_none_or(|only| only == **group));
+        wanted.map(|(group, slot)| (*group, slot.held.clone())).collect()
+    }
+
+    /// Takes no more writes for its present set. Of two sets of one generation, it keeps the first.
+    pub fn seal(&mut self, set: WitnessSet, network: &Network) {
+        let own = &mut self.standing.set;
+        if set.founded == own.founded
+            && set.generation > own.generation
+            && network.operator_keys.last().is_some_and(|operator| set.is_by(operator))
+        {
+            *own = set;
+        }
+    }
+
+    pub fn absorb(&mut self, group: GroupName, held: Held) {
+        let slot = self.groups.entry(group).or_default();
+        let before = slot.held.now.clone();
+        slot.held.absorb(held);
+        slot.turn = slot.turn.filter(|_| slot.held.now == before);
+    }
+
+    /// Only the newest keys count, so that one that was changed for having leaked can stop no group.
+    pub fn write(&mut self, caller: PublicKey, write: Write, network: &Network) -> Outcome {
+        let Write { group, epoch, moved, pass, barred, swap } = write;
+        let signers = if group == GroupName::Directory { &network.snapshot_keys } else { &network.log_keys };
+        let has_pass = || pass.zip(signers.last()).is_some_and(|(pass, signer)| pass.is_by(signer, group, caller));
+        let held = self.groups.get(&group).map(|slot| &slot.held);
+        if let Some(moved) = moved.filter(|moved| held.is_none_or(|held| held.epoch < moved.epoch)) {
+            let is_signed = network.operator_keys.last().is_some_and(|key| moved.is_by(key, &self.standing.set, group));
+            if !is_signed && !has_pass() {
+                return Outcome::Denied;
+            }
+            self.absorb(group, Held::begun_by(moved));
+        }
+        let held = self.groups.get(&group).map(|slot| &slot.held);
+        if held.is_some_and(|held| held.epoch != epoch) {
+            return Outcome::OtherEpoch;
+        }
+        if swap.is_none() && barred.is_empty() {
+            return Outcome::Done;
+        }
+        let is_named = held.is_some_and(|held| held.voters().iter().any(|voter| voter.key == caller));
+        if held.is_some_and(|held| held.barred.contains(&caller)) || !is_named && !has_pass() {
+            return Outcome::Denied;
+        }
+        let slot = self.groups.entry(group).or_default();
+        slot.held.epoch = epoch;
+        slot.held.barred.extend(barred);
+        swap.map_or(Outcome::Done, |swap| slot.swap(swap))
+    }
+}
+
+impl Slot {
+    fn swap(&mut self, Swap { value, turn, checked }: Swap) -> Outcome {
+        if value.epoch != self.held.epoch || value.head.len() > crate::MAX_HEAD {
+            return Outcome::Denied;
+        }
+        let own_turn = self.turn.filter(|held| held.series == turn.series);
+        if own_turn.is_some_and(|held| held.number >= turn.number) {
+            return Outcome::Done;
+        }
+        if own_turn.is_none() && !self.held.now.iter().all(|held| checked.contains(held)) {
+            return Outcome::Unchecked;
+        }
+        (self.held.now, self.turn) = (vec![value], Some(turn));
+        Outcome::Done
+    }
+}

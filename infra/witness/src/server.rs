@@ -1,0 +1,138 @@
+//! A witness's process.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
+use alibi_records::Network;
+use alibi_records::witness::{Answer, WitnessSet};
+use alibi_rpc::{Error, Node};
+use parking_lot::RwLock;
+use tokio::task::JoinSet;
+
+use crate::calls::{Outcome, Read, Write, Written};
+use crate::client::set_of;
+use crate::joining;
+use crate::registers::Registers;
+use crate::store::Store;
+
+const REREAD_EVERY: Duration = Duration::from_secs(1);
+/// Any key may connect, so each connection is kept small.
+const CALLS_PER_CALLER: u32 = 64;
+
+/// A running witness. It stops when it is dropped.
+pub struct Server {
+    node: Node,
+    _tasks: JoinSet<()>,
+}
+
+struct Witness {
+    identity: Identity,
+    network: RwLock<Network>,
+    store: Arc<Store>,
+}
+
+/// Formats a new witness, which the home's `network.toml` must name. No witness is ever formatted twice.
+pub fn create(home: &Home) -> io::Result<()> {
+    let set = Network::of(home).and_then(|network| set_of(&network)).map_err(io::Error::other)?;
+    Store::create(&home.data(), &Registers::new(set))
+}
+
+/// Runs a witness until the process ends.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let _server = Server::start(home).await?;
+        std::future::pending().await
+    })
+}
+
+/// One witness on a free loopback port, and a network in which `key` is the operator's and signs for every group.
+pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Network)> {
+    let (home, identity, keys) = (Home::new(folder), Identity::generate(), vec![key.public()]);
+    let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into())?;
+    let network = Network {
+        format: Network::FORMAT,
+        name: "trial".into(),
+        operator_keys: keys.clone(),
+        snapshot_keys: keys.clone(),
+        log_keys: keys,
+        directory: Vec::new(),
+        witnesses: Some(WitnessSet::first(key, vec![node.peer()])),
+    };
+    std::fs::create_dir_all(folder)?;
+    files::write_toml(&home.network_path(), &network)?;
+    create(&home)?;
+    let store = Arc::new(Store::open(&home.data())?);
+    Ok((Server::serve(node, home, Witness { identity, network: network.clone().into(), store }), network))
+}
+
+impl Server {
+    pub async fn start(home: &Home) -> anyhow::Result<Self> {
+        let (identity, network) = (home.identity()?, Network::of(home)?);
+        let set = set_of(&network)?;
+        let own = set.members.iter().chain(&set.previous).find(|peer| peer.key == identity.public());
+        let own = own.ok_or(BadInput::new("network.toml does not list this witness's key under `witnesses`"))?;
+        let store = Arc::new(Store::open(&home.data())?);
+        let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
+        tracing::info!(address = %own.address, "witness started");
+        Ok(Self::serve(node, home.clone(), Witness { identity, network: network.into(), store }))
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.node.peer()
+    }
+
+    fn serve(node: Node, home: Home, witness: Witness) -> Self {
+        let (witness, mut tasks) = (Arc::new(witness), JoinSet::new());
+        let (reader, writer) = (witness.clone(), witness.clone());
+        node.serve_or_refuse(|_| true, move |_, read| reader.clone().read(read));
+        node.serve_or_refuse(|_| true, move |caller, write| writer.clone().write(caller, write));
+        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone()));
+        tasks.spawn(witness.follow_keys(home));
+        Self { node, _tasks: tasks }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.node.close();
+    }
+}
+
+impl Witness {
+    async fn read(self: Arc<Self>, Read { question, seal }: Read) -> Result<Answer, Error> {
+        let read = self.store.with(|registers| {
+            seal.into_iter().for_each(|set| registers.seal(set, &self.network.read()));
+            (registers.standing.clone(), registers.read(question.only))
+        });
+        let (standing, groups) = read.await.map_err(unwritten)?;
+        Ok(Answer::new(&self.identity, &question, standing, groups))
+    }
+
+    async fn write(self: Arc<Self>, caller: PublicKey, write: Write) -> Result<Written, Error> {
+        let group = write.group;
+        let written = self.store.with(|registers| {
+            let standing = registers.standing.clone();
+            let outcome =
+                if standing.serves() { registers.write(caller, write, &self.network.read()) } else { Outcome::Denied };
+            Written { standing, outcome, held: registers.read(Some(group)).pop().map(|(_, held)| held) }
+        });
+        written.await.map_err(unwritten)
+    }
+
+    async fn follow_keys(self: Arc<Self>, home: Home) {
+        loop {
+            tokio::time::sleep(REREAD_EVERY).await;
+            if let Ok(network) = Network::of(&home) {
+                *self.network.write() = network;
+            }
+        }
+    }
+}
+
+fn unwritten(error: io::Error) -> Error {
+    tracing::error!(%error, "cannot write the registers, and so gives no answer");
+    Error::NotReady
+}

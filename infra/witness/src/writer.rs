@@ -1,0 +1,88 @@
+//! A replica's writes to its group's register.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Identity;
+use alibi_records::witness::{GroupName, Held, Reading, Register};
+
+use crate::calls::{Outcome, Pass, Swap, Turn, Write, Written};
+use crate::client::{counted, merged};
+use crate::{Error, Witnesses};
+
+/// A replica's handle on its own group's register.
+#[derive(Clone)]
+pub struct Writer {
+    witnesses: Witnesses,
+    group: GroupName,
+}
+
+/// A value for the register.
+pub struct Proposal {
+    pub value: Register,
+    /// Within a series, which no other writer shares, a value must descend from every one with a lower number.
+    pub series: u64,
+    pub number: u64,
+}
+
+impl Writer {
+    /// `signer` is the key with which the group signs its snapshots or checkpoints.
+    pub fn new(mut witnesses: Witnesses, group: GroupName, signer: &Identity) -> Self {
+        witnesses.pass = Some(Pass::new(signer, group, witnesses.node.peer().key));
+        Self { witnesses, group }
+    }
+
+    pub fn group(&self) -> GroupName {
+        self.group
+    }
+
+    pub async fn read(&self, timeout: Duration) -> Result<Reading, Error> {
+        self.witnesses.read(self.group, timeout).await
+    }
+
+    /// Has a quorum hold all the barred replicas that are `known`, and returns what it holds then.
+    pub async fn bar(&self, known: &Held, timeout: Duration) -> Result<Held, Error> {
+        self.witnesses.write(self.write(known), timeout).await
+    }
+
+    /// Returns once a quorum holds this value, or a later one of its series, in place of ancestors of it.
+    ///
+    /// If a witness holds values of another series, `check` is given them. It returns a value that descends from them
+    /// and from the proposal, if there is one. It may block.
+    pub async fn swap(
+        &self,
+        known: &Held,
+        proposal: Proposal,
+        check: impl Fn(&[Register]) -> Option<Proposal> + Send + Sync + 'static,
+        timeout: Duration,
+    ) -> Result<Held, Error> {
+        let write = Write { swap: Some(proposal.after(Vec::new())), ..self.write(known) };
+        let (node, check) = (self.witnesses.node.clone(), Arc::new(check));
+        let swap = move |peer| {
+            let (node, write, check) = (node.clone(), write.clone(), check.clone());
+            async move {
+                let first = node.call(peer, &write, timeout).await;
+                let Ok(Written { outcome: Outcome::Unchecked, held: Some(Held { now, .. }), .. }) = &first else {
+                    return counted(first);
+                };
+                let values = now.clone();
+                match tokio::task::spawn_blocking(move || Some(check(&values)?.after(values))).await {
+                    Ok(swap @ Some(_)) => counted(node.call(peer, &Write { swap, ..write }, timeout).await),
+                    _ => counted(first),
+                }
+            }
+        };
+        Ok(merged(self.witnesses.gather(timeout, swap).await?.1))
+    }
+
+    fn write(&self, known: &Held) -> Write {
+        let (group, pass) = (self.group, self.witnesses.pass);
+        Write { group, epoch: known.epoch, moved: known.moved.clone(), pass, barred: known.barred.clone(), swap: None }
+    }
+}
+
+impl Proposal {
+    fn after(self, checked: Vec<Register>) -> Swap {
+        Swap { value: self.value, turn: Turn { series: self.series, number: self.number }, checked }
+    }
+}

@@ -1,0 +1,266 @@
+//! Sets of witnesses on loopback, with one that is down or on an old disk.
+
+use std::fs;
+use std::time::Duration;
+
+use alibi_base::{Home, Identity, Peer, codec, files};
+use alibi_records::Network;
+use alibi_records::witness::{EntryId, Epoch, GroupName, Held, Register, WitnessSet};
+use alibi_rpc::Node;
+use alibi_witness::{Error, Proposal, Server, Witnesses, Writer, create};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// For a call that must fail.
+const A_WHILE: Duration = Duration::from_millis(700);
+const SHARD: GroupName = GroupName::Shard(0);
+
+fn key(seed: u8) -> Identity {
+    Identity::from_seed([seed; 32])
+}
+
+fn operator() -> Identity {
+    key(100)
+}
+
+fn log_key() -> Identity {
+    key(101)
+}
+
+struct Rig {
+    network: Network,
+    peers: Vec<Peer>,
+    servers: Vec<Option<Server>>,
+    folder: TempDir,
+}
+
+impl Rig {
+    /// A running set, with spare hosts.
+    async fn new(size: usize) -> Self {
+        // No other test takes a port on this address, and the kernel hands out none so low.
+        let ip = [127, 250, rand::random(), rand::random_range(1..255)];
+        let peer = |host: u8| Peer { key: key(host).public(), address: (ip, 7000 + u16::from(host)).into() };
+        let peers = Vec::from_iter((0..8).map(peer));
+        let network = Network {
+            format: Network::FORMAT,
+            name: "test".into(),
+            operator_keys: vec![key(99).public(), operator().public()],
+            snapshot_keys: vec![key(102).public()],
+            log_keys: vec![key(98).public(), log_key().public()],
+            directory: Vec::new(),
+            witnesses: Some(WitnessSet::first(&operator(), peers[..size].into())),
+        };
+        let mut rig =
+            Self { network, servers: peers.iter().map(|_| None).collect(), peers, folder: TempDir::new().unwrap() };
+        for host in 0..size {
+            rig.add(host).await;
+        }
+        rig
+    }
+
+    fn home(&self, host: usize) -> Home {
+        Home::new(self.folder.path().join(host.to_string()))
+    }
+
+    async fn add(&mut self, host: usize) {
+        let home = self.home(host);
+        fs::create_dir(home.path()).unwrap();
+        key(host as u8).write(&home.identity_path()).unwrap();
+        files::write_toml(&home.network_path(), &self.network).unwrap();
+        create(&home).unwrap();
+        self.start(host).await;
+    }
+
+    /// Waits for the port, which a closed node gives up a moment later.
+    async fn start(&mut self, host: usize) {
+        while self.servers[host].is_none() {
+            match Server::start(&self.home(host)).await {
+                Err(why) if why.to_string().contains("cannot listen") => sleep(Duration::from_millis(20)).await,
+                started => self.servers[host] = Some(started.unwrap()),
+            }
+        }
+    }
+
+    fn image(&self, host: usize) -> Vec<u8> {
+        fs::read(self.home(host).data().join("registers")).unwrap()
+    }
+
+    async fn put_back(&mut self, host: usize, image: &[u8]) {
+        self.servers[host] = None;
+        fs::write(self.home(host).data().join("registers"), image).unwrap();
+        self.start(host).await;
+    }
+
+    fn change_to(&mut self, hosts: &[usize]) {
+        let members = hosts.iter().map(|&host| self.peers[host]).collect();
+        self.network.witnesses = Some(self.network.witnesses.as_ref().unwrap().changed(&operator(), members));
+    }
+
+    fn client(&self) -> Witnesses {
+        Witnesses::new(&Node::caller(&Identity::generate(), self.peers[0].address).unwrap(), &self.network).unwrap()
+    }
+
+    fn writer(&self) -> Writer {
+        Writer::new(self.client(), SHARD, &log_key())
+    }
+
+    async fn await_serving(&self, hosts: &[usize]) {
+        let client = self.client();
+        let serving = async || {
+            let answers = client.each(A_WHILE).await;
+            let serves = |host: &usize| {
+                let answer = answers.iter().find(|(peer, _)| *peer == self.peers[*host]).unwrap().1.as_ref();
+                answer.is_ok_and(|it| it.standing.serves() && Some(&it.standing.set) == self.network.witnesses.as_ref())
+            };
+            hosts.iter().all(serves)
+        };
+        tokio::time::timeout(PATIENCE, async { while !serving().await {} }).await.unwrap();
+    }
+}
+
+/// Swaps in a head that descends from its own beginnings, as the first of a new series.
+async fn swap(writer: &Writer, known: &Held, head: &'static str, timeout: Duration) -> Result<Held, Error> {
+    let (epoch, series) = (known.epoch, rand::random());
+    let proposal = move || {
+        let committed = Some(EntryId { term: 1, index: head.len() as u64 });
+        let value = Register { epoch, voters: Vec::new(), next: Vec::new(), committed, head: head.into() };
+        Proposal { value, series, number: 0 }
+    };
+    let check = move |held: &[Register]| held.iter().all(|it| head.as_bytes().starts_with(&it.head)).then(proposal);
+    writer.swap(known, proposal(), check, timeout).await
+}
+
+async fn held(client: &Witnesses) -> Held {
+    let reading = client.read_all(PATIENCE).await.unwrap();
+    assert!(reading.verify(&[operator().public()]));
+    reading.groups().remove(&SHARD).unwrap_or_default()
+}
+
+fn has(held: &Held, head: &str) -> bool {
+    held.heads().any(|it| it == head.as_bytes())
+}
+
+#[tokio::test]
+async fn no_fork_is_taken_with_one_witness_down_and_another_on_an_old_disk() {
+    let (mut rig, first) = (Rig::new(4).await, Held::default());
+    let (writer, empty) = (rig.writer(), rig.image(0));
+    rig.servers[3] = None;
+    swap(&writer, &first, "ab", PATIENCE).await.unwrap();
+    rig.put_back(0, &empty).await;
+    rig.servers[1] = None;
+    assert!(rig.client().read_all(A_WHILE).await.is_err());
+    rig.start(3).await;
+    assert!(has(&held(&rig.client()).await, "ab"));
+    swap(&writer, &first, "abc", PATIENCE).await.unwrap();
+    rig.put_back(0, &empty).await;
+    rig.start(1).await;
+    for fork in ["ax", "ab", "abd"] {
+        assert!(swap(&writer, &first, fork, A_WHILE).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_move_fences_the_old_epoch_and_whoever_sees_it_completes_it() {
+    let (mut rig, first) = (Rig::new(4).await, Held::default());
+    let (writer, client, voters) = (rig.writer(), rig.client(), rig.peers[6..].to_vec());
+    rig.servers[3] = None;
+    swap(&writer, &first, "ab", PATIENCE).await.unwrap();
+    let images = [0, 1].map(|host| rig.image(host));
+    let moved = client.move_on(&operator(), SHARD, voters.clone(), Epoch::default(), PATIENCE).await.unwrap();
+    assert_eq!((moved.epoch.number(), moved.voters().len(), &moved.before[0].head[..]), (1, 2, &b"ab"[..]));
+    // It is as if the move had reached only one.
+    for (host, image) in images.iter().enumerate() {
+        rig.put_back(host, image).await;
+    }
+    assert_eq!(held(&rig.client()).await, moved);
+    rig.servers[2] = None;
+    rig.start(3).await;
+    assert!(swap(&writer, &first, "abc", A_WHILE).await.is_err());
+    let again = client.move_on(&operator(), SHARD, voters, Epoch::default(), PATIENCE).await.unwrap();
+    assert_eq!((again.epoch.number(), &again.before), (2, &moved.before));
+    swap(&writer, &again, "x", PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn strangers_and_changed_keys_write_nothing() {
+    let (mut rig, first) = (Rig::new(1).await, Held::default());
+    for signer in [key(7), key(98), key(102)] {
+        assert!(swap(&Writer::new(rig.client(), SHARD, &signer), &first, "a", A_WHILE).await.is_err());
+    }
+    assert!(rig.client().move_on(&key(99), SHARD, Vec::new(), Epoch::default(), A_WHILE).await.is_err());
+    let (client, set) = (rig.client(), rig.network.witnesses.clone().unwrap());
+    rig.network.witnesses = Some(set.changed(&key(99), vec![rig.peers[1]]));
+    rig.add(1).await;
+    sleep(A_WHILE).await;
+    let reading = client.read_all(PATIENCE).await.unwrap();
+    assert_eq!((reading.groups().len(), &reading.set), (0, &set));
+}
+
+#[tokio::test]
+async fn a_reading_verifies_only_as_it_was_given() {
+    let reading = Rig::new(4).await.client().read_all(PATIENCE).await.unwrap();
+    let [mut replayed, mut short, mut doubled, mut changed] = [(); 4].map(|()| reading.clone());
+    replayed.question.nonce.0[0] ^= 1;
+    short.answers.truncate(2);
+    doubled.answers[0] = doubled.answers[1].clone();
+    changed.answers[0].groups.push((SHARD, Held::default()));
+    assert!([replayed, short, doubled, changed].iter().all(|it| !it.verify(&[operator().public()])));
+    assert!(reading.verify(&[operator().public()]) && !reading.verify(&[key(7).public()]));
+}
+
+#[tokio::test]
+async fn the_registers_outlive_every_first_witness_and_callers_follow() {
+    let (mut rig, first) = (Rig::new(4).await, Held::default());
+    let (writer, mut members) = (rig.writer(), vec![0, 1, 2, 3]);
+    for (old, head) in ["a", "ab", "abc", "abcd"].into_iter().enumerate() {
+        swap(&writer, &first, head, PATIENCE).await.unwrap();
+        rig.servers[old] = None;
+        members[old] += 4;
+        rig.change_to(&members);
+        rig.add(old + 4).await;
+        rig.await_serving(&members).await;
+        let mut answers = rig.client().each(PATIENCE).await.into_iter();
+        assert!(answers.all(|(_, answer)| has(answer.unwrap().held(SHARD).unwrap(), head)));
+    }
+    assert!(swap(&writer, &first, "abx", A_WHILE).await.is_err());
+}
+
+#[tokio::test]
+async fn a_set_of_one_serves_until_enough_of_its_successors_run() {
+    let (mut rig, first) = (Rig::new(1).await, Held::default());
+    rig.change_to(&[0, 1, 2, 3]);
+    rig.add(1).await;
+    sleep(A_WHILE).await;
+    swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
+    rig.add(2).await;
+    rig.add(3).await;
+    rig.await_serving(&[0, 1, 2, 3]).await;
+    rig.servers[0] = None;
+    assert!(has(&held(&rig.client()).await, "a"));
+}
+
+#[tokio::test]
+async fn a_witness_does_not_start_on_a_damaged_or_empty_disk() {
+    let mut rig = Rig::new(1).await;
+    let (path, mut image) = (rig.home(0).data().join("registers"), rig.image(0));
+    rig.servers[0] = None;
+    assert!(create(&rig.home(0)).is_err());
+    *image.last_mut().unwrap() ^= 1;
+    fs::write(&path, image).unwrap();
+    assert!(Server::start(&rig.home(0)).await.err().unwrap().to_string().contains("damaged"));
+    fs::remove_file(&path).unwrap();
+    assert!(Server::start(&rig.home(0)).await.err().unwrap().to_string().contains("replace it"));
+}
+
+#[tokio::test]
+async fn the_witnesses_are_in_the_file_and_in_no_invitation() {
+    let rig = Rig::new(1).await;
+    let without = Network { witnesses: None, ..rig.network.clone() };
+    assert_eq!(Network::of(&rig.home(0)).unwrap(), rig.network);
+    let Network { format, name, operator_keys, snapshot_keys, log_keys, directory, .. } = &without;
+    let released = codec::encode(&(format, name, operator_keys, snapshot_keys, log_keys, directory));
+    assert_eq!([&rig.network, &without].map(codec::encode), [released.clone(), released.clone()]);
+    assert_eq!(codec::decode::<Network>(&released).unwrap(), without);
+}
