@@ -307,7 +307,7 @@ fn a_country_is_never_taken_for_a_town_of_its_name() {
 
 #[test]
 fn every_spelling_that_an_error_offers_is_accepted() {
-    for typed in ["Hull", "Sao Paulo", "Richmond, CA", "Springfield", "Hull", "Rostov, RU", "London, Narnia"] {
+    for typed in ["London", "Richmond, CA", "Springfield", "Hull", "Rostov, RU", "London, Narnia"] {
         let error = locate(typed).unwrap_err().0;
         let offered: Vec<&str> = error.split('"').skip(3).step_by(2).collect();
         assert!(!offered.is_empty() && offered.iter().all(|spelling| locate(spelling).is_ok()), "{error}");
