@@ -5,7 +5,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::LinkId;
 use alibi_onion::client::Route;
-use alibi_protocol::advice::{Answer, Cause};
+use alibi_protocol::advice::{Answer, Cause, Refusal};
 use alibi_records::snapshot::Entry;
 
 use super::state::Core;
@@ -23,6 +23,8 @@ type Way = (Vec<Entry>, Choice);
 
 /// While she has a circuit no refusal stands, so only this keeps her from asking for plan after plan.
 const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+/// How long a refusal is held back while she asks for contacts that may have another bureau.
+const CONTACTS_AWAITED: Duration = Duration::from_secs(3);
 
 /// It borrows only what it needs of the core, so that the prospects can change meanwhile.
 macro_rules! errand {
@@ -111,6 +113,14 @@ impl Core {
             self.progress.ask_at = self.progress.ask_at.max(turn.now + BETWEEN_PLANS);
         }
         let answer = match answer {
+            Some(Answer::Refused(refusal))
+                if standpoint.holds.is_none()
+                    && standpoint.any_bureau
+                    && self.may_lack_a_bureau(&refusal)
+                    && self.dialer.seek_bureaus(turn.now) =>
+            {
+                return self.progress.enter(Activity::Until(turn.now + CONTACTS_AWAITED));
+            }
             Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
                 let Some(refusal) = self.prospects.refused(errand, refusal) else { return };
                 Some(Answer::Refused(refusal))
@@ -121,6 +131,13 @@ impl Core {
             self.prospects.planned(current, plan);
         }
         self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
+    }
+
+    /// Whether a bureau that would do may be newer than her contacts. The planner names none for one that is unlisted.
+    fn may_lack_a_bureau(&self, refusal: &Refusal) -> bool {
+        let is_new =
+            |name: &String| self.profile.bureaus.allows(name) && self.dialer.bureaus().all(|it| it.name != *name);
+        refusal.bureaus.iter().any(is_new) || refusal.cause == Cause::UnknownEndpoint && !self.dialer.is_current
     }
 
     /// Takes word that the snapshot does not list the instance in hand.

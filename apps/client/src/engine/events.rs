@@ -16,6 +16,7 @@ use crate::Event;
 use crate::chooser::Ending as Left;
 use crate::platform::store::Slot;
 use crate::routing::circuit::Role;
+use crate::routing::progress::Activity;
 use crate::routing::{dial, standby};
 use crate::turn::{Turn, micros};
 
@@ -152,6 +153,10 @@ impl Core {
             turn.keep(Slot::Contacts, &contacts);
             self.dialer.cache(contacts);
             self.list_bureaus();
+            // A wait that was the chooser's begins again, and one that was for these is over.
+            if matches!(self.progress.activity, Activity::Until(_)) {
+                self.progress.enter(Activity::Free);
+            }
         }
     }
 

@@ -35,6 +35,8 @@ const SHUNNED_M: f64 = 4e7;
 const OUTDATED_M: f64 = 1.5 * SHUNNED_M;
 const TRIED_M: f64 = 4e6;
 const CHANCE_M: f64 = 1e6;
+/// An endpoint may not yet know a bureau that its planner names, and no refusal is held back for it more often than this.
+const BETWEEN_SEARCHES: Duration = Duration::from_secs(30);
 /// One attempt in this many goes to any bureau, in case ours has moved.
 const ELSEWHERE_EVERY: usize = 4;
 
@@ -71,6 +73,8 @@ pub struct Dialer {
     pub is_current: bool,
     /// When they may next be asked for.
     pub contacts_due: Option<Stamp>,
+    /// Until when no further refusal is held back for them.
+    sought_until: Stamp,
     /// Whether no circuit answered at the last turn.
     pub is_cut_off: bool,
 }
@@ -94,6 +98,7 @@ impl Dialer {
             stale: false,
             is_current: false,
             contacts_due: None,
+            sought_until: next_at,
             is_cut_off: false,
         }
     }
@@ -102,6 +107,16 @@ impl Dialer {
         self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
         self.cached = Some(contacts);
         (self.stale, self.is_current) = (false, true);
+    }
+
+    /// Asks for new contacts at once, unless she lately has for the same reason. Returns whether they are worth waiting for.
+    pub fn seek_bureaus(&mut self, now: Stamp) -> bool {
+        let seeks = self.sought_until <= now;
+        if seeks {
+            self.contacts_due.take_if(|_| !self.stale);
+            (self.stale, self.sought_until) = (true, now + BETWEEN_SEARCHES);
+        }
+        seeks
     }
 
     /// Whether these name no volunteer that she does not know as one already, at that very address.

@@ -2,11 +2,13 @@
 
 use alibi_base::{Identity, PublicKey};
 use alibi_protocol::Contacts;
+use alibi_protocol::advice::{Answer, Cause, Refusal};
 use alibi_protocol::service::{Request, Step};
-use alibi_records::snapshot::Entry;
+use alibi_records::snapshot::{Entry, Kind};
 
 use super::TIMINGS;
 use super::sim::{ENDPOINT, Sim};
+use crate::Bureaus;
 use crate::turn::Turn;
 
 /// She has a stream at the first of two instances. The other's answers are made up.
@@ -67,5 +69,33 @@ fn a_lease_from_another_instance_counts_on_no_circuit_to_hers() {
         sim.bureau.cut_off_since = is_cut_off.then(alibi_base::Stamp::default);
         let trip = sim.try_one();
         assert_eq!((trip.is_proved(), trip.sent.is_some()), (!is_cut_off, !is_cut_off), "{timing:?}");
+    }
+}
+
+/// A volunteer is new to her as well, so her contacts take a round trip more than the refusal does.
+#[test]
+fn a_refusal_that_names_a_bureau_newer_than_her_contacts_waits_for_them_but_not_for_ever() {
+    for is_listed in [true, false] {
+        let mut sim = Sim::new(1, |profile| profile.bureaus = Bureaus::Any);
+        let [mut bureau, volunteer] = [(ENDPOINT, 77), (0, 78)].map(|(like, seed)| Entry {
+            key: Identity::from_seed([seed; 32]).public(),
+            ..sim.bureau.listed[like].clone()
+        });
+        let Kind::Endpoint { name, surveyed, .. } = &mut bureau.kind else { unreachable!() };
+        (*name, surveyed.centre) = ("madrid".into(), "40.42,-3.7".parse().unwrap());
+        sim.bureau.listed.extend([volunteer].into_iter().chain(is_listed.then(|| bureau.clone())));
+        sim.bureau.instead =
+            Some(Answer::Refused(Refusal { cause: Cause::NoWayAround, bureaus: vec!["madrid".into()] }));
+        let (offer, has_turned) =
+            (sim.offer(), |sim: &Sim| sim.core.progress.goal().is_some_and(|it| it.endpoint == bureau.key));
+        for _ in 0..1_000 {
+            if !has_turned(&sim) {
+                sim.run(super::LINK);
+            }
+        }
+        assert_eq!(
+            (has_turned(&sim), sim.history().get(&offer).is_none_or(|trip| trip.refused.is_none())),
+            (is_listed, is_listed)
+        );
     }
 }
