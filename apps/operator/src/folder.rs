@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_records::Network;
+use alibi_records::witness::WitnessSet;
 use anyhow::Context;
 
 use crate::homes::Program;
@@ -33,13 +34,14 @@ impl Folder {
     }
 
     /// Fills an unfinished folder with new keys. `network` gets them, and a spare of each signing key.
-    pub(crate) fn create(path: &Path, mut network: Network) -> anyhow::Result<Self> {
+    pub(crate) fn create(path: &Path, mut network: Network, witnesses: Vec<Peer>) -> anyhow::Result<Self> {
         for left in ["keys", "hosts"].map(|name| fs::remove_dir_all(path.join(name))) {
             left.or_else(|why| if why.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(why) })?;
         }
         let (home, operator) = (Home::new(path), Identity::generate());
         operator.write(&home.identity_path())?;
         network.operator_keys.push(operator.public());
+        network.witnesses = Some(WitnessSet::first(&operator, witnesses));
         let mut folder = Self { home, network };
         for [snapshot, log] in [folder.new_signing_keys()?, folder.new_signing_keys()?] {
             folder.network.snapshot_keys.push(snapshot);

@@ -28,6 +28,7 @@ pub enum Program {
     Planner,
     Relay,
     Endpoint,
+    Witness,
 }
 
 impl Program {
@@ -38,6 +39,7 @@ impl Program {
             Self::Planner => "planner",
             Self::Relay => "relay",
             Self::Endpoint => "endpoint",
+            Self::Witness => "witness",
         }
     }
 }
@@ -73,7 +75,7 @@ impl Homes<'_> {
     /// Whichever program has one at that address.
     pub fn at(&self, address: SocketAddr) -> Option<Home> {
         use Program::*;
-        let homes = [Directory, Log, Planner, Relay, Endpoint].map(|program| self.home(program, address));
+        let homes = [Directory, Log, Planner, Relay, Endpoint, Witness].map(|program| self.home(program, address));
         homes.into_iter().find(|home| home.path().exists())
     }
 
@@ -170,8 +172,8 @@ impl Locked {
     /// Moves every home to where it belongs, by `network.toml` and the roster as the folder last saw it.
     pub fn settle(&self) -> anyhow::Result<()> {
         let (orders, hosts) = (self.orders()?, self.hosts());
-        let replicas = self.network.directory.iter().map(|replica| replica.key);
-        let enrolled: BTreeSet<_> = orders.directory.members.iter().map(|member| member.key).chain(replicas).collect();
+        let named = [&self.network.directory_peers(), self.witnesses()].concat().into_iter().map(|peer| peer.key);
+        let enrolled: BTreeSet<_> = orders.directory.members.iter().map(|member| member.key).chain(named).collect();
         let drafts = folders_in(&self.home().path().join("pending"))?;
         for homes in [self.hosts()].into_iter().chain(drafts.into_iter().map(|root| Homes { folder: self, root })) {
             for (key, home) in homes.with_keys()? {

@@ -9,6 +9,8 @@ use alibi_endpoint::Service;
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::witnesses::Hosts;
+
 /// A whole new network, or nodes to add to one.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +24,9 @@ pub struct Layout {
     pub log_shards: Vec<Vec<SocketAddr>>,
     #[serde(default, deserialize_with = "addresses")]
     pub planners: Vec<SocketAddr>,
+    /// With none, `alibi init` chooses hosts for them.
+    #[serde(default, deserialize_with = "addresses", skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<SocketAddr>,
     #[serde(default, rename = "landmark")]
     pub landmarks: Vec<Site>,
     #[serde(default, rename = "endpoint")]
@@ -127,7 +132,19 @@ impl Layout {
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         let sites = self.landmarks.iter().chain(&self.endpoints).map(|site| site.address);
         let replicas = self.directory.iter().flat_map(|address| [*address, registry_of(*address)]);
-        replicas.chain(self.log_shards.iter().flatten().chain(&self.planners).copied()).chain(sites)
+        let others = self.log_shards.iter().flatten().chain(&self.planners).chain(&self.witnesses);
+        replicas.chain(others.copied()).chain(sites)
+    }
+
+    /// Those that it names, or else ones on the hosts of its landmarks or replicas.
+    pub(crate) fn witnesses(&self) -> Vec<SocketAddr> {
+        if !self.witnesses.is_empty() {
+            return self.witnesses.clone();
+        }
+        let places = |sites: &[Site]| sites.iter().map(|site| (site.address.ip(), site.place)).collect();
+        let replicas = self.directory.iter().chain(self.log_shards.iter().flatten()).map(SocketAddr::ip).collect();
+        let hosts = Hosts { landmarks: places(&self.landmarks), endpoints: places(&self.endpoints), replicas };
+        hosts.place(|address| self.addresses().all(|used| used != address))
     }
 
     pub(crate) fn instances(&self) -> Vec<crate::instances::Instance<'_>> {

@@ -20,6 +20,7 @@ mod session;
 mod status;
 mod strays;
 mod unfinished;
+mod witnesses;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};

@@ -49,13 +49,17 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     let [operator_keys, snapshot_keys, log_keys] = Default::default();
     let network = Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory };
     let unfinished = Unfinished::begin(path)?;
-    let folder = Folder::create(path, network)?;
+    let witnesses = new_keys(&layout.witnesses());
+    let folder = Folder::create(path, network, witnesses.iter().map(|(_, peer)| *peer).collect())?;
     let Made { members, mut homes } = make(&folder.hosts(), layout, 0)?;
     let config = alibi_directory::Config { founders: members };
     for (identity, peer) in &replicas {
         let home = folder.hosts().add(Program::Directory, peer.address, identity, &config)?;
         alibi_directory::create(&home)?;
         homes.push(home);
+    }
+    for (identity, peer) in &witnesses {
+        homes.push(folder.hosts().add_witness(peer.address, identity)?);
     }
     unfinished.finish()?;
     Ok(homes)
@@ -69,7 +73,7 @@ pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer, full: bool, st
     Member { key, name: address.to_string(), role: Role::Log { shard, address, full, started } }
 }
 
-fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
+pub(crate) fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
     let new = |&address| {
         let identity = Identity::generate();
         let key = identity.public();
@@ -172,8 +176,9 @@ impl Session {
         instead_of: Option<u16>,
         tell: impl FnOnce(&[Home]),
     ) -> anyhow::Result<()> {
-        if layout.name.is_some() || !layout.directory.is_empty() {
-            return Err(BadInput::new("list only the new nodes; `add-replica` adds to the directory").into());
+        if layout.name.is_some() || !layout.directory.is_empty() || !layout.witnesses.is_empty() {
+            let advice = "list only the new nodes; `add-replica` adds to the directory, and `add-witnesses` to those";
+            return Err(BadInput::new(advice).into());
         }
         let one_shard = instead_of.is_none() || layout.log_shards.len() == 1;
         ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));

@@ -1,4 +1,4 @@
-//! `alibi directory`, `alibi endpoint` and `alibi service`.
+//! `alibi directory`, `alibi witness`, `alibi endpoint` and `alibi service`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,6 +15,12 @@ pub enum Command {
         /// Only format this replica as a founder of a new directory, and exit
         #[arg(long)]
         create: bool,
+    },
+    /// Run a witness, which remembers how far the directory and each shard of the log have come
+    Witness {
+        /// The folder with this witness's key and data
+        #[arg(long)]
+        home: PathBuf,
     },
     /// Run an endpoint, which forwards requests to its listed services
     Endpoint {
@@ -33,6 +39,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Directory { home, create: true } => alibi_directory::create(&own_home(home)?)?,
         Command::Directory { home, create: false } => alibi_directory::run(&own_home(home)?)?,
+        Command::Witness { home } => alibi_witness::run(&own_home(home)?)?,
         Command::Endpoint { home } => {
             alibi_net::memory::return_freed(ENDPOINT_REUSED_BYTES);
             alibi_endpoint::run(&own_home(home)?)?

@@ -126,6 +126,31 @@ pub enum Action {
     },
     /// Take a replica out of its group
     RemoveReplica(OldReplica),
+    /// Put a new witness in the place of one, as when its disk is lost
+    ReplaceWitness {
+        /// The address of the witness to take out
+        #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
+        old: SocketAddr,
+        /// The new witness's address, which may be the old one
+        #[arg(long, value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
+        new: SocketAddr,
+        #[command(flatten)]
+        wait: WitnessWait,
+    },
+    /// Add witnesses, or give the network of a release before 0.7 its first ones
+    AddWitnesses {
+        /// Their addresses. Left out, the first ones go where `init` would put them
+        #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
+        new: Vec<SocketAddr>,
+        #[command(flatten)]
+        wait: WitnessWait,
+    },
+    /// Replace all the witnesses when no quorum is left; audits of the days until now then fail for good
+    FoundWitnesses {
+        /// The new witnesses' addresses [default: the old ones']
+        #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
+        new: Vec<SocketAddr>,
+    },
     /// Copy the directory and the log into a folder; a later backup there fetches only what is new
     Backup {
         /// The folder to copy into
@@ -178,6 +203,13 @@ pub struct NewReplica {
     #[arg(long, value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
     new: SocketAddr,
     /// How long to wait for it to be started and filled
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    wait_s: u32,
+}
+
+#[derive(clap::Args)]
+pub struct WitnessWait {
+    /// How long to wait for new witnesses to be started
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     wait_s: u32,
 }
@@ -258,6 +290,18 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             let group = session(folder)?.remove_replica(old.old, old.force).await?;
             println!("{group} now has {} replicas.", group.members.len());
         }
+        Action::ReplaceWitness { old, new, wait } => change_witnesses(session(folder)?, Some(old), &[new], wait).await?,
+        Action::AddWitnesses { new, .. } if folder.network.witnesses.is_none() => {
+            to_start(&session(folder)?.add_first_witnesses(&new).await?);
+            println!("Copy network.toml to every replica of the directory and the log before you start it.");
+        }
+        Action::AddWitnesses { new, wait } => change_witnesses(session(folder)?, None, &new, wait).await?,
+        Action::FoundWitnesses { new } => {
+            let homes = session(folder)?.found_witnesses(&new).await?;
+            println!("Stop the old witnesses for good. Audits of the days until now will fail.");
+            to_start(&homes);
+            println!("Then copy network.toml to every replica of the directory and the log.");
+        }
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
@@ -291,6 +335,19 @@ async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> a
     println!("Waiting for it. If this is cut short, `alibi admin add-replica {beside} --new {}` goes on.", new.new);
     let tell = || println!("{} has caught up, and votes.", new.new);
     session.admit_replica(new.new, Duration::from_secs(new.wait_s.into()), tell).await
+}
+
+async fn change_witnesses(
+    session: Session,
+    old: Option<SocketAddr>,
+    new: &[SocketAddr],
+    WitnessWait { wait_s }: WitnessWait,
+) -> anyhow::Result<()> {
+    to_start(&session.change_witnesses(old, new).await?);
+    println!("Waiting for them to join. If this is cut short, they still do.");
+    session.await_witnesses(new, Duration::from_secs(wait_s.into())).await?;
+    println!("The witnesses have changed. Hand out network.toml: an old one works while a witness that it names runs.");
+    Ok(())
 }
 
 fn shard_number(name: &str) -> Result<u16, &'static str> {

@@ -14,7 +14,7 @@ use alibi_base::{BadInput, Home, files};
 use anyhow::Context;
 
 /// The operator's homes are named for one of these and a port. Any other is a volunteer's.
-const PROGRAMS: [&str; 5] = ["directory", "log", "planner", "relay", "endpoint"];
+const PROGRAMS: [&str; 6] = ["directory", "log", "planner", "relay", "endpoint", "witness"];
 /// A unit hides these from its node.
 const HIDDEN: [&str; 3] = ["/home", "/root", "/run/user"];
 /// It hides these too, unless the node's own folder is there.

@@ -94,6 +94,9 @@ fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
 }
 
 fn nodes_start(network: &mut Network) {
+    if !read(network, "alibi-network/network.toml").contains("[witnesses]") {
+        network.run(&["admin", "add-witnesses"]).ok();
+    }
     for home in fs::read_dir(network.home_of("")).unwrap() {
         network.start_node(home.unwrap().file_name().to_str().unwrap());
     }

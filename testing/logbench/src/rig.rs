@@ -1,4 +1,4 @@
-//! A directory, and log shards of three replicas.
+//! Witnesses, a directory, and log shards of three replicas.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -13,6 +13,7 @@ use alibi_proof::{Disc, Point};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{CircuitKey, Entry};
+use alibi_records::witness::WitnessSet;
 use alibi_records::{DirectoryReplica, Network};
 use alibi_replica::Phase;
 use alibi_rpc::Node;
@@ -23,8 +24,10 @@ use tokio::net::UdpSocket;
 use crate::Process;
 
 pub const REPLICAS: usize = 3;
+pub const WITNESSES: usize = 4;
 /// Below the ports that the kernel hands out. Each rig has a loopback address of its own.
 const FIRST_PORT: u16 = 2100;
+const FIRST_WITNESS_PORT: u16 = 2000;
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -36,6 +39,8 @@ pub struct Rig {
     pub logs: BTreeMap<(u16, usize), Process>,
     /// The same for the directory's replicas.
     pub directories: BTreeMap<usize, Process>,
+    /// And for the witnesses.
+    pub witnesses: BTreeMap<usize, Process>,
     program: PathBuf,
     log_key: Identity,
     /// It calls with the operator's key.
@@ -104,6 +109,9 @@ impl Rig {
             address: (ip, FIRST_PORT - below).into(),
             registry: (ip, FIRST_PORT - below - 1).into(),
         };
+        let witnesses = [(); WITNESSES].map(|()| Identity::generate());
+        let peer = |(witness, port): (&Identity, u16)| Peer { key: witness.public(), address: (ip, port).into() };
+        let set = WitnessSet::first(&operator, witnesses.iter().zip(FIRST_WITNESS_PORT..).map(peer).collect());
         let network = Network {
             format: Network::FORMAT,
             name: "rig".into(),
@@ -115,8 +123,12 @@ impl Rig {
         let folder = TempDir::new_in(within)?;
         let node = Node::caller(&operator, network.directory[0].address)?;
         let (directory, logs, program) = (Follower::start(&node, &network), BTreeMap::new(), program.into());
-        let directories = BTreeMap::new();
-        let mut rig = Self { network, operator, directory, logs, directories, program, log_key, node, folder, each };
+        let (directories, running) = Default::default();
+        let mut rig = Self { network, operator, directory, logs, directories, witnesses: running, program, log_key, node, folder, each };
+        for (number, witness) in witnesses.iter().enumerate() {
+            alibi_witness::create(&write_home(rig.witness_home(number).path(), &rig.network, witness, None)?)?;
+            rig.start_witness(number)?;
+        }
         for (number, replica) in replicas.iter().enumerate() {
             let home = write_home(rig.directory_home(number).path(), &rig.network, replica, Some(&snapshot_key))?;
             alibi_directory::create(&home)?;
@@ -214,6 +226,15 @@ impl Rig {
 
     pub fn start_directory(&mut self, number: usize) -> anyhow::Result<()> {
         self.directories.insert(number, self.start_node("directory", &self.directory_home(number))?);
+        Ok(())
+    }
+
+    pub fn witness_home(&self, number: usize) -> Home {
+        Home::new(self.path().join(format!("witness-{number}")))
+    }
+
+    pub fn start_witness(&mut self, number: usize) -> anyhow::Result<()> {
+        self.witnesses.insert(number, self.start_node("witness", &self.witness_home(number))?);
         Ok(())
     }
 

@@ -174,6 +174,10 @@ impl GroupState {
         self.replicas.iter().filter(|replica| replica.figures.is_some()).map(|replica| replica.address)
     }
 
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.replicas.iter().map(|replica| replica.address)
+    }
+
     pub fn name_of(&self, replica: SocketAddr) -> String {
         format!("{} {} {replica}", self.name, if self.leader == Some(replica) { "leader" } else { "replica" })
     }

@@ -5,6 +5,7 @@ mod groups;
 mod landmarks;
 mod listing;
 mod problem;
+mod witnesses;
 
 use std::fmt;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use groups::GroupState;
 use listing::Listing;
 use problem::{Cause, Problem};
 use serde::Serialize;
+use witnesses::WitnessStates;
 
 use crate::Session;
 use crate::replicas::log_groups;
@@ -28,6 +30,9 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Status {
     pub healthy: bool,
     problems: Vec<Problem>,
+    /// What could be better, and is no problem.
+    notes: Vec<String>,
+    witnesses: WitnessStates,
     groups: Vec<GroupState>,
     bureaus: Vec<Instance>,
     /// `None` if the directory cannot be read.
@@ -37,8 +42,10 @@ pub struct Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.groups.iter().try_for_each(|group| write!(f, "{group}"))?;
+        write!(f, "{}", self.witnesses)?;
         self.bureaus.iter().try_for_each(|instance| writeln!(f, "{instance}"))?;
         self.listing.iter().try_for_each(|listing| write!(f, "{listing}"))?;
+        self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}."))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "PROBLEM: {problem}"))?;
         if self.healthy { writeln!(f, "All is well.") } else { Ok(()) }
     }
@@ -48,7 +55,8 @@ impl Session {
     pub async fn status(&self) -> Status {
         let mut folder_fault = None;
         let beyond = self.beyond_directory(&mut folder_fault);
-        let (directory, rest) = tokio::join!(self.group_state(self.directory_group()), beyond);
+        let (directory, witnesses, rest) =
+ tokio::join!(self.group_state(self.directory_group()), self.witness_states(), beyond);
         let mut status = rest.unwrap_or_else(|why| {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
@@ -58,6 +66,9 @@ impl Session {
             Status { problems: vec![problem], ..Status::default() }
         });
         status.groups.insert(0, directory);
+        status.notes = witnesses.notes(status.groups.iter().flat_map(GroupState::addresses));
+        status.problems.extend(witnesses.problems());
+        status.witnesses = witnesses;
         let Status { problems, groups, bureaus, listing, .. } = &mut status;
         problems.extend(folder_fault.map(|why| Cause::FolderUnusable.of("the operator's folder", format!("{why:#}"))));
         problems.extend(groups.iter().flat_map(GroupState::problems));

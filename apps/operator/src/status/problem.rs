@@ -18,6 +18,8 @@ pub enum Cause {
     FolderUnusable,
     DirectoryUnread,
     DirectoryGoneBack,
+    WitnessDown,
+    NoWitnessQuorum,
     GroupDown,
     NoQuorum,
     ReplicaDown,

@@ -10,6 +10,9 @@ use rayon::prelude::*;
 
 use super::addresses::{Block, MOST_SERVERS, NODE_PORT};
 
+/// The fewest that can spare one.
+const WITNESSES: usize = 4;
+
 /// What a member is. The numbers index the world's lists, or count within a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Part {
@@ -22,6 +25,7 @@ pub enum Part {
         replica: usize,
     },
     Planner(usize),
+    Witness(usize),
     /// One host's `lab run`, which acts as the operator and as an editor.
     Runner,
 }
@@ -44,7 +48,7 @@ pub struct Spread {
 }
 
 pub struct Cast {
-    /// By node id: relays, clients, endpoints' instances, directory replicas, log replicas, planners and runners.
+    /// By node id: relays, clients, endpoints' instances, directory replicas, log replicas, planners, runners and witnesses.
     pub members: Vec<Member>,
     secret: Hash,
     instances: usize,
@@ -53,6 +57,7 @@ pub struct Cast {
     pub directory: Range<NodeId>,
     pub logs: Range<NodeId>,
     planners: Range<NodeId>,
+    pub witnesses: Range<NodeId>,
 }
 
 impl Cast {
@@ -98,8 +103,10 @@ impl Cast {
         let planners =
             add(run.planners, &|n| (Part::Planner(n), format!("planner-{n}"), world.data_centre(n), from_last(n)));
         add(spread.hosts, &|n| (Part::Runner, format!("runner-{n}"), world.data_centre(0), n));
+        let witnesses =
+            add(WITNESSES, &|n| (Part::Witness(n), format!("witness-{n}"), world.data_centre(n), from_last(n)));
 
-        let mut cast = Self { members, secret, instances, replicas, clients, directory, logs, planners };
+        let mut cast = Self { members, secret, instances, replicas, clients, directory, logs, planners, witnesses };
         cast.address(world, block)?;
         let keys: Vec<_> =
             (0..cast.members.len() as NodeId).into_par_iter().map(|id| cast.identity(id).public()).collect();
@@ -202,7 +209,7 @@ impl Part {
             Self::Directory(replica) => Node::Directory(Which::Number(replica)),
             Self::Log { replica, .. } => Node::Log(Which::Number(replica)),
             Self::Planner(number) => Node::Planner(Which::Number(number)),
-            Self::Runner => return None,
+            Self::Runner | Self::Witness(_) => return None,
         })
     }
 
@@ -215,6 +222,7 @@ impl Part {
             Self::Directory(_) => "directory",
             Self::Log { .. } => "log",
             Self::Planner(_) => "planner",
+            Self::Witness(_) => "witness",
             Self::Runner => "lab",
         }
     }

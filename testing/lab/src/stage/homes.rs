@@ -9,6 +9,7 @@ use alibi_endpoint::{Protocol, Service};
 use alibi_proof::Disc;
 use alibi_records::registration::Endorsement;
 use alibi_records::roster::{self, Role};
+use alibi_records::witness::WitnessSet;
 use alibi_records::{DirectoryReplica, Network};
 use alibi_world::Place;
 
@@ -32,6 +33,7 @@ pub fn network(cast: &Cast) -> Network {
         DirectoryReplica { key: member.key, address: member.at(NODE_PORT), registry: member.at(REGISTRY_PORT) }
     };
     let keys = |name| vec![cast.shared_key(name).public()];
+    let witnesses = cast.witnesses.clone().map(|id| cast.member(id).peer()).collect();
     Network {
         format: Network::FORMAT,
         name: "lab".into(),
@@ -76,7 +78,7 @@ impl Stage {
                 toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
             }
             Part::Planner(_) => toml::to_string(&alibi_planner::Config::default())?,
-            Part::Directory(_) | Part::Log { .. } | Part::Client(_) | Part::Runner => String::new(),
+            Part::Directory(_) | Part::Log { .. } | Part::Client(_) | Part::Witness(_) | Part::Runner => String::new(),
         };
         Ok(fs::write(self.home(id).config_path(), settings)?)
     }
@@ -118,7 +120,7 @@ impl Scenery {
             Part::Log { shard, .. } => Role::Log { shard: shard as u16, address, full: false, started: true },
             Part::Planner(_) => Role::Planner { address },
             Part::Runner => Role::Editor { stories: None },
-            Part::Directory(_) => return None,
+            Part::Directory(_) | Part::Witness(_) => return None,
         };
         let name =
             if let Part::Endpoint(index) = member.part { &self.world.endpoints[index].name } else { &member.name };

@@ -1,4 +1,4 @@
-//! Bringing a network up from nothing, as an operator would: the directory, the roster, the log, then the rest.
+//! Bringing a network up from nothing, as an operator would: the witnesses, the directory, the roster, the log, then the rest.
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,10 @@ impl Stage {
             bail!(BadInput(format!("{} is not empty; give --resume to start again on it", self.data.display())));
         }
         self.write_homes()?;
+        for id in self.own(|part| matches!(part, Part::Witness(_))) {
+            alibi_witness::create(&self.home(id))?;
+            self.launch(id)?;
+        }
         self.create(|part| matches!(part, Part::Directory(_)))?;
         self.enrol(|_, part| !matches!(part, Part::Client(_)))?;
         self.create(|part| matches!(part, Part::Log { .. }))?;

@@ -1,0 +1,80 @@
+//! The witnesses, and whether they stand apart from the replicas.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use serde::Serialize;
+
+use super::{Cause, Problem, TIMEOUT};
+use crate::Session;
+
+#[derive(Default, Serialize)]
+pub struct WitnessStates {
+    quorum: usize,
+    members: Vec<WitnessState>,
+}
+
+#[derive(Serialize)]
+struct WitnessState {
+    address: SocketAddr,
+    /// Why it gave no answer.
+    down: Option<String>,
+}
+
+impl Session {
+    pub(super) async fn witness_states(&self) -> WitnessStates {
+        let Ok(witnesses) = self.witnesses() else { return WitnessStates::default() };
+        let state = |(peer, answer): (alibi_base::Peer, Result<_, alibi_witness::Error>)| WitnessState {
+            address: peer.address,
+            down: answer.err().map(|why| why.to_string()),
+        };
+        let members = witnesses.each(TIMEOUT).await.into_iter().map(state).collect();
+        WitnessStates { quorum: witnesses.set().quorum(), members }
+    }
+}
+
+impl WitnessStates {
+    pub fn problems(&self) -> Vec<Problem> {
+        if self.members.is_empty() {
+            let advice = "network.toml names none: finish the upgrade with `alibi admin add-witnesses`";
+            return vec![Cause::NoWitnessQuorum.of("the witnesses", advice)];
+        }
+        let down = |WitnessState { address, down }: &WitnessState| {
+            let message = format!("down ({}); if its disk is lost, replace it", down.as_ref()?);
+            Some(Cause::WitnessDown.of(format!("witness {address}"), message))
+        };
+        let mut problems = Vec::from_iter(self.members.iter().filter_map(down));
+        if self.members.len() - problems.len() < self.quorum {
+            let message = "too few answer, so no session opens, no lease is given and no audit runs; if their disks are \
+                           lost, run `alibi admin found-witnesses`";
+            problems.insert(0, Cause::NoWitnessQuorum.of("the witnesses", message));
+        }
+        problems
+    }
+
+    /// What makes them weaker than they could be.
+    pub fn notes(&self, replicas: impl Iterator<Item = SocketAddr>) -> Vec<String> {
+        let hosts = BTreeSet::<IpAddr>::from_iter(replicas.map(|address| address.ip()));
+        let (mut notes, mut seen) = (Vec::new(), BTreeSet::new());
+        if self.quorum > 0 && self.quorum == self.members.len() {
+            notes.push("the network stops if any witness does: for more than a trial, run four".to_owned());
+        }
+        for WitnessState { address, .. } in &self.members {
+            if hosts.contains(&address.ip()) {
+                notes.push(format!("witness {address} shares its host with a replica, so their disks can go back together"));
+            } else if !seen.insert(address.ip()) {
+                notes.push(format!("witness {address} shares its host with another, so they can fail together"));
+            }
+        }
+        notes
+    }
+}
+
+impl fmt::Display for WitnessStates {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "witnesses (a quorum is {} of {})", self.quorum, self.members.len())?;
+        let state = |it: &WitnessState| it.down.as_ref().map_or("answering".to_owned(), |why| format!("down ({why})"));
+        self.members.iter().try_for_each(|it| writeln!(f, "  {:<22} {}", it.address, state(it)))
+    }
+}

@@ -1,0 +1,171 @@
+//! Giving a network its witnesses, and changing them.
+
+mod placing;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Home, Identity, Peer};
+use alibi_records::witness::{Reading, WitnessSet};
+use alibi_witness::Witnesses;
+use anyhow::{Context, bail, ensure};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::placing::Hosts;
+use crate::homes::{Homes, Program};
+use crate::layout::{check_address, check_family};
+use crate::lock::Locked;
+use crate::nodes::new_keys;
+use crate::{Folder, Session};
+
+const READ_TIME: Duration = Duration::from_secs(5);
+const ASK_TIME: Duration = Duration::from_secs(3);
+const JOIN_POLL: Duration = Duration::from_millis(200);
+const DRAFT: &str = "witnesses";
+const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi status` names, or if their disks are lost, \
+                         run `alibi admin found-witnesses`";
+
+impl Homes<'_> {
+    pub fn add_witness(&self, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
+        let home = self.add(Program::Witness, address, identity, &alibi_witness::Config::default())?;
+        alibi_witness::create(&home)?;
+        Ok(home)
+    }
+}
+
+impl Folder {
+    pub(crate) fn witnesses(&self) -> &[Peer] {
+        self.network.witnesses.as_ref().map_or(&[], |set| &set.members)
+    }
+
+    /// Where `alibi init` would put witnesses, going by the homes.
+    fn place_witnesses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let replicas = self.groups()?.into_iter().flat_map(|group| group.members);
+        let mut hosts = Hosts { replicas: replicas.map(|peer| peer.address.ip()).collect(), ..Hosts::default() };
+        for home in self.hosts().all()? {
+            if let Ok(alibi_endpoint::Config { listen, position, .. }) = home.config() {
+                hosts.endpoints.push((listen.ip(), position));
+            } else if let Ok(alibi_relay::Config { listen, position, .. }) = home.config() {
+                hosts.landmarks.push((listen.ip(), position));
+            }
+        }
+        hosts.landmarks.sort_by_key(|(host, _)| *host);
+        Ok(hosts.place(|address| self.check_free(address).is_ok()))
+    }
+}
+
+impl Locked {
+    /// Writes the homes of `new` witnesses, and names them in `network.toml` with those that are `kept`.
+    fn name_witnesses(
+        &mut self,
+        kept: &[Peer],
+        new: &[SocketAddr],
+        sign: impl FnOnce(&Identity, Vec<Peer>) -> WitnessSet,
+    ) -> anyhow::Result<()> {
+        let leaving = Vec::from_iter(self.witnesses().iter().copied().filter(|old| !kept.contains(old)));
+        for (place, &address) in new.iter().enumerate() {
+            ensure!(!new[..place].contains(&address), BadInput(format!("{address} is named twice")));
+            check_address(address)?;
+            self.network.directory.iter().try_for_each(|replica| check_family(address, replica.address))?;
+            if leaving.iter().all(|old| old.address != address) {
+                self.check_free(address)?;
+            }
+        }
+        let (new, draft) = (new_keys(new), self.pending(DRAFT));
+        draft.discard()?;
+        new.iter().try_for_each(|(identity, peer)| draft.add_witness(peer.address, identity).map(drop))?;
+        self.record(|orders| orders.gone.extend(leaving.iter().map(|old| old.key)))?;
+        let members = kept.iter().copied().chain(new.iter().map(|(_, peer)| *peer)).collect();
+        let set = sign(&self.home().identity()?, members);
+        self.publish(|network| network.witnesses = Some(set))?;
+        self.settle()?;
+        self.pending(DRAFT).discard()
+    }
+
+    fn witness_homes(&self, addresses: &[SocketAddr]) -> Vec<Home> {
+        addresses.iter().map(|address| self.hosts().home(Program::Witness, *address)).collect()
+    }
+}
+
+impl Session {
+    pub(crate) fn witnesses(&self) -> Result<Witnesses, BadInput> {
+        Witnesses::new(&self.node, &self.folder.network)
+    }
+
+    /// Every group's register, as of now.
+    pub(crate) async fn registers(&self) -> anyhow::Result<Reading> {
+        self.witnesses()?.read_all(READ_TIME).await.context(NO_QUORUM)
+    }
+
+    /// Gives the network of an earlier release its first witnesses, and returns their homes. No node need run.
+    pub async fn add_first_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+        let mut folder = self.folder.lock()?;
+        ensure!(folder.network.witnesses.is_none(), "another command has just added witnesses");
+        let addresses = if addresses.is_empty() { folder.place_witnesses()? } else { addresses.to_vec() };
+        folder.name_witnesses(&[], &addresses, WitnessSet::first)?;
+        Ok(folder.witness_homes(&addresses))
+    }
+
+    /// Names `new` witnesses, perhaps in the place of an `old` one, and returns their homes. They then join by themselves.
+    pub async fn change_witnesses(&self, old: Option<SocketAddr>, new: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+        let mut folder = self.folder.lock()?;
+        let in_force = self.registers().await?.set;
+        let named = folder.network.witnesses.clone().context("network.toml names no witnesses")?;
+        let is_named = |address: &SocketAddr| named.members.iter().any(|peer| peer.address == *address);
+        if in_force.generation > named.generation {
+            bail!(BadInput::new("another copy of this folder has changed the witnesses: copy its `network.toml` here"));
+        }
+        // An earlier try has named them.
+        let is_replaced = |old| if new.contains(&old) { in_force != named } else { !is_named(&old) };
+        if !new.is_empty() && new.iter().all(is_named) && old.is_none_or(is_replaced) {
+            return Ok(folder.witness_homes(new));
+        }
+        let kept = Vec::from_iter(in_force.members.iter().copied().filter(|peer| Some(peer.address) != old));
+        if let Some(old) = old.filter(|_| kept.len() == in_force.members.len()) {
+            bail!(BadInput(format!("no witness has the address {old}; `alibi status` lists them")));
+        }
+        ensure!(!new.is_empty(), BadInput::new("the network has its witnesses; to add more, give their addresses"));
+        self.present_keys().await?;
+        folder.name_witnesses(&kept, new, |operator, members| in_force.changed(operator, members))?;
+        Ok(folder.witness_homes(new))
+    }
+
+    /// Waits until the witnesses that `network.toml` names are those in force, and those at these addresses answer.
+    pub async fn await_witnesses(&self, addresses: &[SocketAddr], patience: Duration) -> anyhow::Result<()> {
+        let (network, deadline) = (Folder::open(self.folder.home().path())?.network, Instant::now() + patience);
+        let witnesses = Witnesses::new(&self.node, &network)?;
+        loop {
+            let answers = witnesses.each(ASK_TIME).await;
+            let has_joined = |address| answers.iter().any(|(peer, answer)| peer.address == address && answer.is_ok());
+            let Some(late) = addresses.iter().find(|address| !has_joined(**address)) else { return Ok(()) };
+            ensure!(Instant::now() < deadline, "the witness at {late} has not joined yet: is it running?");
+            sleep(JOIN_POLL).await;
+        }
+    }
+
+    /// Replaces all the witnesses by ones that remember nothing, and returns their homes.
+    pub async fn found_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+        let mut folder = self.folder.lock()?;
+        let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
+        let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
+        let (reading, now, keys) =
+            tokio::join!(witnesses.read_all(READ_TIME), self.latest_clock(&replicas), self.check_keys_by(None, &replicas));
+        let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
+        ensure!(reading.is_err(), BadInput::new(advice));
+        let (old, now) = (witnesses.set(), keys.and(now)?);
+        let same = || old.members.iter().map(|peer| peer.address).collect();
+        let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };
+        let found = |operator: &Identity, members| WitnessSet::found(operator, members, now.as_secs(), Some(&old));
+        folder.name_witnesses(&[], &addresses, found)?;
+        Ok(folder.witness_homes(&addresses))
+    }
+
+    /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass.
+    async fn latest_clock(&self, replicas: &[Peer]) -> anyhow::Result<Duration> {
+        let answers = join_all(replicas.iter().map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
+        let mut clocks = Vec::from_iter(answers.into_iter().flatten().map(|status| status.clock));
+        clocks.sort();
+        Ok(clocks.get(clocks.len() / 2).copied().unwrap_or_default().max(alibi_net::clock::wall()))
+    }
+}
