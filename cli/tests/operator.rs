@@ -254,7 +254,10 @@ fn the_manuals_layout_founds_a_network_and_a_bad_one_is_refused() {
     init(&layout.replace("planners", "planers")).fails(2, "unknown field `planers`");
     init(&layout.replace(":7200", ":7001")).fails(2, "used twice");
     init(&layout.replace(PLACE, BUREAU)).fails(2, "LAT,LON");
-    assert!(init(layout).ok().contains("endpoint-7400"));
+    init(&layout.replace("planners =", "witnesses = [\"192.0.2.1:7100\"]\nplanners =")).fails(2, "used twice");
+    let told = init(layout).ok();
+    assert!(told.contains("endpoint-7400") && told.contains("198.51.100.1/witness-7910"), "{told}");
+    assert_eq!(told.matches("/witness-").count(), 4);
     init(layout).fails(2, "already exists");
 }
 

@@ -60,7 +60,7 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
         homes.push(home);
     }
     for (identity, peer) in &witnesses {
-        homes.push(folder.hosts().add_witness(peer.address, identity)?);
+        homes.push(folder.hosts().add_witness(peer.address, identity, &folder.network)?);
     }
     unfinished.finish()?;
     Ok(homes)

@@ -290,7 +290,9 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             let group = session(folder)?.remove_replica(old.old, old.force).await?;
             println!("{group} now has {} replicas.", group.members.len());
         }
-        Action::ReplaceWitness { old, new, wait } => change_witnesses(session(folder)?, Some(old), &[new], wait).await?,
+        Action::ReplaceWitness { old, new, wait } => {
+            change_witnesses(session(folder)?, Some(old), &[new], wait).await?
+        }
         Action::AddWitnesses { new, .. } if folder.network.witnesses.is_none() => {
             to_start(&session(folder)?.add_first_witnesses(&new).await?);
             println!("Copy network.toml to every replica of the directory and the log before you start it.");

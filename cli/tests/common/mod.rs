@@ -17,6 +17,8 @@ pub const FAR: &str = "WS";
 pub const BUREAU: &str = "paris";
 pub const DIRECTORY_PORTS: [u16; 3] = [7000, 7002, 7004];
 pub const LOG_PORTS: [u16; 3] = [7100, 7101, 7102];
+/// The one that `alibi init` provides.
+pub const WITNESS: &str = "witness-7910";
 pub const THIS_BUILD: &str = env!("CARGO_BIN_EXE_alibi");
 pub const VOLUNTEERS: u16 = 6;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -146,6 +148,16 @@ impl Network {
         (0..VOLUNTEERS).for_each(|number| network.start_volunteer(number));
         network.await_status(&format!("{VOLUNTEERS} volunteer relays"));
         network
+    }
+
+    /// Adds three witnesses, on the ports after the first one's.
+    pub fn grow_witnesses(&mut self) {
+        let new = [7911, 7912, 7913].map(|port| self.address(port));
+        let add = |wait| ["admin", "add-witnesses", &new[0], &new[1], &new[2], "--wait-s", wait];
+        let told = self.run(&add("0")).out;
+        self.start_listed(&told);
+        self.run(&add("60")).ok();
+        self.await_status("a quorum is 3 of 4");
     }
 
     pub fn start_volunteer(&mut self, number: u16) {

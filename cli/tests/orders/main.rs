@@ -12,6 +12,7 @@ mod shards;
 mod status;
 mod together;
 mod told;
+mod witnesses;
 
 use std::fs;
 

@@ -119,13 +119,25 @@ impl Rig {
             snapshot_keys: vec![snapshot_key.public()],
             log_keys: vec![log_key.public()],
             directory: replicas.iter().zip((1..).step_by(2)).map(listed).collect(),
-            witnesses: None,
+            witnesses: Some(set),
         };
         let folder = TempDir::new_in(within)?;
         let node = Node::caller(&operator, network.directory[0].address)?;
         let (directory, logs, program) = (Follower::start(&node, &network), BTreeMap::new(), program.into());
         let (directories, running) = Default::default();
-        let mut rig = Self { network, operator, directory, logs, directories, witnesses: running, program, log_key, node, folder, each };
+        let mut rig = Self {
+            network,
+            operator,
+            directory,
+            logs,
+            directories,
+            witnesses: running,
+            program,
+            log_key,
+            node,
+            folder,
+            each,
+        };
         for (number, witness) in witnesses.iter().enumerate() {
             alibi_witness::create(&write_home(rig.witness_home(number).path(), &rig.network, witness, None)?)?;
             rig.start_witness(number)?;

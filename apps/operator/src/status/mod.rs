@@ -56,7 +56,7 @@ impl Session {
         let mut folder_fault = None;
         let beyond = self.beyond_directory(&mut folder_fault);
         let (directory, witnesses, rest) =
- tokio::join!(self.group_state(self.directory_group()), self.witness_states(), beyond);
+            tokio::join!(self.group_state(self.directory_group()), self.witness_states(), beyond);
         let mut status = rest.unwrap_or_else(|why| {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
+use alibi_base::Peer;
+use alibi_records::witness::Answer;
 use serde::Serialize;
 
 use super::{Cause, Problem, TIMEOUT};
@@ -18,19 +20,28 @@ pub struct WitnessStates {
 #[derive(Serialize)]
 struct WitnessState {
     address: SocketAddr,
-    /// Why it gave no answer.
+    /// Why it does not count toward a quorum.
     down: Option<String>,
 }
 
 impl Session {
     pub(super) async fn witness_states(&self) -> WitnessStates {
         let Ok(witnesses) = self.witnesses() else { return WitnessStates::default() };
-        let state = |(peer, answer): (alibi_base::Peer, Result<_, alibi_witness::Error>)| WitnessState {
+        // That follows any change which this folder has missed.
+        let (_, mut answers) = tokio::join!(witnesses.read_all(TIMEOUT), witnesses.each(TIMEOUT));
+        let set = witnesses.set();
+        if self.folder.network.witnesses.as_ref() != Some(&set) {
+            answers = witnesses.each(TIMEOUT).await;
+        }
+        let state = |(peer, answer): (Peer, Result<Answer, alibi_rpc::Error>)| WitnessState {
             address: peer.address,
-            down: answer.err().map(|why| why.to_string()),
+            down: match answer {
+                Ok(answer) if answer.standing.serves() && answer.standing.set == set => None,
+                Ok(_) => Some("it has yet to join the others".into()),
+                Err(why) => Some(why.to_string()),
+            },
         };
-        let members = witnesses.each(TIMEOUT).await.into_iter().map(state).collect();
-        WitnessStates { quorum: witnesses.set().quorum(), members }
+        WitnessStates { quorum: set.quorum(), members: answers.into_iter().map(state).collect() }
     }
 }
 
@@ -62,7 +73,9 @@ impl WitnessStates {
         }
         for WitnessState { address, .. } in &self.members {
             if hosts.contains(&address.ip()) {
-                notes.push(format!("witness {address} shares its host with a replica, so their disks can go back together"));
+                notes.push(format!(
+                    "witness {address} shares its host with a replica, so their disks can go back together"
+                ));
             } else if !seen.insert(address.ip()) {
                 notes.push(format!("witness {address} shares its host with another, so they can fail together"));
             }

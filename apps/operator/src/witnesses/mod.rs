@@ -2,11 +2,13 @@
 
 mod placing;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer};
-use alibi_records::witness::{Reading, WitnessSet};
+use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_records::Network;
+use alibi_records::witness::{Answer, Reading, WitnessSet};
 use alibi_witness::Witnesses;
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
@@ -27,8 +29,11 @@ const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi statu
                          run `alibi admin found-witnesses`";
 
 impl Homes<'_> {
-    pub fn add_witness(&self, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
-        let home = self.add(Program::Witness, address, identity, &alibi_witness::Config::default())?;
+    /// `network` must name it.
+    pub fn add_witness(&self, address: SocketAddr, identity: &Identity, network: &Network) -> anyhow::Result<Home> {
+        let no_settings = BTreeMap::<String, String>::new();
+        let home = self.add(Program::Witness, address, identity, &no_settings)?;
+        files::write_toml(&home.network_path(), network)?;
         alibi_witness::create(&home)?;
         Ok(home)
     }
@@ -73,12 +78,12 @@ impl Locked {
             }
         }
         let (new, draft) = (new_keys(new), self.pending(DRAFT));
-        draft.discard()?;
-        new.iter().try_for_each(|(identity, peer)| draft.add_witness(peer.address, identity).map(drop))?;
-        self.record(|orders| orders.gone.extend(leaving.iter().map(|old| old.key)))?;
         let members = kept.iter().copied().chain(new.iter().map(|(_, peer)| *peer)).collect();
-        let set = sign(&self.home().identity()?, members);
-        self.publish(|network| network.witnesses = Some(set))?;
+        let changed = Network { witnesses: Some(sign(&self.home().identity()?, members)), ..self.network.clone() };
+        draft.discard()?;
+        new.iter().try_for_each(|(identity, peer)| draft.add_witness(peer.address, identity, &changed).map(drop))?;
+        self.record(|orders| orders.gone.extend(leaving.iter().map(|old| old.key)))?;
+        self.publish(|network| *network = changed)?;
         self.settle()?;
         self.pending(DRAFT).discard()
     }
@@ -137,7 +142,11 @@ impl Session {
         let witnesses = Witnesses::new(&self.node, &network)?;
         loop {
             let answers = witnesses.each(ASK_TIME).await;
-            let has_joined = |address| answers.iter().any(|(peer, answer)| peer.address == address && answer.is_ok());
+            let serves =
+                |answer: &Answer| answer.standing.serves() && network.witnesses.as_ref() == Some(&answer.standing.set);
+            let has_joined = |address| {
+                answers.iter().any(|(peer, answer)| peer.address == address && answer.as_ref().is_ok_and(serves))
+            };
             let Some(late) = addresses.iter().find(|address| !has_joined(**address)) else { return Ok(()) };
             ensure!(Instant::now() < deadline, "the witness at {late} has not joined yet: is it running?");
             sleep(JOIN_POLL).await;
@@ -149,23 +158,28 @@ impl Session {
         let mut folder = self.folder.lock()?;
         let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
         let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
-        let (reading, now, keys) =
-            tokio::join!(witnesses.read_all(READ_TIME), self.latest_clock(&replicas), self.check_keys_by(None, &replicas));
+        let (reading, now, keys) = tokio::join!(
+            witnesses.read_all(READ_TIME),
+            self.latest_clock(&replicas),
+            self.check_keys_by(None, &replicas)
+        );
         let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
         ensure!(reading.is_err(), BadInput::new(advice));
-        let (old, now) = (witnesses.set(), keys.and(now)?);
+        let (old, now) = (witnesses.set(), keys.map(|()| now.as_secs())?);
         let same = || old.members.iter().map(|peer| peer.address).collect();
         let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };
-        let found = |operator: &Identity, members| WitnessSet::found(operator, members, now.as_secs(), Some(&old));
+        // Nodes take the set that was founded last.
+        let now = now.max(old.founded.map_or(0, |last| last + 1));
+        let found = |operator: &Identity, members| WitnessSet::found(operator, members, now);
         folder.name_witnesses(&[], &addresses, found)?;
         Ok(folder.witness_homes(&addresses))
     }
 
     /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass.
-    async fn latest_clock(&self, replicas: &[Peer]) -> anyhow::Result<Duration> {
+    async fn latest_clock(&self, replicas: &[Peer]) -> Duration {
         let answers = join_all(replicas.iter().map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
         let mut clocks = Vec::from_iter(answers.into_iter().flatten().map(|status| status.clock));
         clocks.sort();
-        Ok(clocks.get(clocks.len() / 2).copied().unwrap_or_default().max(alibi_net::clock::wall()))
+        clocks.get(clocks.len() / 2).copied().unwrap_or_default().max(alibi_net::clock::wall())
     }
 }

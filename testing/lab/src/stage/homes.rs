@@ -41,7 +41,7 @@ pub fn network(cast: &Cast) -> Network {
         snapshot_keys: keys(SNAPSHOT_KEY),
         log_keys: keys(LOG_KEY),
         directory: cast.directory.clone().map(replica).collect(),
-        witnesses: None,
+        witnesses: Some(WitnessSet::first(&cast.shared_key(OPERATOR_KEY), witnesses)),
     }
 }
 

@@ -1,0 +1,38 @@
+//! The operator grows the set of witnesses and replaces one, and can run each command again.
+
+use std::fs;
+
+use crate::common::{Network, WITNESS};
+
+#[test]
+fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_replaced() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.send("ana", "harbour", "first").ok();
+    let status = network.await_status("a quorum is 1 of 1");
+    assert!(status.contains("shares its host with a replica") && status.contains("run four"), "{status}");
+    network.say("admin found-witnesses").fails(2, "replace-witness");
+    network.say("admin add-witnesses").fails(2, "give their addresses");
+    network.say(&format!("admin add-witnesses {}", network.address(7100))).fails(2, "already the address");
+    network.say(&format!("admin replace-witness {0} --new {0}", network.address(7999))).fails(2, "no witness has");
+
+    network.grow_witnesses();
+    network.kill(WITNESS);
+    fs::remove_dir_all(network.home_of(WITNESS).join("data")).unwrap();
+    network.say("status --json").fails(1, "witness_down");
+    network.send("ana", "harbour", "second").ok();
+
+    let replace = format!("admin replace-witness {0} --new {0} --wait-s", network.address(7910));
+    network.say(&format!("{replace} 0")).fails(1, "has not joined");
+    let key = network.key_in(network.home_of(WITNESS));
+    network.say(&format!("{replace} 0")).fails(1, "has not joined");
+    assert_eq!(network.key_in(network.home_of(WITNESS)), key, "a second try makes no second witness");
+    network.start_node(WITNESS);
+    network.await_status("a quorum is 3 of 4");
+
+    network.kill("witness-7911");
+    network.send("ana", "harbour", "third").ok();
+    // Her network.toml names only the witness that is gone.
+    assert!(network.say("audit --home eve --story harbour").ok().contains("3 Proved"));
+}
