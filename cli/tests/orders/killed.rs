@@ -9,10 +9,10 @@ use std::{fs, thread};
 use alibi_base::Home;
 
 use crate::FOLDER;
-use crate::common::{Network, PLACE, Ran, THIS_BUILD, own_ip};
+use crate::common::{Network, PLACE, Ran, THIS_BUILD, WITNESS, own_ip};
 
 /// The last words of a command that then waits for a new replica.
-const WAITING: &str = "Waiting for it";
+const WAITING: &str = "Waiting for ";
 
 impl Network {
     /// Calls `attempt` with 1, 2, 3 and so on, until it says that its command had fewer writes than that.
@@ -74,8 +74,9 @@ impl Network {
     fn check_folder(&self) {
         let members = self.say("admin members").ok();
         let nodes = members.lines().filter(|line| !line.contains("editor") && !line.contains("invitation"));
-        let replicas = self.keys().directory.into_iter().map(|replica| replica.key.to_string());
-        let mut enrolled = Vec::from_iter(nodes.map(|line| line[..64].to_owned()).chain(replicas));
+        let named = [self.keys().directory_peers(), self.keys().witnesses.unwrap().members].concat();
+        let named = named.iter().map(|peer| peer.key.to_string());
+        let mut enrolled = Vec::from_iter(nodes.map(|line| line[..64].to_owned()).chain(named));
         enrolled.sort();
         assert_eq!(self.check_homes(), enrolled);
     }
@@ -95,14 +96,14 @@ fn init_and_change_keys() {
     network.at_each_write(|write| {
         fs::remove_dir_all(network.path(FOLDER)).ok();
         let killed = network.survives(write, "init layout.toml", Some("already exists"));
-        assert_eq!(network.check_homes().len(), 4);
+        assert_eq!(network.check_homes().len(), 5);
         killed
     });
-    network.start_node("directory-7000");
+    [WITNESS, "directory-7000"].iter().for_each(|name| network.start_node(name));
     network.at_each_write(|write| {
         let before = network.keys().log_keys.len();
         let killed = network.survives(write, "admin change-keys", None);
-        assert_eq!((network.check_homes().len(), network.keys().log_keys.len()), (4, before + 1), "write {write}");
+        assert_eq!((network.check_homes().len(), network.keys().log_keys.len()), (5, before + 1), "write {write}");
         killed
     });
 }
@@ -169,6 +170,19 @@ fn orders_about_replicas() {
                 network.check_folder();
             });
         }
+    });
+}
+
+#[test]
+fn orders_about_witnesses() {
+    let network = Network::start();
+    network.at_each_write(|write| {
+        // None of them is started, so each takes the place of the last.
+        let new = network.address(7920 + write % 2);
+        let killed = network.survives(write, &format!("admin add-witnesses {new}"), None);
+        network.check_folder();
+        assert_eq!(network.keys().witnesses.unwrap().members[1].address.to_string(), new);
+        killed
     });
 }
 

@@ -108,9 +108,10 @@ fn nodes_start(network: &mut Network) {
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     for (name, command) in LISTINGS {
         // Releases up to 0.5.0 did not say where an area lies.
-        let listed = network.run(command).ok();
-        let older_lines = listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: "));
-        assert_eq!(String::from_iter(older_lines), read(network, name));
+        let (listed, stored) = (network.run(command).ok(), read(network, name));
+        let older_lines =
+            listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: ") || stored.contains(line));
+        assert_eq!(String::from_iter(older_lines), stored);
     }
     assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
     log_holds(network, "all.jsonl");
