@@ -1,4 +1,4 @@
-//! Checking a file's hash, and handing it to the editors.
+//! Checking a file's hash, and handing it to the editors and the other stores.
 //!
 //! A checked file leaves `partial/` alone, for a new folder, so nothing that has its old one open can reach it. That
 //! folder is made whole in `checked/`, and is never touched again once it has appeared in `files/`.
@@ -7,14 +7,17 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
+use crate::item::Name;
 use crate::partial::{self, FILE_PREFIX, MANIFEST, file_name, unless_gone};
-use crate::store::{Folders, make_folder, refusal, sync};
+use crate::store::{Folders, make_folder, refusal, set_aside, sync};
+use crate::stores::Stores;
 use crate::upload::{Answer, Manifest, UploadId, measure};
 
 /// A longer wait for a check would eat into the round trip's proof, so the sender asks again.
@@ -22,7 +25,7 @@ const WAIT: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Check {
-    read_bytes: AtomicU64,
+    read_bytes: Arc<AtomicU64>,
     outcome: Mutex<Option<Answer>>,
     ended: Condvar,
 }
@@ -41,38 +44,46 @@ impl Check {
     }
 
     /// Checks an upload that has every piece, or a file that was stored before, since it may have changed.
-    pub fn run(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> Answer {
+    pub fn run(&self, folders: &Folders, stores: &Stores, id: UploadId, manifest: &Manifest) -> Answer {
         let is_stored = folders.stored(id).exists();
         let checked = if is_stored { self.stored(folders, id, manifest) } else { self.upload(folders, id, manifest) };
-        // If it was moved or deleted meanwhile, the next offer finds out how things stand.
-        unless_gone(checked).map_or_else(refusal, |answer| answer.unwrap_or(Answer::Checking(0)))
+        match unless_gone(checked) {
+            Ok(Some(Ok(file))) => {
+                let kept = stores.keep_file(&Name::of_file(id), manifest.clone(), file, self.read_bytes.clone());
+                kept.map_or_else(refusal, |()| Answer::Stored(Folders::shown(id, manifest)))
+            }
+            Ok(Some(Err(answer))) => answer,
+            // It was moved or deleted meanwhile, and the next offer finds out how things stand.
+            Ok(None) => Answer::Checking(0),
+            Err(error) => refusal(error),
+        }
     }
 
-    fn stored(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> io::Result<Answer> {
+    fn stored(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> io::Result<Result<File, Answer>> {
         let stored = folders.stored(id);
-        let is_whole = match self.is_whole(&stored, manifest) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => false,
-            is_whole => is_whole?,
+        let file = match self.open_if_whole(&stored, manifest) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => None,
+            file => file?,
         };
-        if !is_whole {
+        let Some(file) = file else {
             // An editor has moved or changed it. Her work is set aside, and the file is taken anew.
-            fs::rename(&stored, stored.with_extension(format!("changed-{:08x}", rand::random::<u32>())))?;
-            return Ok(Answer::Checking(0));
-        }
+            set_aside(&stored)?;
+            return Ok(Err(Answer::Checking(0)));
+        };
         if !stored.join(MANIFEST).exists() {
             files::write_toml(&stored.join(MANIFEST), manifest)?;
         }
         sync(&folders.files())?;
-        Ok(Answer::Stored(Folders::shown(id, manifest)))
+        Ok(Ok(file))
     }
 
-    fn upload(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> io::Result<Answer> {
+    fn upload(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> io::Result<Result<File, Answer>> {
         let (upload, checked, name) = (folders.upload(id), folders.checked(id), file_name(&manifest.name));
         partial::await_writers(&upload)?;
-        if !self.is_whole(&upload, manifest)? {
+        let Some(file) = self.open_if_whole(&upload, manifest)? else {
             partial::discard(&upload)?;
-            return Ok(Answer::Damaged);
-        }
+            return Ok(Err(Answer::Damaged));
+        };
         make_folder(&checked)?;
         files::write_toml(&checked.join(MANIFEST), manifest)?;
         fs::rename(upload.join(&name), checked.join(&name))?;
@@ -80,19 +91,22 @@ impl Check {
         if let Err(error) = partial::discard(&upload) {
             tracing::warn!(%id, %error, "cannot remove what is left of a finished upload");
         }
-        publish(folders, id)?;
-        Ok(Answer::Stored(Folders::shown(id, manifest)))
+        match publish(folders, id) {
+            // A refill has just brought it from another inbox, and the next offer checks that copy.
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(Err(Answer::Checking(0))),
+            published => published.map(|()| Ok(file)),
+        }
     }
 
-    /// Whether the folder has the file, and nothing changed it while it was read.
-    fn is_whole(&self, folder: &Path, manifest: &Manifest) -> io::Result<bool> {
+    /// The file, if the folder has it and nothing changed it while it was read.
+    fn open_if_whole(&self, folder: &Path, manifest: &Manifest) -> io::Result<Option<File>> {
         let path = folder.join(file_name(&manifest.name));
         let look =
             || path.metadata().map(|it| it.is_file().then_some((it.ino(), it.len(), it.mtime(), it.mtime_nsec())));
-        let before = look()?;
-        Ok(before.is_some()
-            && measure(Counted(File::open(&path)?, &self.read_bytes))? == (manifest.size, manifest.sha256)
-            && look()? == before)
+        let Some(before) = look()? else { return Ok(None) };
+        let file = File::open(&path)?;
+        let is_whole = measure(Counted(&file, &self.read_bytes))? == (manifest.size, manifest.sha256);
+        Ok((is_whole && look()? == Some(before)).then_some(file))
     }
 }
 
@@ -118,7 +132,7 @@ fn publish(folders: &Folders, id: UploadId) -> io::Result<()> {
     Ok(())
 }
 
-struct Counted<'a>(File, &'a AtomicU64);
+struct Counted<'a>(&'a File, &'a AtomicU64);
 
 impl Read for Counted<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -13,11 +13,12 @@ use crate::attempts;
 use crate::check::{self, Check};
 use crate::partial::{self, unless_gone};
 use crate::store::Folders;
+use crate::stores::Stores;
 use crate::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, Tag, UploadId};
 
 const MAX_RANGES: usize = 128;
 /// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
-const RESERVED_BYTES: u64 = 100_000_000;
+pub const RESERVED_BYTES: u64 = 100_000_000;
 /// Room is kept for all that an upload lacks, until it has been idle for this long. No connection lasts through that.
 const BOOKED_FOR: Duration = Duration::from_secs(600);
 const NO_ROOM: &str = "its disk has no room for the file";
@@ -25,6 +26,7 @@ const NO_ROOM: &str = "its disk has no room for the file";
 #[derive(Clone)]
 pub struct Files {
     folders: Folders,
+    stores: Stores,
     /// Offers and removals take turns by this lock.
     checks: Arc<Mutex<Checks>>,
 }
@@ -46,8 +48,8 @@ impl Visit {
 }
 
 impl Files {
-    pub fn new(folders: Folders) -> Self {
-        Self { folders, checks: Arc::default() }
+    pub fn new(folders: Folders, stores: Stores) -> Self {
+        Self { folders, stores, checks: Arc::default() }
     }
 
     pub fn offer(&self, id: UploadId, manifest: Manifest, visit: &Visit) -> io::Result<Answer> {
@@ -85,7 +87,7 @@ impl Files {
         let check = Arc::<Check>::default();
         let (files, running) = (self.clone(), check.clone());
         std::thread::Builder::new().spawn(move || {
-            let outcome = running.run(&files.folders, id, &manifest);
+            let outcome = running.run(&files.folders, &files.stores, id, &manifest);
             files.checks.lock().remove(&id);
             running.end(outcome);
         })?;
@@ -143,8 +145,7 @@ impl Files {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.folders.0)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        free_bytes(&self.folders.0)
     }
 
     /// Stores the files that a crash left checked, and gives up the uploads that have had their time.
@@ -164,6 +165,11 @@ impl Files {
         }
         Ok(unless_gone(partial::write_piece(&self.folders.upload(id), index, bytes))?.unwrap_or(Answer::Unknown))
     }
+}
+
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// A folder's id, unless it is being checked or is something of an editor's.

@@ -1,4 +1,4 @@
-//! A bureau's inbox: a plain TCP service that has messages and files on disk before it says so.
+//! A bureau's inbox: a plain TCP service that has messages and files in a majority of its stores before it says so.
 //!
 //! It lets in only its own user's programs, which could write to its folder anyway, and those that it is told of. It
 //! learns nothing of who sent what, and knows nothing of circuits or proofs.
@@ -7,12 +7,17 @@ mod abandoned;
 mod attempts;
 mod check;
 mod files;
+mod item;
 mod partial;
+pub mod roll;
 mod server;
 mod store;
+mod stores;
 pub mod upload;
 
 pub use alibi_stream::Guests;
 pub use files::Visit;
+pub use item::Name;
 pub use server::serve;
 pub use store::Store;
+pub use stores::{backup, listed_folders};

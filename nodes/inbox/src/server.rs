@@ -1,4 +1,4 @@
-//! The inbox's TCP side: a connection carries one message, read to its end, or an upload.
+//! The inbox's TCP side: a connection carries one message, read to its end, an upload, or an endpoint's roll call.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::upload::{Ask, MARK, Tag, frame, read_frame};
-use crate::{Store, Visit};
+use crate::{Store, Visit, roll};
 
 const MAX_REQUEST_BYTES: u64 = 1 << 16;
 const MAX_CONNECTIONS: usize = 512;
@@ -27,6 +27,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(150);
 /// The pieces of one upload that may be on their way to the disk.
 const WRITES: usize = 8;
+/// Each roll call holds a list of all items in memory.
+const ROLL_CALLS: usize = 4;
+const ROLL_TIMEOUT: Duration = Duration::from_secs(600);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const SWEEP_GAP: Duration = Duration::from_secs(3600);
 
@@ -50,6 +53,8 @@ pub fn serve(
     let (store, room, crowd) = (Arc::new(store), Arc::new(Semaphore::new(MAX_CONNECTIONS)), Arc::new(Crowd::default()));
     Ok((listener.local_addr()?, async move {
         tokio::spawn(sweep(store.clone()));
+        tokio::spawn(store.stores.clone().tend());
+        let roll_calls = Arc::new(Semaphore::new(ROLL_CALLS));
         loop {
             let Ok((connection, _)) = listener.accept().await else {
                 sleep(ACCEPT_RETRY).await;
@@ -67,9 +72,9 @@ pub fn serve(
                 crowd.0.notify_one();
             }
             let place = room.clone().acquire_owned().await.expect("it is never closed");
-            let (store, crowd) = (store.clone(), crowd.clone());
+            let (store, crowd, roll_calls) = (store.clone(), crowd.clone(), roll_calls.clone());
             tokio::spawn(async move {
-                if let Err(error) = converse(connection, store, &crowd).await {
+                if let Err(error) = converse(connection, store, &crowd, &roll_calls).await {
                     tracing::warn!(%error, "a request was not stored");
                 }
                 drop(place);
@@ -105,10 +110,10 @@ impl Crowd {
     }
 }
 
-/// Reads an upload's tag, its first ask and what has come behind that. Anything else is a message, and is left in `heard`.
+/// Reads an upload's tag, its first ask and what has come behind that. A message, or the start of a roll call, is left in `heard`.
 async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Tag, Ask, Vec<u8>)>> {
     let mut request = connection.take(MAX_REQUEST_BYTES + 1);
-    while request.read_buf(heard).await? > 0 {
+    while request.read_buf(heard).await? > 0 && !heard.starts_with(roll::MARK) {
         if let Some((tag, mut rest)) = heard.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk)
             && let Ok(ask) = read_frame(&mut rest).await
         {
@@ -118,7 +123,7 @@ async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Opt
     Ok(None)
 }
 
-async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -> io::Result<()> {
+async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd, roll_calls: &Semaphore) -> io::Result<()> {
     let mut message = Vec::new();
     let heard = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await;
     // Nothing was asked, as by an endpoint that only looks whether it can connect.
@@ -130,10 +135,16 @@ async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -
         drop(take_upload(connection, upload, store, crowd).await);
         return Ok(());
     }
+    if let Some(begun) = message.strip_prefix(roll::MARK) {
+        let _turn = crowd.wait(READ_TIMEOUT, async { roll_calls.acquire().await.map_err(io::Error::other) }).await?;
+        let answer = timeout(ROLL_TIMEOUT, roll::answer(store.stores.clone(), begun.chain(&mut connection))).await??;
+        crowd.wait(READ_TIMEOUT, connection.write_all(&answer)).await?;
+        return Ok(set_socket_linger(&connection, None)?);
+    }
     if message.len() as u64 > MAX_REQUEST_BYTES {
         return Err(io::Error::other("it is longer than a message may be"));
     }
-    let keep = move || if message.is_empty() { store.try_disk() } else { store.keep_message(&message) };
+    let keep = move || if message.is_empty() { store.try_disk() } else { store.keep_message(message) };
     let reply = tokio::task::spawn_blocking(keep).await??;
     connection.write_all(reply.as_bytes()).await?;
     Ok(set_socket_linger(&connection, None)?)

@@ -1,7 +1,7 @@
-//! The inbox's folder.
+//! The inbox's own folder, which takes uploads and is the first of its stores.
 
 use std::fs::{DirBuilder, File};
-use std::io::{self, Write};
+use std::io::{self};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -10,12 +10,13 @@ use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
 use crate::files::{Files, Visit};
-use crate::partial::file_name;
+use crate::item::{FILES, Name};
+use crate::stores::Stores;
 use crate::upload::{Answer, Ask, Manifest, UploadId};
 
 const FORMAT: &str = "1";
-const MESSAGES: &str = "messages";
-const FILES: &str = "files";
+/// Only an inbox's own folder has this.
+pub const FORMAT_FILE: &str = "format";
 
 /// Where an inbox keeps a file, at each of its stages.
 #[derive(Clone)]
@@ -52,32 +53,41 @@ impl Folders {
 
     /// A stored file's path, as its sender is told it.
     pub fn shown(id: UploadId, manifest: &Manifest) -> String {
-        format!("{FILES}/{id}/{}", file_name(&manifest.name))
+        Name::of_file(id).path(manifest)
     }
 }
 
 pub struct Store {
-    folder: PathBuf,
+    pub(crate) stores: Stores,
     files: Files,
     /// Keeps a second inbox out of the folder.
     _lock: File,
 }
 
 impl Store {
-    /// Makes the folder if there is none.
+    /// Makes the folder if there is none. It is the only store.
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
+        Self::open_with(folder, None)
+    }
+
+    /// The same, beside the stores that a file lists.
+    pub fn open_with(folder: &Path, list: Option<&Path>) -> anyhow::Result<Self> {
+        let stores = Stores::open(folder, list)?;
+        for (number, store) in (1..).zip(stores.labels()) {
+            tracing::info!(number, store, "using a store");
+        }
         let open = || {
             let folder = std::path::absolute(folder)?;
             make_folder(&folder)?;
             let lock = File::open(&folder)?;
             lock.try_lock().context("another inbox is using it")?;
-            let format = folder.join("format");
+            let format = folder.join(FORMAT_FILE);
             if !format.exists() {
                 files::write_durably(&format, format!("{FORMAT}\n").as_bytes())?;
             } else if files::read_text(&format)?.trim() != FORMAT {
                 return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
             }
-            anyhow::Ok(Self { files: Files::new(Folders(folder.clone())), folder, _lock: lock })
+            anyhow::Ok(Self { files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
         };
         open().with_context(|| folder.display().to_string())
     }
@@ -99,22 +109,17 @@ impl Store {
         }
     }
 
-    /// Returns the reply. It blocks until the message is on disk.
-    pub(crate) fn keep_message(&self, body: &[u8]) -> io::Result<String> {
-        let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
-        let name = format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>());
-        make_folder(&self.folder.join(MESSAGES))?;
-        files::write_durably(&self.folder.join(&name), body)?;
-        tracing::info!(name, "stored a message");
+    /// Returns the reply. It blocks until the message is in a majority of the stores.
+    pub(crate) fn keep_message(&self, body: Vec<u8>) -> io::Result<String> {
+        let name = Name::for_message();
+        self.stores.keep_bytes(&name, body)?;
+        tracing::info!(%name, "stored a message");
         Ok(format!("{INBOX_STORED}{name}\n"))
     }
 
-    /// Returns the reply to an empty message, once a file with no name has reached the disk where messages go.
+    /// Returns the reply to an empty message, once a majority of the stores have shown that they would take one.
     pub(crate) fn try_disk(&self) -> io::Result<String> {
-        make_folder(&self.folder.join(MESSAGES))?;
-        let mut file = tempfile::tempfile_in(self.folder.join(MESSAGES))?;
-        file.write_all(INBOX_IS_WELL.as_bytes())?;
-        file.sync_all().map(|()| INBOX_IS_WELL.into())
+        self.stores.try_writing().map(|()| INBOX_IS_WELL.into())
     }
 }
 
@@ -132,6 +137,11 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     sync(parent)
+}
+
+/// Renames what has taken an item's place, since it may be an editor's work.
+pub fn set_aside(path: &Path) -> io::Result<()> {
+    std::fs::rename(path, path.with_added_extension(format!("changed-{:08x}", rand::random::<u32>())))
 }
 
 pub fn sync(path: &Path) -> io::Result<()> {

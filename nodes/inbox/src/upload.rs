@@ -17,7 +17,7 @@ pub const MAX_NAME_BYTES: usize = 3 * 255;
 pub const PIECE_BYTES: u64 = 32_640;
 /// No text starts with these bytes. The last is the protocol's version.
 pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x03";
-const MAX_FRAME_BYTES: u32 = 1 << 16;
+pub const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
     /// Names one sender's upload of one file. Only she can work it out.
@@ -64,7 +64,7 @@ pub enum Answer {
     Unknown,
     /// It has every piece, and has read this many bytes to check the hash.
     Checking(u64),
-    /// The file is on disk with the manifest's hash, at this path in the inbox.
+    /// The file is in a majority of the stores with the manifest's hash, at this path in the inbox.
     Stored(String),
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,

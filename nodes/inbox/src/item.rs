@@ -1,0 +1,94 @@
+//! An item is a message or a file. It never changes, and has the same name in every store.
+
+use std::fmt;
+use std::io::{self, ErrorKind, Read};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::partial::file_name;
+use crate::upload::{Manifest, UploadId};
+
+pub const MESSAGES: &str = "messages";
+pub const FILES: &str = "files";
+/// An item here stands for all that an inbox held before it kept records, which no endpoint has noted one by one.
+pub const ADOPTED: &str = "adopted";
+pub const KINDS: [&str; 3] = [MESSAGES, FILES, ADOPTED];
+const MAX_NAME_BYTES: usize = 100;
+
+/// `messages/TIME-RANDOM.txt`, `files/ID` or `adopted/RANDOM`.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name(String);
+
+impl Name {
+    pub(crate) fn for_message() -> Self {
+        let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
+        Self(format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>()))
+    }
+
+    pub(crate) fn for_adoption() -> Self {
+        Self(format!("{ADOPTED}/{:016x}", rand::random::<u64>()))
+    }
+
+    pub(crate) fn of_file(id: UploadId) -> Self {
+        Self(format!("{FILES}/{id}"))
+    }
+
+    /// The item at a path that a sender is told, or that is its name.
+    pub fn at(path: &str) -> Option<Self> {
+        let mut parts = path.split('/');
+        let (kind, own) = (parts.next()?, parts.next()?);
+        let is_plain = own.len() <= MAX_NAME_BYTES
+            && own.starts_with(|c: char| c.is_ascii_alphanumeric())
+            && own.chars().all(|c| c.is_ascii_alphanumeric() || ".-".contains(c));
+        (KINDS.contains(&kind) && is_plain).then(|| Self(format!("{kind}/{own}")))
+    }
+
+    pub(crate) fn is(&self, kind: &str) -> bool {
+        self.0.starts_with(kind)
+    }
+
+    /// Whether an inbox would have chosen it, and not an editor.
+    pub(crate) fn is_an_inboxs(&self) -> bool {
+        let random = match self.is(FILES) {
+            true => return self.0[FILES.len() + 1..].parse::<UploadId>().is_ok(),
+            false => self.0.strip_suffix(".txt").and_then(|rest| rest.rsplit_once("Z-")),
+        };
+        random.is_some_and(|(_, random)| random.len() == 16 && u64::from_str_radix(random, 16).is_ok())
+    }
+
+    /// Where its bytes are.
+    pub(crate) fn path(&self, manifest: &Manifest) -> String {
+        if self.is(FILES) { format!("{self}/{}", file_name(&manifest.name)) } else { self.to_string() }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// Fails with `InvalidData` in place of ending, unless it has read just what the manifest describes.
+pub struct Verified<'a, R> {
+    source: R,
+    manifest: &'a Manifest,
+    digest: Sha256,
+}
+
+impl<'a, R> Verified<'a, R> {
+    pub fn new(source: R, manifest: &'a Manifest) -> Self {
+        Self { source, manifest, digest: Sha256::new() }
+    }
+}
+
+impl<R: Read> Read for Verified<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.source.read(buffer)?;
+        self.digest.update(&buffer[..count]);
+        if count == 0 && !buffer.is_empty() && self.digest.clone().finalize()[..] != self.manifest.sha256.0 {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the copy has another hash"));
+        }
+        Ok(count)
+    }
+}

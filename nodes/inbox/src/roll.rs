@@ -1,0 +1,155 @@
+//! An endpoint's roll of the items that were said to be stored through it, and calling that roll at an inbox.
+//!
+//! Stores cannot tell that they have all gone back, so a loss shows only against something outside them. The endpoint
+//! passes on no "stored" until the item is on its roll, on its disk. The inbox had the item's record in a majority of
+//! the stores before that. Nothing removes a record, and editors remove only items. So a store that has come back
+//! empty or older lacks the record of each item that it has lost. If another store has the item, the first is
+//! refilled. If none accounts for it, the item is lost, and stays so until it is back or the loss is accepted.
+//!
+//! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use alibi_base::{codec, files};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::item::Name;
+use crate::partial::unless_gone;
+use crate::store::{make_folder, sync};
+use crate::stores::Stores;
+
+/// Starts a call, which has a name on each line and ends with an empty one. It starts the answer too.
+pub(crate) const MARK: &[u8] = b"\0\xffalibi-roll\0\x01";
+const STORED: &str = "stored";
+const ACCEPTED: &str = "accepted-as-lost";
+const MAX_LINE_BYTES: u64 = 128;
+/// An answer names no more, and the next call finds the rest.
+const MOST_LOST: usize = 1 << 20;
+const MAX_ANSWER_BYTES: u64 = 2 * MAX_LINE_BYTES * MOST_LOST as u64;
+
+pub struct Roll {
+    path: PathBuf,
+    /// Whether this process has seen to it that the file's name is on disk.
+    is_linked: AtomicBool,
+}
+
+/// An inbox's answer to a call. It has no path and no name that it was not given, since a reporter could call too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Attendance {
+    /// The inbox's own folder first, then the listed folders, then the buckets.
+    pub stores: Vec<Condition>,
+    /// Those called for which no store that could be read accounts.
+    pub missing: BTreeSet<Name>,
+    /// Items that stand for older ones, and belong on the roll.
+    pub adoptions: Vec<Name>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Whole,
+    /// It is to be given this many items, of which it has no sound copy.
+    Lacks(u64),
+    Unwritable,
+    Unread,
+}
+
+impl Roll {
+    /// The roll in an endpoint's data folder. Several processes may add to it at once.
+    pub fn in_folder(data: &Path) -> Self {
+        Self { path: data.join("stored"), is_linked: AtomicBool::new(false) }
+    }
+
+    /// It blocks until the names are on disk.
+    pub fn note(&self, names: &[Name]) -> io::Result<()> {
+        self.append(names.iter(), STORED)
+    }
+
+    pub fn accept_loss(&self, names: &BTreeSet<Name>) -> io::Result<()> {
+        self.append(names.iter(), ACCEPTED)
+    }
+
+    fn append<'a>(&self, names: impl Iterator<Item = &'a Name>, word: &str) -> io::Result<()> {
+        let (folder, is_linked) = (files::folder_of(&self.path), self.is_linked.load(Ordering::Acquire));
+        if !is_linked {
+            make_folder(folder)?;
+        }
+        let mut file = File::options().append(true).create(true).open(&self.path)?;
+        // A line that a crash has cut short lacks its word, and ends where the next begins.
+        file.write_all(String::from_iter(names.map(|name| format!("\n{name} {word}"))).as_bytes())?;
+        file.sync_data()?;
+        if !is_linked {
+            sync(folder)?;
+            self.is_linked.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// The items that must be somewhere. One that was stored again after its loss was accepted is among them.
+    pub fn read(&self) -> io::Result<BTreeSet<Name>> {
+        let (bytes, mut names) = (unless_gone(fs::read(&self.path))?.unwrap_or_default(), BTreeSet::new());
+        // A power loss can leave zeros in place of a line.
+        for line in String::from_utf8_lossy(&bytes).split(['\n', '\0']) {
+            match line.split_once(' ').and_then(|(name, word)| Some((Name::at(name)?, word))) {
+                Some((name, STORED)) => names.insert(name),
+                Some((name, ACCEPTED)) => names.remove(&name),
+                _ => continue,
+            };
+        }
+        Ok(names)
+    }
+}
+
+/// Asks an inbox about these items, which must have been stored before the connection was made.
+pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>) -> io::Result<Attendance> {
+    let lines = String::from_iter(names.iter().map(|name| format!("{name}\n")));
+    inbox.write_all(&[MARK, lines.as_bytes(), b"\n"].concat()).await?;
+    let mut answer = Vec::new();
+    inbox.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
+    answer.strip_prefix(MARK).and_then(|it| codec::decode(it).ok()).ok_or_else(|| ErrorKind::InvalidData.into())
+}
+
+/// Answers the call that follows the mark, from a look at the stores that begins now.
+pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
+    let (survey, stores) = tokio::task::spawn_blocking(move || stores.examine()).await?;
+    let (mut call, mut missing) = (BufReader::new(call), BTreeSet::new());
+    loop {
+        let mut line = String::new();
+        (&mut call).take(MAX_LINE_BYTES).read_line(&mut line).await?;
+        if line == "\n" {
+            return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions: survey.adoptions() })].concat());
+        }
+        let name = line.strip_suffix('\n').and_then(Name::at).ok_or(ErrorKind::InvalidData)?;
+        if !survey.accounts_for(&name) && missing.len() < MOST_LOST {
+            missing.insert(name);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roll_that_is_cut_short_anywhere_keeps_its_whole_lines_and_invents_no_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let (roll, [first, torn, next]) = (Roll::in_folder(folder.path()), [(); 3].map(|()| Name::for_message()));
+        roll.note(std::slice::from_ref(&first)).unwrap();
+        let synced = fs::read(&roll.path).unwrap().len();
+        roll.note(&[torn]).unwrap();
+        let whole = fs::read(&roll.path).unwrap();
+        for (length, zeros) in (synced..whole.len()).flat_map(|length| [(length, 0), (length, 9)]) {
+            fs::write(&roll.path, [&whole[..length], &vec![0; zeros]].concat()).unwrap();
+            roll.note(std::slice::from_ref(&next)).unwrap();
+            assert_eq!(roll.read().unwrap(), [first.clone(), next.clone()].into());
+        }
+        roll.accept_loss(&[first.clone(), next.clone()].into()).unwrap();
+        roll.note(std::slice::from_ref(&next)).unwrap();
+        assert_eq!(roll.read().unwrap(), [next].into());
+    }
+}

@@ -1,0 +1,110 @@
+//! A store in a folder.
+//!
+//! It does not go through `object_store`, whose local store makes files that every user can read, and cannot make a
+//! file's folder appear whole.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use alibi_base::files;
+
+use super::medium::Medium;
+use super::member::{BUFFER_BYTES, verify};
+use crate::abandoned::{self, SAFE};
+use crate::files::{RESERVED_BYTES, free_bytes};
+use crate::item::{FILES, MESSAGES, Name};
+use crate::partial::{MANIFEST, file_name, unless_gone};
+use crate::store::{make_folder, set_aside, sync};
+use crate::upload::Manifest;
+
+/// Holds copies of files while they are being made.
+const INCOMING: &str = "incoming";
+
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Makes way for an item, and returns whether it is still needed. What is in its place may be an editor's work.
+    fn make_way(&self, name: &Name, manifest: &Manifest) -> io::Result<bool> {
+        let place = self.0.join(name.to_string());
+        if !place.exists() {
+            return Ok(true);
+        }
+        if verify(self, name, manifest).is_ok() {
+            // Whoever put it there may not have synced it yet.
+            return sync(files::folder_of(&place)).map(|()| false);
+        }
+        unless_gone(set_aside(&place)).map(|_| true)
+    }
+
+    fn write_file(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
+        make_folder(&self.0.join(INCOMING))?;
+        if free_bytes(&self.0)? < manifest.size.saturating_add(RESERVED_BYTES) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let private = fs::Permissions::from_mode(0o700);
+        let draft = tempfile::Builder::new().permissions(private).tempdir_in(self.0.join(INCOMING))?;
+        let mut file = File::create(draft.path().join(file_name(&manifest.name)))?;
+        io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, source), &mut file)?;
+        file.sync_all()?;
+        files::write_toml(&draft.path().join(MANIFEST), manifest)?;
+        make_folder(&self.0.join(FILES))?;
+        if self.make_way(name, manifest)?
+            && let Err(error) = fs::rename(draft.path(), self.0.join(name.to_string()))
+        {
+            // Another inbox may have just brought the same file.
+            verify(self, name, manifest).or(Err(error))?;
+        }
+        sync(&self.0.join(FILES))
+    }
+}
+
+impl Medium for Folder {
+    fn place(&self) -> String {
+        let resolved = |known: &Path| Some(known.canonicalize().ok()?.join(self.0.strip_prefix(known).ok()?));
+        let path = self.0.ancestors().find_map(resolved).unwrap_or_else(|| self.0.clone());
+        PathBuf::from_iter(path.components()).display().to_string()
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        let entries = unless_gone(self.0.join(path).read_dir())?.into_iter().flatten();
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>> {
+        let path = self.0.join(path);
+        // Opening a pipe would wait for ever.
+        if !path.metadata()?.is_file() {
+            return Err(ErrorKind::NotFound.into());
+        }
+        Ok(Box::new(File::open(path)?))
+    }
+
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let path = self.0.join(path);
+        make_folder(files::folder_of(&path))?;
+        files::write_durably(&path, bytes)
+    }
+
+    fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
+        if name.is(FILES) {
+            return self.write_file(name, manifest, source);
+        }
+        let mut bytes = Vec::new();
+        source.read_to_end(&mut bytes)?;
+        if self.make_way(name, manifest)? { self.write(&name.to_string(), &bytes) } else { Ok(()) }
+    }
+
+    fn try_writing(&self) -> io::Result<()> {
+        make_folder(&self.0.join(MESSAGES))?;
+        let mut file = tempfile::tempfile_in(self.0.join(MESSAGES))?;
+        file.write_all(b"trial")?;
+        file.sync_all()
+    }
+
+    fn tidy(&self) {
+        let drafts = abandoned::by_idleness(&self.0.join(INCOMING)).unwrap_or_default();
+        drafts.iter().filter(|(idle, _)| *idle >= SAFE).for_each(|(_, draft)| drop(fs::remove_dir_all(draft)));
+    }
+}

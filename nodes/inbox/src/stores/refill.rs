@@ -1,0 +1,124 @@
+//! Giving each store what it lacks, and reading its copies through to find damage.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use tokio::task::spawn_blocking;
+
+use super::member::Member;
+use super::survey::Want;
+use super::{Stores, Survey};
+use crate::item::Name;
+
+const SURVEY_GAP: Duration = Duration::from_secs(2);
+const INSPECTION_GAP: Duration = Duration::from_secs(10);
+/// A pause is at least this many times as long as the work before it, so that a large inbox is not kept busy.
+const SURVEY_REST: u32 = 20;
+const INSPECTION_REST: u32 = 100;
+
+/// What came of refilling one store.
+#[derive(Default)]
+pub(super) struct Filled {
+    pub copied: u64,
+    pub failed: u64,
+}
+
+/// One kind of work on one store, of which one runs at a time.
+#[derive(Default)]
+struct Chore(Option<JoinHandle<Instant>>, Option<Instant>);
+
+impl Chore {
+    /// The work returns when it should be done again.
+    fn start_if_due(&mut self, work: impl FnOnce() -> Instant + Send + 'static) {
+        if let Some(ended) = self.0.take_if(|running| running.is_finished()) {
+            self.1 = ended.join().ok();
+        }
+        if self.0.is_none() && self.1.is_none_or(|due| due <= Instant::now()) {
+            self.0 = std::thread::Builder::new().spawn(work).ok();
+        }
+    }
+}
+
+impl Stores {
+    /// Looks after the stores for as long as it is awaited.
+    pub async fn tend(self) -> Infallible {
+        let stores = self.clone();
+        spawn_blocking(move || stores.adopt().inspect_err(|error| tracing::warn!(%error, "cannot record older items")));
+        if self.0.len() == 1 {
+            return std::future::pending().await;
+        }
+        let mut chores = Vec::from_iter(self.0.iter().map(|_| (Chore::default(), Chore::default(), true)));
+        loop {
+            let (began, stores) = (Instant::now(), self.clone());
+            let survey = Arc::new(spawn_blocking(move || stores.survey()).await.expect("it does not panic"));
+            for (index, (refill, inspection, answered)) in chores.iter_mut().enumerate() {
+                let store = &self.0[index].label;
+                match (&survey.0[index], std::mem::replace(answered, survey.0[index].is_ok())) {
+                    (Err(error), true) => tracing::warn!(store, %error, "a store cannot be read"),
+                    (Ok(_), false) => tracing::info!(store, "a store is back"),
+                    _ => {}
+                }
+                if *answered {
+                    let (stores, seen) = (self.clone(), survey.clone());
+                    refill.start_if_due(move || (stores.refill(&seen, index), Instant::now()).1);
+                    let (stores, seen) = (self.clone(), survey.clone());
+                    inspection.start_if_due(move || {
+                        let began = Instant::now();
+                        stores.inspect(&seen, index);
+                        Instant::now() + INSPECTION_GAP.max(began.elapsed() * INSPECTION_REST)
+                    });
+                }
+            }
+            // Waiting for a silent store is no work.
+            let worked = began.elapsed().saturating_sub(super::PATIENCE * u32::from(survey.0.iter().any(Result::is_err)));
+            tokio::time::sleep(SURVEY_GAP.max(worked * SURVEY_REST)).await;
+        }
+    }
+
+    pub(super) fn inspect(&self, survey: &Survey, index: usize) {
+        let member = &self.0[index];
+        member.medium.tidy();
+        survey.0[index].iter().flat_map(|stock| &stock.recorded).for_each(|name| _ = member.inspect(name));
+    }
+
+    pub(super) fn refill(&self, survey: &Survey, index: usize) -> Filled {
+        let (member, mut filled, mut first_error) = (&self.0[index], Filled::default(), None);
+        for want in survey.wants(index) {
+            let given = match &want {
+                Want::Copy(name) => self.bring(survey, name, member).map(|()| filled.copied += 1),
+                Want::WordThatItWasTaken(name) => member.record_taken(name),
+            };
+            if let Err(error) = given {
+                filled.failed += 1;
+                first_error.get_or_insert(error);
+            }
+        }
+        if let Some(error) = first_error {
+            tracing::warn!(store = member.label, items = filled.failed, %error, "cannot refill a store");
+        }
+        if filled.copied > 0 {
+            tracing::info!(store = member.label, items = filled.copied, "refilled a store");
+        }
+        filled
+    }
+
+    fn bring(&self, survey: &Survey, name: &Name, to: &Member) -> io::Result<()> {
+        let mut outcome = Err(ErrorKind::NotFound.into());
+        for (from, _) in self.0.iter().zip(&survey.0).filter(|(_, it)| it.as_ref().is_ok_and(|it| it.has_copy(name))) {
+            let copy = || {
+                let manifest = from.read_record(name)?;
+                to.put(name, &manifest, from.medium.open(&name.path(&manifest))?)
+            };
+            outcome = copy();
+            match &outcome {
+                Ok(()) => break,
+                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => from.inspect(name),
+                Err(_) => continue,
+            };
+        }
+        outcome
+    }
+}
