@@ -1,26 +1,74 @@
 //! `alibi inbox`.
 
+use std::io::{Write, stdout};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_inbox::{Guests, Store};
+use alibi_inbox::{Guests, Store, backup};
+
+use super::service::own_home;
 
 pub const LISTEN: &str = "127.0.0.1:7800";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a bureau's inbox, the service that stores reporters' messages and files
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     Inbox {
+        #[command(subcommand)]
+        task: Option<Task>,
         /// Where to store them; it is made if need be
-        #[arg(long, value_name = "DIR")]
-        folder: PathBuf,
+        #[arg(long, value_name = "DIR", required = true)]
+        folder: Option<PathBuf>,
+        /// A file that lists more stores, folders or S3 buckets, all at the bureau
+        #[arg(long, value_name = "FILE")]
+        stores: Option<PathBuf>,
         /// The address that the endpoint lists for its `inbox` service
         #[arg(long, value_name = "IP:PORT", default_value = LISTEN)]
         listen: SocketAddr,
         #[command(flatten)]
         guests: GuestArgs,
     },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Task {
+    /// Add all that an inbox has stored to a backup, which must stay at the bureau; the inbox may be running
+    Backup {
+        #[command(flatten)]
+        inbox: Whereabouts,
+        /// An empty folder, or an earlier backup
+        #[arg(long, value_name = "DIR")]
+        to: PathBuf,
+    },
+    /// Give an inbox's stores all that a backup has and they lack; the inbox may be running
+    Restore {
+        #[command(flatten)]
+        inbox: Whereabouts,
+        /// The backup
+        #[arg(long, value_name = "DIR")]
+        from: PathBuf,
+    },
+    /// List the messages and files that were stored through an endpoint, and are now in no store
+    Lost {
+        /// The endpoint's home folder
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Give them up, so that `alibi status` no longer fails for them
+        #[arg(long)]
+        accept: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Whereabouts {
+    /// The inbox's folder
+    #[arg(long, value_name = "DIR")]
+    folder: PathBuf,
+    /// The file that lists its other stores
+    #[arg(long, value_name = "FILE")]
+    stores: Option<PathBuf>,
 }
 
 /// Who may store in an inbox, besides the programs of its own user on its own host.
@@ -42,12 +90,43 @@ impl GuestArgs {
     }
 }
 
-pub fn run(Command::Inbox { folder, listen, guests }: Command) -> anyhow::Result<ExitCode> {
-    let store = Store::open(&folder)?;
+pub fn run(Command::Inbox { task, folder, stores, listen, guests }: Command) -> anyhow::Result<ExitCode> {
+    if let Some(task) = task {
+        return task.run();
+    }
+    let store = Store::open_with(&folder.expect("it is required without a task"), stores.as_deref())?;
     let guests = Guests { users: guests.allow_user, hosts: guests.allow };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (address, serving) = alibi_inbox::serve(store, listen, guests)?;
         tracing::info!(%address, "inbox started");
         match serving.await {}
     })
+}
+
+impl Task {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Backup { inbox, to } => {
+                let done = backup::back_up(&inbox.folder, inbox.stores.as_deref(), &to)?;
+                writeln!(stdout(), "The backup holds {} items, of which {} are new.", done.held, done.copied)?;
+                anyhow::ensure!(
+                    done.changed == 0,
+                    "it lacks {} items, whose every copy is changed or damaged",
+                    done.changed
+                );
+            }
+            Self::Restore { inbox, from } => {
+                let done = backup::restore(&inbox.folder, inbox.stores.as_deref(), &from)?;
+                writeln!(stdout(), "Every store has the backup's {} items, after {} copies.", done.held, done.copied)?;
+            }
+            Self::Lost { home, accept } => {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let lost = runtime.block_on(alibi_endpoint::lost_items(&own_home(home)?, accept))?;
+                lost.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
+                anyhow::ensure!(accept || lost.is_empty(), "{} items are lost", lost.len());
+                eprintln!("{}", if lost.is_empty() { "Nothing is lost." } else { "Their loss is accepted." });
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
 }

@@ -28,6 +28,9 @@ pub struct Service {
     /// An inbox's folder
     #[arg(long, value_name = "FOLDER")]
     inbox: Option<PathBuf>,
+    /// The file that lists that inbox's other stores
+    #[arg(long, value_name = "FILE", requires = "inbox")]
+    stores: Option<PathBuf>,
     /// The address on which that inbox listens [default: 127.0.0.1:7800]
     #[arg(long, value_name = "IP:PORT", requires = "inbox")]
     listen: Option<SocketAddr>,
@@ -41,6 +44,8 @@ pub struct Service {
 struct Unit {
     name: String,
     folder: String,
+    /// Lines that let it write to other folders, any of which may be missing.
+    stores: String,
     arguments: String,
     metrics: Option<SocketAddr>,
 }
@@ -48,7 +53,7 @@ struct Unit {
 /// Writes the units, and prints their names for `systemctl`.
 pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
     let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
-    let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen, &asked.guests.typed()));
+    let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, &asked));
     let units: Vec<Unit> = nodes.chain(inbox).collect::<Result<_, _>>()?;
     check_ports(&units, &asked)?;
     for (place, unit) in units.iter().enumerate() {
@@ -60,11 +65,11 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         }
     }
     for unit in units {
-        let (file, Unit { name, folder, arguments, .. }) = (unit.file(), unit);
+        let (file, Unit { name, folder, stores, arguments, .. }) = (unit.file(), unit);
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
         let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
         let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
-        let text = text.replace("{arguments}", &arguments);
+        let text = text.replace("{arguments}", &arguments).replace("{stores}", &stores);
         let path = asked.units.join(&file);
         // This replaces a link to a unit in a node's home, and does not write through it.
         files::write_durably(&path, text.as_bytes())
@@ -131,16 +136,21 @@ impl Unit {
         let metrics = port.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         let option = metrics.map(|address| format!(" --metrics {address}")).unwrap_or_default();
         let arguments = format!("{} --home {folder}{option}", node.map_or("relay", |(program, _)| program));
-        Ok(Self { name, folder, arguments, metrics })
+        Ok(Self { name, folder, stores: String::new(), arguments, metrics })
     }
 
-    fn of_inbox(folder: &Path, listen: Option<SocketAddr>, guests: &str) -> Result<Self, BadInput> {
+    fn of_inbox(folder: &Path, Service { stores, listen, guests, .. }: &Service) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
+        let list = stores.as_deref().map(lasting_path).transpose()?.map(|list| format!(" --stores {list}"));
+        let others = stores.as_deref().map(alibi_inbox::listed_folders).transpose()?.unwrap_or_default();
+        let writable = others.iter().map(|other| Ok(format!("\nReadWritePaths=-{}", lasting_path(other)?)));
+        let (list, guests) = (list.unwrap_or_default(), guests.typed());
         // To systemd, the % before an IPv6 zone would start a specifier.
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
         Ok(Self {
             name: "inbox".into(),
-            arguments: format!("inbox --folder {folder}{listen}{guests}"),
+            arguments: format!("inbox --folder {folder}{list}{listen}{guests}"),
+            stores: writable.collect::<Result<_, BadInput>>()?,
             folder,
             metrics: None,
         })

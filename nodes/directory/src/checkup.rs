@@ -37,6 +37,16 @@ pub struct Checkup {
     pub unreached: Vec<SocketAddr>,
     /// Whether it lists an inbox that would store no message.
     pub inbox_down: bool,
+    pub stores: StoresFound,
+}
+
+/// How the stores of an endpoint's inboxes stand against its roll of stored items.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StoresFound {
+    /// How many items are in no store that can be read.
+    pub missing: u64,
+    /// A sentence for each store that is not known to be whole.
+    pub faults: Vec<String>,
 }
 
 impl Examine {

@@ -31,7 +31,7 @@ mod view;
 pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
 pub use charges::{Accusation, Case, Charges, Dispute, Sighting};
-pub use checkup::{Checkup, Examine};
+pub use checkup::{Checkup, Examine, StoresFound};
 pub use doubts::Testimony;
 pub use follower::{Follower, Read, Update};
 pub use ledger::{Ledger, Order};

@@ -25,6 +25,7 @@ pub struct Backend {
     pub planners: Planners,
     pub teller: Arc<Teller>,
     pub streams: Streams,
+    pub stored: Arc<crate::stored::Stored>,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
     pub clocks: Clocks,

@@ -57,11 +57,12 @@ impl Examinee {
             let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
             matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
         };
-        let (read, shards, unreached, inbox_down) = tokio::join!(
+        let (read, shards, unreached, inbox_down, stores) = tokio::join!(
             timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             join_all(replicas.chain(roster.planners()).map(unreached)),
             inboxes::any_is_down(&self.services, Examine::TRYING),
+            self.backend.stored.check(Examine::TRYING),
         );
         Checkup {
             in_place: confirmation.is_confirmed(clock::now()),
@@ -69,6 +70,7 @@ impl Examinee {
             awaits_anchors: directory.is_calling_roll(),
             shards,
             inbox_down,
+            stores,
             unreached: unreached.into_iter().flatten().collect(),
         }
     }

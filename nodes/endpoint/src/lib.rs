@@ -20,6 +20,7 @@ mod peers;
 mod reception;
 mod services;
 mod shares;
+mod stored;
 mod summary;
 mod worker;
 
@@ -30,4 +31,5 @@ pub use leases::{Directory, lease, read_patience};
 pub use node::run;
 pub use once::Senders;
 pub use reception::{Asker, Errand, Reception, Waiting};
+pub use stored::lost_items;
 pub use summary::Summary;

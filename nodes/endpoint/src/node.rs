@@ -63,6 +63,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             teller: Teller::start(home, identity.clone(), &network, directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
+            stored: crate::stored::Stored::start(home, &config.services),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
             clocks: Clocks::starting(ClockId::new(&identity.public(), &clock::boot_id()?)),

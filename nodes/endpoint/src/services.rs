@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_protocol::service::{Failure, INBOX_STORED, MAX_BODY_BYTES, Reply, Request, Step};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step, UPLOAD_PORT};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
+use crate::stored::Stored;
 
 /// The requests that one thread lets wait for one service.
 pub const MAX_WAITING: usize = 8192;
@@ -29,6 +31,7 @@ const PROBES: u32 = 11;
 pub struct Services {
     listed: BTreeMap<String, Listed>,
     streams: Streams,
+    stored: Arc<Stored>,
 }
 
 struct Listed {
@@ -37,11 +40,12 @@ struct Listed {
 }
 
 impl Services {
-    pub fn new(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
+    pub fn new(services: &BTreeMap<String, Service>, streams: Streams, stored: Arc<Stored>) -> Self {
         let listed = |service| Listed { service, room: Semaphore::new(MAX_WAITING) };
         Self {
             listed: services.iter().map(|(name, service)| (name.clone(), listed(service.clone()))).collect(),
             streams,
+            stored,
         }
     }
 
@@ -56,11 +60,18 @@ impl Services {
 
     async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
         match step {
-            Step::Open { host, port } => self
-                .streams
-                .open(client, id, bell, connect(self.find(&host, port)?.to_owned()))
-                .await
-                .map(Reply::Opened),
+            Step::Open { host, port } => {
+                let (name, service) = self.find(&host, port)?;
+                let stored = (port == UPLOAD_PORT && service.is_inbox(name)).then(|| self.stored.clone());
+                let address = service.address.clone();
+                let connected = async move {
+                    match stored {
+                        Some(stored) => stored.connect_upload(address).await,
+                        None => connect(address).await,
+                    }
+                };
+                self.streams.open(client, id, bell, connected).await.map(Reply::Opened)
+            }
             Step::Exchange(exchange) => self.streams.exchange(client, id, bell, exchange).await.map(Reply::Slice),
             Step::Close { clean } => {
                 self.streams.close(client, id, clean);
@@ -70,12 +81,12 @@ impl Services {
     }
 
     /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
-    fn find(&self, host: &str, port: u16) -> Result<&str, Failure> {
+    fn find(&self, host: &str, port: u16) -> Result<(&String, &Service), Failure> {
         let plain = self.listed.iter().filter(|(_, listed)| listed.service.protocol != Protocol::Framed);
-        let plain = plain.map(|(name, listed)| (name, listed.service.address.as_str()));
+        let plain = plain.map(|(name, listed)| (name, &listed.service));
         let host = host.strip_suffix('.').unwrap_or(host);
         let named = |wanted: &str| plain.clone().find(|(name, _)| name.eq_ignore_ascii_case(wanted));
-        let found = named(&format!("{host}:{port}")).or_else(|| named(host)).map(|(_, address)| address);
+        let found = named(&format!("{host}:{port}")).or_else(|| named(host));
         found.ok_or_else(|| Failure::Unlisted { listed: plain.map(|(name, _)| name.clone()).collect() })
     }
 
@@ -85,9 +96,9 @@ impl Services {
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
         match timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))? {
             reply if !listed.service.is_inbox(name) => reply,
-            Ok(reply) if reply.starts_with(INBOX_STORED.as_bytes()) => Ok(reply),
-            // She would take either for delivery.
-            Ok(_) | Err(Failure::ReplyTooLarge) => Err(Failure::NotTheInbox),
+            Ok(reply) => self.stored.note_reply(&reply).await.map(|()| reply),
+            // She would take it for delivery.
+            Err(Failure::ReplyTooLarge) => Err(Failure::NotTheInbox),
             Err(failure) => Err(failure),
         }
     }
@@ -184,8 +195,8 @@ mod tests {
         services.answer(client, request, |_| unreachable!("a message has no bell")).await
     }
 
-    fn streams() -> Streams {
-        Streams::new(tokio::runtime::Handle::current())
+    fn serving(listed: &BTreeMap<String, Service>, data: &tempfile::TempDir) -> Services {
+        Services::new(listed, Streams::new(tokio::runtime::Handle::current()), Stored::new(data.path(), listed))
     }
 
     #[tokio::test]
@@ -193,9 +204,10 @@ mod tests {
         let at = |port| format!("127.0.0.1:{port}");
         let listed = [("wiki", 1), ("wiki:22", 2), ("git.example:443", 3)];
         let listed = listed.map(|(name, port)| (name.into(), Service { address: at(port), protocol: Protocol::Plain }));
-        let services = Services::new(&listed.into(), streams());
+        let data = tempfile::tempdir().unwrap();
+        let services = serving(&listed.into(), &data);
         let asked = [("WIKI.", 80), ("wiki", 22), ("git.example", 443), ("git.example", 80), ("127.0.0.1", 1)];
-        let found = asked.map(|(host, port)| services.find(host, port).ok().map(str::to_owned));
+        let found = asked.map(|(host, port)| services.find(host, port).ok().map(|(_, it)| it.address.clone()));
         assert_eq!(found, [Some(at(1)), Some(at(2)), Some(at(3)), None, None]);
     }
 
@@ -214,7 +226,8 @@ mod tests {
         let address = echo().await;
         let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
         let listed = listed.map(|(name, protocol)| (name.into(), Service { address: address.clone(), protocol }));
-        let (services, large) = (Services::new(&listed.into(), streams()), vec![7; MAX_BODY_BYTES]);
+        let data = tempfile::tempdir().unwrap();
+        let (services, large) = (serving(&listed.into(), &data), vec![7; MAX_BODY_BYTES]);
         let (small_reply, large_reply) = tokio::join!(ask(&services, "plain", b"hi"), ask(&services, "plain", &large));
         assert_eq!((small_reply, large_reply), (Reply::Body(b"hi".to_vec()), Reply::Body(large)));
         let over = ask(&services, "plain", &vec![7; MAX_BODY_BYTES + 1]).await;
@@ -234,7 +247,8 @@ mod tests {
     #[tokio::test]
     async fn no_other_programs_answer_is_taken_for_an_inboxs() {
         let listed = [("desk".into(), Service { address: echo().await, protocol: Protocol::Inbox })];
-        let services = Services::new(&listed.into(), streams());
+        let data = tempfile::tempdir().unwrap();
+        let services = serving(&listed.into(), &data);
         assert_eq!(ask(&services, "desk", b"503 no server").await, Reply::Failed(Failure::NotTheInbox));
         assert!(matches!(ask(&services, "desk", b"Stored as messages/1.txt\n").await, Reply::Body(_)));
     }
@@ -244,7 +258,8 @@ mod tests {
         let (address, page) = (echo().await, vec![7; MAX_BODY_BYTES + 1]);
         let replies = async |protocol: &str| {
             let listed = toml::from_str(&format!("[inbox]\naddress = {address:?}\n{protocol}")).unwrap();
-            let services = Services::new(&listed, streams());
+            let data = tempfile::tempdir().unwrap();
+            let services = serving(&listed, &data);
             [ask(&services, "inbox", b"503 no server").await, ask(&services, "inbox", &page).await]
         };
         for protocol in ["", "protocol = 'plain'", "protocol = 'inbox'"] {

@@ -64,7 +64,7 @@ pub fn run(
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let (bells, rung) = mpsc::unbounded_channel();
     let mut worker = Worker {
-        services: Rc::new(Services::new(services, backend.streams.clone())),
+        services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, backend.clocks.clone(), &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)

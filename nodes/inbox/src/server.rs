@@ -123,7 +123,12 @@ async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Opt
     Ok(None)
 }
 
-async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd, roll_calls: &Semaphore) -> io::Result<()> {
+async fn converse(
+    mut connection: TcpStream,
+    store: Arc<Store>,
+    crowd: &Crowd,
+    roll_calls: &Semaphore,
+) -> io::Result<()> {
     let mut message = Vec::new();
     let heard = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await;
     // Nothing was asked, as by an endpoint that only looks whether it can connect.

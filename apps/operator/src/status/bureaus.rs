@@ -86,6 +86,16 @@ impl Instance {
             problems
                 .push(own((Cause::CutOffFromDirectory, "it cannot read the directory, so it gives no leases".into())));
         }
+        if !checkup.inbox_down {
+            problems.extend(checkup.stores.faults.iter().map(|fault| own((Cause::StoreNotWhole, fault.clone()))));
+        }
+        if let count @ 1.. = checkup.stores.missing {
+            let why = format!(
+                "{count} messages or files that were stored are in no store that can be read; bring back a store, or at \
+                 the bureau run `alibi inbox restore`, or else `alibi inbox lost --accept`"
+            );
+            problems.push(own((Cause::ItemsLost, why)));
+        }
         for group in groups {
             let tried = group.shard.and_then(|shard| checkup.shards.get(usize::from(shard)));
             if let (Some(Err(why)), Some(_)) = (tried, group.leader) {

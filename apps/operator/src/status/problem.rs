@@ -37,6 +37,8 @@ pub enum Cause {
     VolunteersUnheard,
     PlannerDown,
     InboxDown,
+    StoreNotWhole,
+    ItemsLost,
     NobodyCanSend,
 }
 

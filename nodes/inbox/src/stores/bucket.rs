@@ -46,10 +46,8 @@ impl Bucket {
         let is_url = ["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme));
         anyhow::ensure!(is_url, "the endpoint {endpoint:?} must start with http:// or https://");
         // Naming a proxy that serves no host keeps out the environment's, which could carry items off the site.
-        let options = ClientOptions::new()
-            .with_allow_http(true)
-            .with_proxy_url(endpoint)
-            .with_proxy_excludes("*,0.0.0.0/0,::/0");
+        let options =
+            ClientOptions::new().with_allow_http(true).with_proxy_url(endpoint).with_proxy_excludes("*,0.0.0.0/0,::/0");
         let place = format!("{endpoint}/{}", settings.name);
         let client = AmazonS3Builder::new()
             .with_client_options(options)

@@ -113,7 +113,8 @@ impl Member {
 
     /// The item must have reached this store's disk.
     pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
-        self.medium.write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
+        self.medium
+            .write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
         self.flaws.lock().remove(name);
         Ok(())
     }

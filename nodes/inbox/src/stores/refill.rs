@@ -73,7 +73,8 @@ impl Stores {
                 }
             }
             // Waiting for a silent store is no work.
-            let worked = began.elapsed().saturating_sub(super::PATIENCE * u32::from(survey.0.iter().any(Result::is_err)));
+            let worked =
+                began.elapsed().saturating_sub(super::PATIENCE * u32::from(survey.0.iter().any(Result::is_err)));
             tokio::time::sleep(SURVEY_GAP.max(worked * SURVEY_REST)).await;
         }
     }
@@ -115,7 +116,9 @@ impl Stores {
             outcome = copy();
             match &outcome {
                 Ok(()) => break,
-                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => from.inspect(name),
+                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
+                    from.inspect(name)
+                }
                 Err(_) => continue,
             };
         }

@@ -1,0 +1,228 @@
+//! Putting each item on this endpoint's roll before its sender hears that it is stored, and calling that roll.
+//!
+//! [`alibi_inbox::roll`] has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Home, codec};
+use alibi_directory::StoresFound;
+use alibi_inbox::Name;
+use alibi_inbox::roll::{self, Condition, Roll};
+use alibi_inbox::upload::{Answer, MAX_FRAME_BYTES};
+use alibi_protocol::service::{Failure, INBOX_STORED};
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::{Config, Service};
+use crate::services::connect;
+
+const CALL_GAP: Duration = Duration::from_secs(120);
+/// A pause is at least this many times as long as the call before it.
+const CALL_REST: u32 = 10;
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub struct Stored {
+    roll: Roll,
+    /// The address of each inbox, by its service's name.
+    inboxes: BTreeMap<String, String>,
+    /// What the last call found, and how long it took.
+    last: Mutex<Option<(StoresFound, Duration)>>,
+}
+
+struct Called {
+    missing: BTreeSet<Name>,
+    /// Each store that is not whole, after the words that name it.
+    unwhole: Vec<(String, Condition)>,
+}
+
+impl Stored {
+    pub fn new(data: &Path, services: &BTreeMap<String, Service>) -> Arc<Self> {
+        let inboxes = services.iter().filter(|(name, service)| service.is_inbox(name));
+        let inboxes = inboxes.map(|(name, service)| (name.clone(), service.address.clone())).collect();
+        Arc::new(Self { roll: Roll::in_folder(data), inboxes, last: Mutex::default() })
+    }
+
+    /// Calls the roll now and then, whether or not anybody asks.
+    pub fn start(home: &Home, services: &BTreeMap<String, Service>) -> Arc<Self> {
+        let stored = Self::new(&home.data(), services);
+        let caller = stored.clone();
+        tokio::spawn(async move {
+            let mut took = Duration::ZERO;
+            loop {
+                sleep(CALL_GAP.max(took * CALL_REST)).await;
+                let began = Instant::now();
+                caller.clone().find().await;
+                took = began.elapsed();
+            }
+        });
+        stored
+    }
+
+    /// Takes an inbox's reply to a message.
+    pub async fn note_reply(self: &Arc<Self>, reply: &[u8]) -> Result<(), Failure> {
+        let path = str::from_utf8(reply).ok().and_then(|reply| reply.strip_prefix(INBOX_STORED));
+        let name = path.and_then(|path| Name::at(path.trim_end())).ok_or(Failure::NotTheInbox)?;
+        self.note(vec![name]).await.or(Err(Failure::NoReply))
+    }
+
+    async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
+        let stored = self.clone();
+        let noted = spawn_blocking(move || stored.roll.note(&names)).await?;
+        noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
+    }
+
+    /// Connects to an inbox for an upload, by way of a task that reads the answers. A stream can carry only a socket.
+    pub async fn connect_upload(self: Arc<Self>, address: String) -> Result<TcpStream, Failure> {
+        let mut inbox = connect(address).await?;
+        let (near, mut far) = socket_pair().await.or(Err(Failure::Unreachable))?;
+        tokio::spawn(async move {
+            let ((mut asks, mut to_sender), (answers, mut to_inbox)) = (far.split(), inbox.split());
+            let pass_asks = async {
+                tokio::io::copy_buf(&mut BufReader::with_capacity(1 << 16, &mut asks), &mut to_inbox).await?;
+                to_inbox.shutdown().await
+            };
+            tokio::try_join!(pass_asks, self.pass_answers(BufReader::new(answers), &mut to_sender)).ok();
+        });
+        Ok(near)
+    }
+
+    async fn pass_answers(
+        self: &Arc<Self>,
+        mut inbox: impl AsyncRead + Unpin,
+        sender: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        loop {
+            let length = inbox.read_u32().await?;
+            let mut frame = length.to_be_bytes().to_vec();
+            if length > MAX_FRAME_BYTES {
+                // This is enough for her to see that it is no inbox, and to end the stream.
+                return sender.write_all(&frame).await;
+            }
+            frame.resize(4 + length as usize, 0);
+            inbox.read_exact(&mut frame[4..]).await?;
+            if let Ok(Answer::Stored(path)) = codec::decode(&frame[4..]) {
+                self.note(vec![Name::at(&path).ok_or(ErrorKind::InvalidData)?]).await?;
+            }
+            sender.write_all(&frame).await?;
+        }
+    }
+
+    /// What a new call finds. If the last took longer than this too, as at a large inbox, its finding stands.
+    pub async fn check(self: &Arc<Self>, patience: Duration) -> StoresFound {
+        if let Ok(Ok(found)) = timeout(patience, tokio::spawn(self.clone().find())).await {
+            return found;
+        }
+        let last = self.last.lock().clone().filter(|(_, took)| *took >= patience);
+        last.map_or_else(|| unknown("that is taking a while; ask again"), |(found, _)| found)
+    }
+
+    async fn find(self: Arc<Self>) -> StoresFound {
+        let began = Instant::now();
+        let found = match self.call().await {
+            Ok(Called { missing, unwhole }) => {
+                if !missing.is_empty() {
+                    tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
+                }
+                StoresFound { missing: missing.len() as u64, faults: unwhole.iter().map(describe).collect() }
+            }
+            Err(error) => unknown(error),
+        };
+        *self.last.lock() = Some((found.clone(), began.elapsed()));
+        found
+    }
+
+    async fn call(self: &Arc<Self>) -> io::Result<Called> {
+        let stored = self.clone();
+        let names = spawn_blocking(move || stored.roll.read()).await??;
+        let call = async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, &names).await;
+        let answers =
+            timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await??;
+        let adoptions = answers.iter().flat_map(|answer| &answer.adoptions).filter(|name| !names.contains(name));
+        let adoptions = Vec::from_iter(adoptions.cloned());
+        if !adoptions.is_empty() {
+            self.note(adoptions).await?;
+        }
+        let mut unwhole = Vec::new();
+        for (service, answer) in self.inboxes.keys().zip(&answers) {
+            let stores = (1..).zip(&answer.stores).filter(|(_, condition)| **condition != Condition::Whole);
+            unwhole.extend(stores.map(|(number, condition)| (format!("store {number} of {service:?}"), *condition)));
+        }
+        let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
+        Ok(Called { missing: missing.unwrap_or_default(), unwhole })
+    }
+}
+
+/// The items that were said to be stored through an endpoint, and are in no store. The endpoint need not run.
+///
+/// With `accept` they leave its roll.
+pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<BTreeSet<Name>> {
+    let stored = Stored::new(&home.data(), &home.config::<Config>()?.services);
+    let Called { missing, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
+    for (store, condition) in unwhole {
+        ensure!(missing.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
+    }
+    if accept {
+        stored.roll.accept_loss(&missing).context("cannot write to the endpoint's roll")?;
+    }
+    Ok(missing)
+}
+
+fn unknown(why: impl std::fmt::Display) -> StoresFound {
+    StoresFound { missing: 0, faults: vec![format!("it cannot tell whether its inbox's stores are whole: {why}")] }
+}
+
+fn describe((store, condition): &(String, Condition)) -> String {
+    match condition {
+        Condition::Whole => format!("{store} is whole"),
+        Condition::Lacks(count) => format!("{store} lacks {count} items, until the inbox has refilled it"),
+        Condition::Unwritable => format!("{store} cannot be written; see the inbox's log"),
+        Condition::Unread => format!("{store} cannot be read; see the inbox's log"),
+    }
+}
+
+/// Both ends of a connection over loopback, which losing either one resets.
+async fn socket_pair() -> io::Result<(TcpStream, TcpStream)> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let near = connect(listener.local_addr()?).await.map_err(io::Error::other)?;
+    loop {
+        let (far, from) = listener.accept().await?;
+        if from == near.local_addr()? {
+            far.set_nodelay(true)?;
+            far.set_zero_linger()?;
+            return Ok((near, far));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_inbox::upload::frame;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_sender_hears_of_an_item_that_is_not_on_the_roll() {
+        let folder = tempfile::tempdir().unwrap();
+        let (taken, done) = (frame(&Answer::Taken), frame(&Answer::Stored("files/ab/file-a".into())));
+        let answers = [&taken[..], &done].concat();
+        let heard = async |data: &Path| {
+            let (stored, mut heard) = (Stored::new(data, &BTreeMap::new()), Vec::new());
+            stored.pass_answers(&answers[..], &mut heard).await.unwrap_err();
+            (heard, stored.note_reply(b"Stored as messages/1.txt\n").await)
+        };
+        assert_eq!(heard(folder.path()).await, (answers.clone(), Ok(())));
+        let names = ["files/ab", "messages/1.txt"].map(|name| Name::at(name).unwrap());
+        assert_eq!(Roll::in_folder(folder.path()).read().unwrap(), names.into());
+        assert_eq!(heard(&folder.path().join("stored")).await, (taken, Err(Failure::NoReply)));
+    }
+}
