@@ -113,3 +113,15 @@ fn no_unit_serves_metrics_at_a_services_address() {
     let unit = fs::read_to_string(root.path().join("units/alibi-planner-7800.service")).unwrap();
     assert!(unit.contains(" --metrics 127.0.0.1:7800\n"), "{unit}");
 }
+
+#[test]
+fn an_inboxs_unit_may_write_to_each_of_its_stores() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = &folder.path().canonicalize().unwrap();
+    ["mail", "second", "units"].into_iter().for_each(|name| fs::create_dir(root.join(name)).unwrap());
+    fs::write(root.join("stores.toml"), "folders = ['second']").unwrap();
+    assert!(service(root, &["--inbox", "mail", "--stores", "stores.toml"]).status.success());
+    let (unit, root) = (fs::read_to_string(root.join("units/alibi-inbox.service")).unwrap(), root.display());
+    assert!(unit.contains(&format!("/mail --stores {root}/stores.toml\n")));
+    assert!(unit.contains(&format!("ReadWritePaths={root}/mail\nReadWritePaths=-{root}/second\n")));
+}

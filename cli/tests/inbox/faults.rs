@@ -58,7 +58,11 @@ fn a_store_that_is_wiped_or_damaged_while_the_inbox_runs_costs_no_answer_and_is_
     for items in ["messages", "files"].map(of_kind) {
         // Whichever store is asked first for a copy, a damaged one does not spread.
         for (folder, item) in [("a", 0), ("b", 0), ("b", 1), ("c", 1)] {
-            fs::write(site.path(folder).join(&items[item].path), noise(0, items[item].bytes.len())).unwrap();
+            fs::write(
+                site.path(folder).join(&items[item].path),
+                Vec::from_iter(items[item].bytes.iter().map(|byte| !byte)),
+            )
+            .unwrap();
         }
         fs::remove_file(site.path("c").join(&items[2].path)).unwrap();
     }
@@ -169,7 +173,10 @@ fn a_full_store_costs_no_answer_and_is_not_taken_for_whole() {
     site.spawn("a", &["--map-root-user", "--mount", "sh", "-c", &inbox]);
     eventually("the inbox listens", || TcpStream::connect(&address));
     let load = Load::on(&[address]);
-    eventually("the store is full", || Some(call_roll(&site, &[])).filter(|it| it.stores[2] == Unwritable).ok_or(()));
+    eventually("the store is full", || {
+        load.await_more();
+        Some(call_roll(&site, &[])).filter(|it| it.stores[2] == Unwritable).ok_or(())
+    });
     load.await_more();
     let (stored, failures) = load.end();
     assert!(failures.is_empty(), "{failures:?}");

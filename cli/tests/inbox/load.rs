@@ -13,6 +13,8 @@ use rand::prelude::*;
 use crate::common::eventually;
 
 const RETRY_GAP: Duration = Duration::from_millis(10);
+/// Senders get only so far ahead of a test, or a slow machine would have ever more to refill.
+const LEAD: usize = 200;
 
 #[derive(Clone)]
 pub struct Item {
@@ -66,6 +68,8 @@ struct Record {
     stored: Vec<Item>,
     failures: Vec<io::Error>,
     is_over: bool,
+    /// How many were stored when the test last waited for more.
+    awaited: usize,
 }
 
 /// Two senders of messages and one of files for each inbox.
@@ -82,6 +86,10 @@ impl Load {
             let record = record.clone();
             thread::spawn(move || {
                 for seed in (sender << 32..).take_while(|_| !record.lock().unwrap().is_over) {
+                    let is_ahead = |record: &Record| record.stored.len() > record.awaited + LEAD && !record.is_over;
+                    while is_ahead(&record.lock().unwrap()) {
+                        thread::sleep(RETRY_GAP);
+                    }
                     match if files { file(&address, noise(seed, 100_000)) } else { message(&address, noise(seed, 200)) }
                     {
                         Ok(item) => record.lock().unwrap().stored.push(item),
@@ -103,7 +111,8 @@ impl Load {
     pub fn await_more(&self) {
         let before = self.record.lock().unwrap().stored.len();
         eventually("more to be stored", || {
-            let record = self.record.lock().unwrap();
+            let mut record = self.record.lock().unwrap();
+            record.awaited = record.stored.len();
             let count = |kind| record.stored[before..].iter().filter(|item| item.path.starts_with(kind)).count();
             (count("messages") >= 10 && count("files") >= 3)
                 .then_some(())

@@ -41,7 +41,8 @@ impl Service {
     /// Nothing on the wire tells a forwarder whose inbox is down from another program, and `init` writes `plain` for
     /// a layout that names no protocol. So the name decides, unless the operator has said otherwise.
     pub(crate) fn is_inbox(&self, name: &str) -> bool {
-        self.protocol == Protocol::Inbox || (self.protocol == Protocol::Plain && name == INBOX)
+        matches!(self.protocol, Protocol::Inbox | Protocol::OwnInbox)
+            || (self.protocol == Protocol::Plain && name == INBOX)
     }
 }
 
@@ -68,4 +69,6 @@ pub enum Protocol {
     Inbox,
     /// As plain, with a program of the bureau's own behind it, even if the service is named `inbox`.
     Custom,
+    /// As inbox, where each instance of the bureau has an inbox of its own, and those share stores.
+    OwnInbox,
 }

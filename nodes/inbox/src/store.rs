@@ -14,7 +14,7 @@ use crate::item::{FILES, Name};
 use crate::stores::Stores;
 use crate::upload::{Answer, Ask, Manifest, UploadId};
 
-const FORMAT: &str = "1";
+pub const FORMAT: &str = "1";
 /// Only an inbox's own folder has this.
 pub const FORMAT_FILE: &str = "format";
 

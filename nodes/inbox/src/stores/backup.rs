@@ -7,6 +7,7 @@ use std::path::Path;
 use alibi_base::files;
 use anyhow::{bail, ensure};
 
+use super::member::KEPT;
 use super::{Stores, Survey, in_folder};
 use crate::store::FORMAT_FILE;
 
@@ -24,7 +25,7 @@ pub struct Outcome {
 
 /// Adds what the backup lacks, and replaces its damaged copies.
 pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
-    if !folder.join(FORMAT_FILE).exists() {
+    if ![FORMAT_FILE, KEPT].iter().any(|sign| folder.join(sign).exists()) {
         return Err(files::blame(folder, "is no inbox's folder").into());
     }
     if !backup.join(MARK).exists() && backup.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
@@ -59,7 +60,9 @@ pub fn restore(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Res
     for stock in survey.0[..last].iter_mut().flatten() {
         for name in &held {
             if !stock.has_copy(name) {
-                stock.recorded.remove(name);
+                // Unlike one that is gone, a damaged copy is always replaced.
+                stock.present.insert(name.clone());
+                stock.damaged.insert(name.clone());
                 stock.taken.remove(name);
             }
         }

@@ -14,7 +14,7 @@ use crate::store::FORMAT_FILE;
 use crate::upload::Manifest;
 
 /// Has each item's record: its manifest, written once the item is in this store.
-const KEPT: &str = "kept";
+pub const KEPT: &str = "kept";
 /// Has an empty file for each item that editors have taken, and of which no store has a copy.
 const TAKEN: &str = "taken";
 pub const BUFFER_BYTES: usize = 1 << 18;
@@ -109,6 +109,11 @@ impl Member {
 
     pub fn read_record(&self, name: &Name) -> io::Result<Manifest> {
         self.read_manifest(&format!("{KEPT}/{name}"))
+    }
+
+    pub fn has_got(&self, name: &Name) -> bool {
+        let is_arriving = self.arriving.lock().contains(name);
+        is_arriving || self.read_record(name).is_ok()
     }
 
     /// The item must have reached this store's disk.

@@ -6,18 +6,22 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::member::Member;
 use super::survey::Want;
-use super::{Stores, Survey};
+use super::{OWN, Stores, Survey};
 use crate::item::Name;
+use crate::store::{FORMAT, FORMAT_FILE};
 
 const SURVEY_GAP: Duration = Duration::from_secs(2);
 const INSPECTION_GAP: Duration = Duration::from_secs(10);
 /// A pause is at least this many times as long as the work before it, so that a large inbox is not kept busy.
 const SURVEY_REST: u32 = 20;
 const INSPECTION_REST: u32 = 100;
+/// Copies that are made side by side share the disk's syncs.
+const COPIERS: usize = 8;
 
 /// What came of refilling one store.
 #[derive(Default)]
@@ -28,16 +32,19 @@ pub(super) struct Filled {
 
 /// One kind of work on one store, of which one runs at a time.
 #[derive(Default)]
-struct Chore(Option<JoinHandle<Instant>>, Option<Instant>);
+struct Chore {
+    running: Option<JoinHandle<Instant>>,
+    due: Option<Instant>,
+}
 
 impl Chore {
     /// The work returns when it should be done again.
     fn start_if_due(&mut self, work: impl FnOnce() -> Instant + Send + 'static) {
-        if let Some(ended) = self.0.take_if(|running| running.is_finished()) {
-            self.1 = ended.join().ok();
+        if let Some(ended) = self.running.take_if(|running| running.is_finished()) {
+            self.due = ended.join().ok();
         }
-        if self.0.is_none() && self.1.is_none_or(|due| due <= Instant::now()) {
-            self.0 = std::thread::Builder::new().spawn(work).ok();
+        if self.running.is_none() && self.due.is_none_or(|due| due <= Instant::now()) {
+            self.running = std::thread::Builder::new().spawn(work).ok();
         }
     }
 }
@@ -82,21 +89,38 @@ impl Stores {
     pub(super) fn inspect(&self, survey: &Survey, index: usize) {
         let member = &self.0[index];
         member.medium.tidy();
+        // The inbox's own folder has been emptied under it, and other inboxes must still know it for a desk.
+        if index == OWN && member.is_desk().is_ok_and(|is_marked| !is_marked) {
+            member.medium.write(FORMAT_FILE, format!("{FORMAT}\n").as_bytes()).ok();
+        }
         survey.0[index].iter().flat_map(|stock| &stock.recorded).for_each(|name| _ = member.inspect(name));
     }
 
     pub(super) fn refill(&self, survey: &Survey, index: usize) -> Filled {
-        let (member, mut filled, mut first_error) = (&self.0[index], Filled::default(), None);
-        for want in survey.wants(index) {
-            let given = match &want {
-                Want::Copy(name) => self.bring(survey, name, member).map(|()| filled.copied += 1),
-                Want::WordThatItWasTaken(name) => member.record_taken(name),
-            };
-            if let Err(error) = given {
-                filled.failed += 1;
-                first_error.get_or_insert(error);
+        let (member, wants) = (&self.0[index], survey.wants(index));
+        let is_unrecorded = |name: &Name| survey.0[index].as_ref().is_ok_and(|stock| !stock.recorded.contains(name));
+        let give = |want: Want| match &want {
+            // It has come since the survey, and an editor may have taken it already.
+            Want::Copy(name) if is_unrecorded(name) && member.has_got(name) => Ok(0),
+            Want::Copy(name) => self.bring(survey, name, member).map(|()| 1),
+            Want::WordThatItWasTaken(name) => member.record_taken(name).map(|()| 0),
+        };
+        let (copiers, wants) = (COPIERS.min(wants.len()), Mutex::new(wants.into_iter()));
+        let tally = Mutex::new((Filled::default(), None));
+        let copy = || {
+            for given in std::iter::from_fn(|| wants.lock().next()).map(give) {
+                let (filled, first_error) = &mut *tally.lock();
+                match given {
+                    Ok(copies) => filled.copied += copies,
+                    Err(error) => {
+                        filled.failed += 1;
+                        first_error.get_or_insert(error);
+                    }
+                }
             }
-        }
+        };
+        std::thread::scope(|scope| (0..copiers).for_each(|_| drop(scope.spawn(copy))));
+        let (filled, first_error) = tally.into_inner();
         if let Some(error) = first_error {
             tracing::warn!(store = member.label, items = filled.failed, %error, "cannot refill a store");
         }
