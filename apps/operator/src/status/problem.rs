@@ -39,6 +39,8 @@ pub enum Cause {
     VolunteersUnheard,
     PlannerDown,
     InboxDown,
+    StoreNotWhole,
+    ItemsLost,
     NobodyCanSend,
 }
 
