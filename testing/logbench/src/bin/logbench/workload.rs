@@ -7,7 +7,6 @@ use alibi_base::{Identity, PublicKey};
 use alibi_logbench::{Reporter, Signed};
 use alibi_proof::{Point, Policy};
 use alibi_records::receipts::{Hop, MAX_CLAIMS, Session};
-use alibi_records::snapshot::Entry;
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Client, Place, World};
 use rand::rngs::StdRng;
