@@ -148,7 +148,8 @@ impl Sim {
                 ENDPOINT => {
                     Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: true, root: None }
                 }
-                LANDMARK => landmark("50.11,8.68"),
+                // Its disc is so wide that each of its two stages has as much to spare as a circuit without it.
+                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("48.86,2.35"), 1_268_000), steady: true, root: None },
                 _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
             },
         };
