@@ -64,6 +64,10 @@ pub struct ClientCircuit {
     last_sent: Stamp,
     prompt: bool,
     far_reading: Option<(u64, Stamp)>,
+    /// The first anchor's clock in its latest answer, and when that came.
+    answer_reading: Option<(u64, Stamp)>,
+    /// The time that her clock has missed by that one, since the endpoint was last heard.
+    missed_us: u64,
 }
 
 enum State {
@@ -117,6 +121,8 @@ impl ClientCircuit {
             last_sent: now,
             prompt: false,
             far_reading: None,
+            answer_reading: None,
+            missed_us: 0,
         })
     }
 
@@ -159,9 +165,10 @@ impl ClientCircuit {
         self.shared.echo.as_ref().map_or(Duration::ZERO, |echo| echo.usual_rtt)
     }
 
-    /// The latest reading of the endpoint's raw clock in microseconds, and when it came.
+    /// The latest reading of the endpoint's raw clock in microseconds, and when it came. If her own clock has stopped since,
+    /// the reading includes what cues have shown of that. It is for timers alone.
     pub fn far_reading(&self) -> Option<(u64, Stamp)> {
-        self.far_reading
+        self.far_reading.map(|(far_us, came)| (far_us.saturating_add(self.missed_us), came))
     }
 
     /// Whether any hop has answered the create as soon as was expected, since this was last asked.
@@ -371,7 +378,7 @@ impl ClientCircuit {
         let text = self.onion.layers[shape.relays()].open(&[], CELL.span(cell, shape.relays()))?;
         let (left, text) = postcard::take_from_bytes::<Left>(text).ok()?;
         let (cell, gap) = (Arrival { now, stamps, left_us: left.us() }, self.pacer.gap);
-        self.far_reading = self.far_reading.max(Some((cell.left_us, now)));
+        (self.far_reading, self.missed_us) = (self.far_reading.max(Some((cell.left_us, now))), 0);
         for frame in frames(text) {
             match frame {
                 Frame::Reply { trip, .. } | Frame::Holds { trip, .. } | Frame::Status { trip, .. } => {
@@ -392,6 +399,11 @@ impl ClientCircuit {
     /// Takes an answer that came in the first anchor's own layer.
     fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
         self.shared.echo.as_mut()?.hear(now, answer);
+        if let Some((earlier_us, came)) = self.answer_reading.replace((answer.left_us, now)) {
+            let own_us = now.at_least_since(came).as_micros() as u64;
+            self.missed_us =
+                self.missed_us.saturating_add(answer.left_us.saturating_sub(earlier_us).saturating_sub(own_us));
+        }
         self.each_flight(|flight, shared| flight.answered(answer, shared));
         Some(())
     }

@@ -194,10 +194,10 @@ fn an_endpoint_that_sleeps_at_any_moment_of_a_flight_proves_nothing_until_it_has
         let caught = leave(&mut sim);
         sim.run(LINK * links + LINK / 2);
         sim.far_slept += FAR;
-        assert!(!sim.try_one().is_proved() && is_unproved(&sim.history()[&caught]), "{timing:?}, {links}");
+        assert!(!sim.try_one().is_proved(), "{timing:?}, {links}");
         sim.restart_endpoint();
         sim.run_s(60);
-        assert!(sim.try_one().is_proved());
+        assert!(sim.try_one().is_proved() && is_unproved(&sim.history()[&caught]), "{timing:?}, {links}");
     }
 }
 
@@ -345,28 +345,23 @@ fn a_session_opens_again_before_payload_leaves_after_a_stop_of_days() {
     sim.stop_clocks(72 * HOUR);
     sim.bureau.log_down = true;
     let cells = sim.payload_cells.len();
-    sim.try_one();
     assert!(matches!(sim.try_one().refused, Some(Refusal::NotOpened(_))) && sim.payload_cells.len() == cells);
     sim.bureau.log_down = false;
     assert!(sim.try_one().is_proved() && sim.bureau.openings.values().eq([&1]));
 }
 
 #[test]
-fn payload_waits_while_a_withheld_echo_may_yet_pass_the_count() {
-    let mut sim = working_with(74, |profile| {
-        (profile.timing, profile.max_unproved, profile.stop_after) = (Timing::Echo, Some(0), Some(1));
-    });
-    let (mut is_owed, cells) = (false, sim.payload_cells.len());
-    sim.detour = Box::new(move |from, to, is_payload| {
-        is_owed |= to == CLIENT && is_payload;
-        // The question that follows each reply is dropped, and its repeats are left to show as too slow.
-        (from != CLIENT || is_payload || !std::mem::take(&mut is_owed)).then_some(Duration::ZERO)
-    });
+fn payload_waits_while_withheld_times_may_yet_pass_the_count() {
+    let mut sim = working_with(74, |profile| (profile.max_unproved, profile.stop_after) = (Some(0), Some(1)));
+    // A long request's holds come in a cell of their own.
+    sim.request_bytes = 60_000;
+    sim.detour = Box::new(|_, to, is_payload| (to != CLIENT || is_payload).then_some(Duration::ZERO));
     for _ in 0..20 {
         sim.offer();
         sim.run(ms(60));
     }
-    assert!(sim.payload_cells.len() <= cells + 3, "an echo is overdue one time-out after the reply");
+    let sent = sim.history().values().skip(1).filter(|trip| trip.sent.is_some()).count();
+    assert!(sent <= 3, "{sent} were sent, though the holds are overdue one time-out after the reply");
 }
 
 #[test]

@@ -149,7 +149,9 @@ impl Sim {
                     Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: true, root: None }
                 }
                 // Its disc is so wide that each of its two stages has as much to spare as a circuit without it.
-                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("48.86,2.35"), 1_268_000), steady: true, root: None },
+                LANDMARK => {
+                    Kind::Landmark { surveyed: Disc::new(place("48.86,2.35"), 1_268_000), steady: true, root: None }
+                }
                 _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
             },
         };
@@ -326,7 +328,10 @@ impl Sim {
                     .encode();
                     self.endpoint.receive(far_now, packet, |_| Decision::Accept { data: (), welcome });
                 }
-                relay => _ = self.relays[relay].receive(now, packet, &mut sent),
+                relay => {
+                    self.relays[relay].tick(now);
+                    self.relays[relay].receive(now, packet, &mut sent);
+                }
             }
             stirred |= to == CLIENT;
             self.post(to, sent);

@@ -69,7 +69,7 @@ fn of_thousands_of_passing_queues_only_one_as_steady_as_a_detour_costs_a_circuit
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_no_passing_queue_costs_a_circuit() {
-    assert!(!passing_queue_costs_a_circuit(&771), "a known issue: four times that agree by chance look like a detour");
+    assert!(!passing_queue_costs_a_circuit(&2230), "a known issue: four times that agree by chance look like a detour");
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_ne
             ask_twice(profile, never_twice);
         });
         sim.last_mile = (0.01, Duration::from_micros(200));
-        sim.load(100, 10.0);
+        sim.load(300, 10.0);
         sim.run_s(5);
         let (trips, mut unproved) = (sim.history(), std::collections::BTreeMap::<_, u32>::new());
         for trip in trips.values().filter(|trip| trip.counted.is_some()) {
