@@ -11,23 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::{Client, Expiry, NoReply, Refusal, Reporter, Settings};
+use alibi_client::{Client, NoReply, Refusal, Reporter, Settings};
 use alibi_protocol::service::Request;
 use common::{DIRECTORY_PORTS, FAR, LOG_PORTS, Network, PLACE, Ran, VOLUNTEERS, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 
 fn ana(network: &Network, arguments: &[&str]) -> Ran {
     network.run(&[arguments, &["--home", "ana"]].concat())
-}
-
-/// Replaces some text in whichever file holds her position.
-fn edit_position(network: &Network, from: &str, to: &str) {
-    let mut files = fs::read_dir(network.path("ana")).unwrap().map(|entry| entry.unwrap());
-    let path = files.find(|file| file.file_name().to_string_lossy().starts_with("position")).unwrap().path();
-    let text = fs::read_to_string(&path).unwrap();
-    assert!(text.contains(from), "{text}");
-    // A running client must not find it half written.
-    alibi_base::files::write_durably(&path, text.replace(from, to).as_bytes()).unwrap();
 }
 
 #[test]
@@ -49,19 +39,13 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
     network.send("ana", "beside", "hello").ok();
     assert_eq!(refusal(), None);
 
-    // The machine seems to be on another network for just one command.
-    let step_out = || {
-        edit_position(&network, "source = \"127.", "source = \"126.");
-        ana(&network, &["position"]).fails(1, "another network");
-        edit_position(&network, "source = \"126.", "source = \"127.");
-    };
-    step_out();
-    assert_eq!(refusal(), Some(NoReply::Refused(Refusal::Position(Expiry::NetworkChanged))));
-    ana(&network, &["confirm"]).ok();
+    // It measures afresh when she says so, and her next message waits for that.
+    let mut status = running.status();
+    status.mark_unchanged();
+    assert!(ana(&network, &["confirm"]).ok().contains("Circuit:  ready"));
+    eventually("it has a new circuit", || status.has_changed().unwrap().then_some(()).ok_or(()));
     assert_eq!(refusal(), None);
     runtime.block_on(running.close(Duration::from_secs(30))).unwrap();
-    step_out();
-    network.send("ana", "beside", "hello").fails(1, "another network");
 
     let least_snapshot = |story: &str| {
         network.run(&["audit", "--home", "editor", "--story", story, "--export", story]);
@@ -70,14 +54,6 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
         receipts.filter_map(|receipt| receipt["snapshot"]["number"].as_u64()).min().unwrap()
     };
     assert!(least_snapshot("running") >= least_snapshot("beside"));
-
-    // An expiry needs none of what a client writes to its ledger.
-    ana(&network, &["position", "Dakar, SN"]).ok();
-    ana(&network, &["doctor"]).fails(1, "faster than light");
-    fs::remove_dir_all(network.path("ana/data")).unwrap();
-    assert!(!network.path("ana/position.toml").exists(), "an earlier release would go by it");
-    ana(&network, &["position"]).fails(1, "faster than light");
-    ana(&network, &["position", PLACE]).ok();
 
     for count in 1..=10 {
         let (count, never) = (count.to_string(), ["TO", FAR][count % 2]);
@@ -95,7 +71,7 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
 fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     let mut network = Network::start();
     let [invitation, another] = ["Ana", "Ana again"].map(|name| network.invite(name));
-    let join = ["join", &invitation, "--at", PLACE, "--fixed", "--never", FAR];
+    let join = ["join", &invitation, "--at", PLACE, "--never", FAR];
     let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
     let restart_directory = |network: &mut Network, script: &str| {
         replicas.iter().for_each(|name| network.kill(name));
@@ -109,9 +85,9 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     network.await_status("");
 
     // It is cut short at its last step but one.
-    fs::create_dir_all(network.path("ana/position.toml")).unwrap();
-    ana(&network, &join).fails(1, "position.toml");
-    fs::remove_dir(network.path("ana/position.toml")).unwrap();
+    fs::create_dir_all(network.path("ana/town.toml")).unwrap();
+    ana(&network, &join).fails(1, "town.toml");
+    fs::remove_dir(network.path("ana/town.toml")).unwrap();
     let joined = ana(&network, &join).ok();
     network.send("ana", "harbour", "hello").ok();
 
@@ -271,7 +247,7 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
 fn a_second_join_waits_for_the_first_and_leaves_its_key_and_place() {
     let network = Network::start();
     let (home, invitation) = (Home::new(network.path("ana")), network.invite("Ana"));
-    let join = ["join", &invitation, "--at", PLACE, "--fixed", "--never", FAR];
+    let join = ["join", &invitation, "--at", PLACE, "--never", FAR];
     std::thread::scope(|scope| {
         let mut second = None;
         let meanwhile = |_: &Reporter| {
@@ -283,7 +259,7 @@ fn a_second_join_waits_for_the_first_and_leaves_its_key_and_place() {
         let first = alibi_client::join_with(home.clone(), &invitation.parse().unwrap(), change, meanwhile).unwrap();
         second.unwrap().join().unwrap().fails(2, "you have joined with this invitation");
         assert_eq!(home.identity().unwrap().public(), first.identity.public());
-        assert!(first.position().is_err());
+        assert!(first.town().unwrap().is_none());
     });
 }
 

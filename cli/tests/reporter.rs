@@ -22,14 +22,6 @@ fn fed(network: &Network, arguments: &[&str], input: &[u8]) -> Ran {
     child.wait_with_output().unwrap().into()
 }
 
-/// Changes one line of her position's file, as time or travel would change what it is compared with.
-fn edit_position(network: &Network, key: &str, value: &str) {
-    let path = network.path("ana/position.toml");
-    let text = fs::read_to_string(&path).unwrap();
-    let line = text.lines().find(|line| line.starts_with(&format!("{key} = "))).unwrap();
-    fs::write(path, text.replace(line, &format!("{key} = {value}"))).unwrap();
-}
-
 #[test]
 fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     let network = Network::start();
@@ -51,7 +43,8 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
 
     network.send("ana", "harbour", "hello").fails(2, "no policy");
     assert!(ana(&network, &["settings", "--never", FAR]).ok().contains(FAR));
-    network.send("ana", "harbour", "hello").fails(2, "position is not set");
+    assert!(ana(&network, &["position"]).ok().contains("not given"));
+    network.send("ana", "harbour", "hello").ok();
     ana(&network, &["position", "Paris"]).fails(2, "Paris, FR");
     assert!(ana(&network, &["position", "Paris, FR"]).ok().contains("Paris"));
     assert!(ana(&network, &["doctor"]).ok().contains("ready"));
@@ -73,32 +66,32 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     assert!(ana(&network, &["settings", "--margin", "3"]).ok().contains(&format!("never {FAR}; margin 3%")));
     assert!(ana(&network, &["settings", "--new-policy", "--never", FAR]).ok().contains(&format!("never {FAR}\n")));
 
+    // A wrong town costs at most a refusal, and her pings belie this one.
     ana(&network, &["position", "Dakar, SN"]).ok();
-    network.send("ana", "harbour", "hello").fails(1, "faster than light");
-    ana(&network, &["position"]).fails(1, "faster than light");
-    ana(&network, &["position", PLACE]).ok();
+    network.send("ana", "harbour", "hello").ok();
+    assert!(ana(&network, &["confirm"]).ok().contains("Circuit:  ready"));
+    assert!(ana(&network, &["position", "--forget"]).ok().contains("not given"));
+    ana(&network, &["confirm", "--fixed"]).fails(2, "--fixed");
+}
 
-    edit_position(&network, "source", "\"192.0.2.7\"");
-    network.send("ana", "harbour", "hello").fails(1, "another network");
-    ana(&network, &["confirm"]).ok();
-    network.send("ana", "harbour", "hello").ok();
-    // Nothing shows a move on a hotspot, but in twenty hours she can be anywhere.
-    let date_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 20 * 3600;
-    edit_position(&network, "date_s", &date_s.to_string());
-    network.send("ana", "harbour", "hello").fails(1, "nothing was sent: you may have travelled");
-    ana(&network, &["confirm", "--fixed"]).ok();
-    edit_position(&network, "date_s", &date_s.to_string());
-    network.send("ana", "harbour", "hello").ok();
-    ana(&network, &["position", PLACE]).ok();
-    edit_position(&network, "boot", "\"an earlier one\"");
-    ana(&network, &["position"]).fails(1, "asleep or off");
-    ana(&network, &["position", PLACE, "--fixed"]).ok();
-    edit_position(&network, "boot", "\"an earlier one\"");
-    network.send("ana", "harbour", "hello").ok();
-    // Release 0.3.0 stored no date. What she said of her machine then still stands.
-    let stored = fs::read_to_string(network.path("ana/position.toml")).unwrap();
-    fs::write(network.path("ana/position.toml"), stored.replace("date_s", "# date_s")).unwrap();
-    assert!(ana(&network, &["position"]).ok().contains(", fixed"));
+#[test]
+fn her_clock_counts_only_on_a_physical_machine_or_while_she_states_that_it_is_steady() {
+    let network = Network::start();
+    network.join("ana");
+    network.add_editor("editor");
+    let unstated = alibi_client::timing(false).name();
+    for (story, options, timing) in
+        [("default", &[][..], unstated), ("stated", &["--steady"], "own"), ("withdrawn", &["--no-steady"], unstated)]
+    {
+        assert_eq!(ana(&network, &[&["settings"], options].concat()).ok().contains("Steady:"), story == "stated");
+        assert!(ana(&network, &["doctor"]).ok().contains(&format!("Timing:   {timing}")));
+        let told = ana(&network, &["send", "--service", "echo", "--story", story, "--json", "hello"]).ok();
+        network.run(&["audit", "--home", "editor", "--story", story, "--never", FAR, "--export", story]).ok();
+        for text in [told, fs::read_to_string(network.path(story)).unwrap()] {
+            let object: serde_json::Value = serde_json::from_str(&text).unwrap();
+            assert!(object["timing"] == timing && object["client"].is_null(), "{object}");
+        }
+    }
 }
 
 #[test]
@@ -142,7 +135,8 @@ fn a_refusal_names_a_bureau_that_works() {
     let mut network = Network::start();
     // No distance is simulated here, so this bureau nears a border by the width of its disc.
     let (address, echo) = (network.address(7401), common::echo_service());
-    let site = format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000");
+    let site =
+        format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000\nsteady = true");
     fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.echo.address = \"{echo}\"")).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
@@ -238,35 +232,4 @@ fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
     }
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--export", "all.jsonl"]).ok();
     assert_eq!(fs::read_to_string(network.path("all.jsonl")).unwrap().lines().count(), 2);
-}
-
-/// As if her date had gone twenty hours ahead before she confirmed, and her machine had then stood still for as long.
-#[test]
-fn a_date_that_no_bureau_has_borne_out_does_not_make_her_position_younger() {
-    let network = Network::start();
-    network.join("ana");
-    let set_back_the_last_date_heard = || {
-        let path = network.path("ana/date.toml");
-        let mut heard: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-        let set_back = |ms: &mut toml::Value| *ms = (ms.as_integer().unwrap() - 20 * 3_600_000).into();
-        heard["floors"]["clocks"].as_array_mut().unwrap().iter_mut().for_each(|clock| set_back(&mut clock[1]));
-        set_back(&mut heard["at"]["wall_ms"]);
-        fs::write(path, heard.to_string()).unwrap();
-    };
-    set_back_the_last_date_heard();
-    network.signal("endpoint-7400", rustix::process::Signal::STOP);
-    ana(&network, &["position", PLACE]).ok();
-    network.signal("endpoint-7400", rustix::process::Signal::CONT);
-    network.await_status("1 endpoint");
-    eventually("she is told to confirm", || match network.send("ana", "harbour", "hello") {
-        Ran { code: Some(0), .. } => panic!("she was Proved from a disc that had not grown"),
-        Ran { err, .. } if err.contains("you may have travelled") => Ok(()),
-        other => Err(other),
-    });
-
-    // With a bureau in reach, one confirmation is enough.
-    eventually("she sends", || {
-        ana(&network, &["confirm"]).ok();
-        Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or("refused")
-    });
 }

@@ -1,8 +1,9 @@
-//! A laptop whose other links come and go while it stays where it is.
+//! A laptop whose links come and go.
 
-use std::process::Command;
+use std::fs;
+use std::process::{Command, Stdio};
 
-use crate::common::eventually;
+use crate::common::{Ran, eventually};
 use crate::{IPV4_ONLY, Internet, OPERATOR};
 
 const LAPTOP: u8 = 2;
@@ -47,7 +48,7 @@ impl Internet {
 
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
-fn a_router_that_the_kernel_forgot_is_asked_again_and_only_another_expires_her_position() {
+fn no_change_of_her_links_or_routers_keeps_her_from_sending() {
     let mut internet = Internet::with_laptop_under_vpn();
     internet.set_side_carrier(false);
     internet.set_side_carrier(true);
@@ -55,5 +56,23 @@ fn a_router_that_the_kernel_forgot_is_asked_again_and_only_another_expires_her_p
     internet.send(LAPTOP, "ann");
 
     internet.at_router("ip link set side address 02:00:00:00:00:09; ip -n 2 neighbour flush dev side");
-    internet.on(LAPTOP).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
+    internet.send(LAPTOP, "ann");
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn an_upload_carries_on_by_itself_when_she_changes_network() {
+    let mut internet = Internet::with_laptop_under_vpn();
+    let film = Vec::from_iter((0..12_000_000u32).map(|byte| (byte % 251) as u8));
+    fs::write(internet.network.path("film"), &film).unwrap();
+    let mut upload = internet.on(LAPTOP).command(&["send-file", "--home", "ann", "--json", "film"]);
+    let upload = upload.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let partial = internet.network.path("inbox/partial");
+    eventually("the upload has begun", || fs::read_dir(&partial).ok().and_then(|mut it| it.next()).ok_or(()).map(drop));
+    internet.at_router("ip -n 2 address flush dev eth0");
+
+    let ran = Ran::from(upload.wait_with_output().unwrap());
+    let told: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
+    let stored = told["stored_as"].as_str().unwrap_or_else(|| panic!("{ran:?}"));
+    assert!(fs::read(internet.network.path("inbox").join(stored)).unwrap() == film);
 }

@@ -59,8 +59,8 @@ impl Internet {
         let (directory, log) = (replicas(7000), replicas(7100));
         let layout = format!(
             "name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
-             [[landmark]]\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
-             [[endpoint]]\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
+             [[landmark]]\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\nsteady = true\n\
+             [[endpoint]]\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\nsteady = true\n\
              services.inbox.address = 'localhost:7800'\n"
         );
         fs::write(self.network.path("layout.toml"), layout.replace("host1.test:7200", "host1.test")).unwrap();
@@ -84,7 +84,7 @@ impl Internet {
 
     fn join(&mut self, host: u8, name: &str) -> Ran {
         let invitation = self.on(OPERATOR).invite(name);
-        let options = ["--at", PLACE, "--fixed", "--bureau", BUREAU, "--never", FAR];
+        let options = ["--at", PLACE, "--bureau", BUREAU, "--never", FAR];
         self.on(host).run(&[&["join", &invitation, "--home", name], &options[..]].concat())
     }
 
@@ -114,8 +114,6 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
 
     // Ann has a plan and contacts that she got over IPv4, and travels.
     internet.send(2, "ann");
-    internet.on(IPV6_ONLY).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
-    internet.on(IPV6_ONLY).run(&["confirm", "--home", "ann"]).ok();
     internet.send(IPV6_ONLY, "ann");
 }
 
@@ -179,5 +177,8 @@ fn a_running_proxy_turns_to_ipv6_when_ipv4_is_gone() {
         |words| eventually(words, || Some(internet.network.log_of("proxy")).filter(|it| it.contains(words)).ok_or(()));
     says("Listening");
     internet.shell(2, "ip -4 route del default");
-    says("another network");
+    eventually("a circuit over IPv6", || {
+        let said = internet.network.log_of("proxy");
+        said.split_once("Listening").filter(|(_, later)| later.contains("Circuit: ready")).map(drop).ok_or(said.clone())
+    });
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::BadInput;
 use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, Outlook, Refusal, Reporter, Settings, Town};
 use alibi_places::{Location, describe, describe_area, locate, nearest_town};
+use alibi_proof::Disc;
 use alibi_protocol::Invitation;
 
 use super::way_in::WayIn;
@@ -115,10 +116,10 @@ pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
     show_position(&reporter)
 }
 
-fn set_position(reporter: &Reporter, Location { point, disc, name }: Location) -> anyhow::Result<()> {
+fn set_position(reporter: &Reporter, Location { point, name }: Location) -> anyhow::Result<()> {
     let name = if name == point.to_string() { format!("{name}, {}", nearest_town(point)) } else { name };
     // The planner is told the coarse centre, and never the coordinates.
-    reporter.set_town(Some(Town { name: name.into(), place: disc.centre.into() }))
+    reporter.set_town(Some(Town { name: name.into(), place: Disc::coarse(point).centre.into() }))
 }
 
 /// Exits 0 whatever it finds, since her next command may have another policy or bureau.
