@@ -194,7 +194,7 @@ pub fn hostile_neighbour(seed: u64, script: Script<'_>) -> Option<()> {
     for text in texts {
         now = now + Duration::from_millis(rng.random_range(0..60));
         let mut cell = sealed(text, depth, &mut layer);
-        assert!(receive(now, &mut sent(|out| link.send(&mut cell, Signal::Layers, 0, out))).len() <= 1);
+        assert!(receive(now, &mut sent(|out| link.send(&mut cell, Signal::Layers, 0, out))).len() <= 2);
     }
     Some(())
 }
@@ -271,7 +271,7 @@ mod tests {
         let script = |rng: &mut StdRng, step| match step {
             // Its last field asks for stamps.
             0 => Some([&[0; 42][..], &[rng.random_range(0..2)]].concat()),
-            _ => (step < 300).then(|| vec![rng.random_range(0..10), rng.random_range(0..3), 0, rng.random_range(0..2)]),
+            _ => (step < 300).then(|| vec![rng.random_range(0..11), rng.random_range(0..3), 0, rng.random_range(0..2)]),
         };
         let built = (0..60).filter_map(|seed| hostile_neighbour(seed, &script)).count();
         assert!(built > 45, "only {built} circuits were built, though only an entry refuses to stamp");

@@ -16,7 +16,7 @@ use crate::question::Question;
 use crate::stamping::Reading;
 use crate::{Direction, noise};
 
-/// The start of a relay's layer. Only `Pass` and `Stamped` have another layer after it.
+/// The start of a relay's layer. Only `Pass`, `Stamped` and `Asking` have another layer after it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Pass,
@@ -38,6 +38,8 @@ pub enum Note {
     Question(Question),
     /// Its [answer](crate::question::Answer) follows.
     Answer,
+    /// As `Pass`, and the cell is also the question with this number, which wants an answer.
+    Asking([u8; 4]),
 }
 
 /// The layers of one kind of cell.

@@ -12,7 +12,7 @@ use crate::timing::raw_us;
 /// The most arrivals that an answer lists. They fit the smallest layer.
 pub const MOST_ARRIVALS: usize = 96;
 
-/// A forward cell without payload, which goes no further than the first anchor.
+/// Asks the first anchor when it came. It rides on a request cell, or has a cell that goes no further than that anchor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     /// She numbers her questions in the order in which she makes them.

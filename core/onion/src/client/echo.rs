@@ -133,13 +133,22 @@ impl Echo {
     }
 
     /// Ends a transmission with the question that is due, if one is. So many request cells are still `unsent`, and `needed`
-    /// is the first question whose arrival a reply cell waits for.
-    pub fn ask(&mut self, now: Stamp, pacer: &mut Pacer, unsent: usize, needed: Option<u32>) -> Option<Question> {
+    /// is the first question whose arrival a reply cell waits for. One that `rides` on a request cell costs no packet, so it
+    /// may leave a little ahead of the pace. In a long upload each cue then brings the next.
+    pub fn ask(
+        &mut self,
+        now: Stamp,
+        pacer: &mut Pacer,
+        unsent: usize,
+        needed: Option<u32>,
+        rides: bool,
+    ) -> Option<Question> {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
         let mut cells = 0;
         while self.ordered + cells < unsent {
             let burst = pacer.burst().min(unsent - self.ordered - cells);
-            if !pacer.take_several(now, burst as u32) {
+            let by = now + pacer.gap * burst as u32 * u32::from(rides && cells == 0);
+            if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
                 break;
             }
             cells += burst;
@@ -151,7 +160,7 @@ impl Echo {
             return None;
         }
         let number = self.next_number;
-        let wants_answer = cells > 0 || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+        let wants_answer = rides || cells > 0 || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }

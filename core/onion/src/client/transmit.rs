@@ -22,19 +22,28 @@ pub struct Onion {
 
 impl Onion {
     /// Seals the plaintext that is in place for the hop at `depth`, wraps it for each relay before, and sends it.
-    fn send(&mut self, cell: &mut Cell, depth: usize, tag: u64, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
+    /// One of those relays may be `told` more than to pass it on.
+    fn send(
+        &mut self,
+        cell: &mut Cell,
+        depth: usize,
+        told: Option<(usize, Note)>,
+        tag: u64,
+        out: &mut impl FnMut(Outgoing<'_>),
+    ) -> Option<()> {
         // A forward stamp names the cell by its number, so that is the same in every layer.
         let (entry, inner) = self.layers[..=depth].split_first_mut()?;
         inner.iter_mut().for_each(|layer| layer.catch_up(entry));
         self.layers[depth].seal(&[], CELL.span(cell, depth))?;
-        (0..depth).rev().try_for_each(|relay| CELL.wrap(cell, relay, &mut self.layers[relay], Note::Pass))?;
+        let note = |relay| told.filter(|(hop, _)| *hop == relay).map_or(Note::Pass, |(_, note)| note);
+        (0..depth).rev().try_for_each(|relay| CELL.wrap(cell, relay, &mut self.layers[relay], note(relay)))?;
         self.entry.link.as_mut().map(|link| link.send(cell, Signal::Layers, tag, out))
     }
 
     fn tell_relay(&mut self, depth: usize, note: Note, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
         let mut cell = [0; CELL_BYTES];
         put(CELL.plaintext(&mut cell, depth), &note);
-        self.send(&mut cell, depth, 0, out)
+        self.send(&mut cell, depth, None, 0, out)
     }
 }
 
@@ -44,8 +53,11 @@ impl ClientCircuit {
         match (&mut self.state, &mut self.onion.entry.link) {
             (State::Building(builder), _) => builder.transmit(now, &self.onion.entry, &self.onion.layers, out),
             (State::Open, Some(_)) => {
-                self.send_requests(now, out);
-                self.send_question(now, out);
+                if self.shared.echo.is_some() {
+                    self.send_echoed(now, out)
+                } else {
+                    self.send_requests(now, out)
+                }
                 self.send_pings(now, out);
                 self.send_the_rest(now, out);
             }
@@ -58,35 +70,54 @@ impl ClientCircuit {
     }
 
     fn send_requests(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let gap_us = self.pacer.gap.as_micros() as u16;
-        self.shared.echo.iter_mut().for_each(|echo| echo.freshen(now));
         for at in 0..self.flights.len() {
-            while self.flights[at].may_send(&self.shared) {
-                let cue_us = match &mut self.shared.echo {
-                    Some(echo) => echo.take_cue(now, &mut self.pacer).map(Some),
-                    None => (self.flights[at].is_probe() || self.pacer.take(now)).then_some(None),
-                };
-                let Some(cue_us) = cue_us else { break };
-                let (mut draft, departure) = (self.draft(), Departure { at: now, cue_us });
-                let Some((frame, tag)) = self.flights[at].next_cell(departure, gap_us, &mut self.shared) else { break };
-                draft.push(&frame);
-                self.send_draft(now, &mut draft, tag, out);
+            while self.flights[at].may_send(&self.shared) && (self.flights[at].is_probe() || self.pacer.take(now)) {
+                let Some((mut draft, tag)) = self.request_cell(at, Departure { at: now, cue_us: None }) else { break };
+                self.send_draft(now, &mut draft, None, tag, out);
             }
         }
     }
 
-    fn send_question(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
-        self.shared.echo.as_ref()?;
-        let (unsent, needed) = (self.unsent_cells(), self.flights.iter().filter_map(Flight::needed_question).min());
-        let question = self.shared.echo.as_mut()?.ask(now, &mut self.pacer, unsent, needed)?;
-        let anchor = self.shared.shape.first_anchor();
-        if anchor < self.shared.shape.relays() {
-            return self.onion.tell_relay(anchor, Note::Question(question), out);
+    /// Sends the request cells that have a cue, and then the question that is due, which rides on the last if it can.
+    fn send_echoed(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        let mut last = None;
+        self.shared.echo.iter_mut().for_each(|echo| echo.freshen(now));
+        for at in 0..self.flights.len() {
+            while self.flights[at].may_send(&self.shared)
+                && let Some(cue_us) = self.shared.echo.as_mut().and_then(|echo| echo.take_cue(now, &mut self.pacer))
+                && let Some(cell) = self.request_cell(at, Departure { at: now, cue_us: Some(cue_us) })
+            {
+                if let Some((mut draft, tag)) = last.replace(cell) {
+                    self.send_draft(now, &mut draft, None, tag, out);
+                }
+            }
         }
-        let mut draft = self.draft();
-        draft.push(&Frame::Question(question));
-        self.send_draft(now, &mut draft, 0, out);
-        Some(())
+        let (unsent, needed) = (self.unsent_cells(), self.flights.iter().filter_map(Flight::needed_question).min());
+        let (echo, rides) = (self.shared.echo.as_mut(), last.is_some());
+        let mut question = echo.and_then(|echo| echo.ask(now, &mut self.pacer, unsent, needed, rides));
+        let landmark = self.shared.shape.landmarks().next();
+        if let Some((mut draft, tag)) = last {
+            let asking = question.take_if(|question| landmark.is_some() || draft.try_push(&Frame::Question(*question)));
+            let told = landmark.zip(asking.map(|question| Note::Asking(question.number.to_be_bytes())));
+            self.send_draft(now, &mut draft, told, tag, out);
+        }
+        match (question, landmark) {
+            (Some(question), Some(depth)) => _ = self.onion.tell_relay(depth, Note::Question(question), out),
+            (Some(question), None) => {
+                let mut draft = self.draft();
+                draft.push(&Frame::Question(question));
+                self.send_draft(now, &mut draft, None, 0, out);
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// A flight's next cell, and its tag.
+    fn request_cell(&mut self, at: usize, departure: Departure) -> Option<(Draft, u64)> {
+        let (mut draft, gap_us) = (self.draft(), self.pacer.gap.as_micros() as u16);
+        let (frame, tag) = self.flights[at].next_cell(departure, gap_us, &mut self.shared)?;
+        draft.push(&frame);
+        Some((draft, tag))
     }
 
     fn send_pings(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
@@ -103,7 +134,7 @@ impl ClientCircuit {
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();
             while asks.next_if(|ask| draft.try_push(ask)).is_some() {}
-            self.send_draft(now, &mut draft, 0, out);
+            self.send_draft(now, &mut draft, None, 0, out);
         }
     }
 
@@ -111,9 +142,16 @@ impl ClientCircuit {
         Draft::new(self.shared.shape, &Frame::Floor(self.floor()))
     }
 
-    fn send_draft(&mut self, now: Stamp, draft: &mut Draft, tag: u64, out: &mut impl FnMut(Outgoing<'_>)) {
+    fn send_draft(
+        &mut self,
+        now: Stamp,
+        draft: &mut Draft,
+        told: Option<(usize, Note)>,
+        tag: u64,
+        out: &mut impl FnMut(Outgoing<'_>),
+    ) {
         self.outbound.fill(draft);
         (self.confirm_by, self.last_sent) = (None, now);
-        self.onion.send(&mut draft.cell, draft.depth, tag, out);
+        self.onion.send(&mut draft.cell, draft.depth, told, tag, out);
     }
 }

@@ -225,10 +225,18 @@ impl Circuit {
             let note = CELL.unwrap(cell, self.depth, &mut self.layer)?;
             (self.heard, self.building, self.told_of_endpoint) = (cx.now, None, false);
             match note {
-                Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits, self.tolerant) => {
+                Note::Pass | Note::Asking(_)
+                    if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits, self.tolerant) =>
+                {
                     return self.shed(cx);
                 }
                 Note::Pass => {}
+                Note::Asking(number) => {
+                    let question = Question { number: u32::from_be_bytes(number), floor: 0, wants_answer: true };
+                    if self.question(cx, question)? == Fate::Ends {
+                        return Some(Fate::Ends);
+                    }
+                }
                 Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),
                 Note::Question(question) => return self.question(cx, question),
                 _ => return None,

@@ -238,3 +238,18 @@ fn a_cell_that_is_kept_until_the_stamps_wrap_has_no_time() {
         assert_eq!(net.outcome(trip), Err(Flaw::Overlong));
     }
 }
+
+#[test]
+fn in_a_slow_upload_most_questions_ride_on_request_cells_and_the_pace_is_kept() {
+    for shape in SHAPES {
+        let (mut net, piece) = (echoed(13, shape), request(15_000, 4));
+        net.client.set_pace(ms(4));
+        (1..=32).for_each(|tag| _ = net.send(piece.clone(), tag));
+        net.run(ms(1_000));
+        let payload = net.log.iter().filter(|packet| packet.from == CLIENT && packet.tag != 0).count();
+        assert!((235..=252).contains(&payload), "{payload} cells in a second");
+        assert!(net.sent_by(CLIENT) < payload * 4 / 3, "{} cells in all", net.sent_by(CLIENT));
+        net.run(ms(2_000));
+        (0..32).for_each(|trip| net.check_against_the_log(u64::from(trip) + 1, &piece, net.outcome(trip).unwrap()));
+    }
+}
