@@ -22,7 +22,7 @@ const SAO_PAULO: Place = Place::new(-23.55, -46.63);
 /// The first states that her clock is steady. The others leave the timing to their clients.
 const REPORTERS: [(&str, Place); 3] = [("Madrid, ES", MADRID), ("Sydney, AU", SYDNEY), ("Singapore, SG", SINGAPORE)];
 const BUREAU: &str = "paris";
-const VOLUNTEERS_A_CITY: u32 = 4;
+const VOLUNTEERS_A_CITY: u32 = 5;
 /// Long enough for a hijack to begin between a request and its reply. The endpoint's hold counts in no stage.
 const SERVICE_MS: f64 = 300.0;
 /// Where someone who keeps the demo up may start services of her own, to try files and the proxy.
@@ -86,9 +86,10 @@ fn set_up(world: World) -> anyhow::Result<(Stage, PathBuf)> {
 /// Every step that must prove has 30 ms or more to spare, on any circuit that can prove it, so a busy machine fails none.
 fn world() -> World {
     let mut world = World::default();
-    world.settings.network.stretch = [1.04, 1.06];
+    world.settings.network.stretch = [1.0, 1.02];
     (world.settings.infrastructure.shards, world.settings.infrastructure.planners) = (1, 1);
-    for (city, centre) in [("paris", PARIS), ("madrid", MADRID), ("sydney", SYDNEY), ("singapore", SINGAPORE)] {
+    // With volunteers in Paris too, a circuit from Madrid could spend its room by going to and fro.
+    for (city, centre) in [("madrid", MADRID), ("sydney", SYDNEY), ("singapore", SINGAPORE)] {
         let volunteer = |n| Relay::new(format!("{city}-{n}"), centre.travel(f64::from(n) * 70.0, 8_000.0));
         world.relays.extend((0..VOLUNTEERS_A_CITY).map(volunteer));
     }
