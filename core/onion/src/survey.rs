@@ -1,12 +1,14 @@
 //! The stateless challenge by which surveyors time a relay or endpoint, and its answer.
 //!
-//! Neither is signed: what they show is advice, and no proof rests on it. A node answers only a challenge that
-//! names its identity key, and an answer is no longer than a challenge.
+//! A plain [`Challenge`] names the node's identity key, and anyone who sees it could answer. What it shows is advice,
+//! and no proof rests on it. Anchors challenge each other by a [`Bond`], which only the holder of a circuit key can answer.
+//! An answer is no longer than a challenge.
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::{Hash, PublicKey, codec};
+use aws_lc_rs::{constant_time, hmac};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeKeys;
+use crate::{NodeKeys, noise};
 use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
 
 /// The length of a challenge, and of an answer.
@@ -18,10 +20,6 @@ pub struct Load {
     /// The packets a second that it has been sending lately.
     pub packets_per_s: u32,
     pub circuits: u32,
-    /// For an anchor: the least that its own times to the anchors around it have risen.
-    pub rise_us: u32,
-    /// For a landmark: its raw clock, by which steady anchors check theirs. It is 0 from any other node.
-    pub clock_us: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,8 +32,60 @@ pub struct Challenge {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Answer {
     pub nonce: u64,
+    /// To a [`Bond`]'s challenge it is a seal of the nonce instead.
     pub circuit_key: [u8; 32],
     pub load: Load,
+}
+
+/// What two circuit keys share. A seal shows the one which did not make it that the other did.
+pub struct Bond {
+    key: hmac::Key,
+    own: [u8; 32],
+    other: [u8; 32],
+}
+
+/// Has a node answer a [`Bond`]'s challenge, which costs it a key agreement. Only anchors tell theirs, to each other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass([u8; 16]);
+
+impl Pass {
+    pub fn of(keys: &NodeKeys) -> Self {
+        Self(*Hash::of("alibi survey pass 1", keys.secret(false)).0.first_chunk().expect("a hash is longer"))
+    }
+}
+
+impl Bond {
+    const ANSWER: &str = "alibi survey answer 1";
+
+    /// `None` if the other is no usable key.
+    pub fn new(keys: &NodeKeys, other: [u8; 32]) -> Option<Self> {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &noise::agree(keys.secret(false), &other)?);
+        Some(Self { key, own: keys.circuit_key(), other })
+    }
+
+    pub fn seal(&self, purpose: &str, message: &impl Serialize) -> [u8; 32] {
+        self.tag(&(purpose, self.own, self.other, message))
+    }
+
+    /// Whether the other sealed this.
+    #[must_use]
+    pub fn opens(&self, purpose: &str, message: &impl Serialize, seal: &[u8; 32]) -> bool {
+        constant_time::verify_slices_are_equal(&self.tag(&(purpose, self.other, self.own, message)), seal).is_ok()
+    }
+
+    /// The nonce must be fresh and unpredictable.
+    pub fn challenge(&self, pass: Pass, nonce: u64) -> [u8; SURVEY_BYTES] {
+        encode(Kind::Challenge, nonce, &(self.own, pass))
+    }
+
+    #[must_use]
+    pub fn is_answered_by(&self, answer: &Answer) -> bool {
+        self.opens(Self::ANSWER, &answer.nonce, &answer.circuit_key)
+    }
+
+    fn tag(&self, all: &impl Serialize) -> [u8; 32] {
+        *hmac::sign(&self.key, &codec::encode(all)).as_ref().first_chunk().expect("an HMAC is as long")
+    }
 }
 
 impl Challenge {
@@ -72,7 +122,11 @@ fn decode<T: serde::de::DeserializeOwned>(expected: Kind, datagram: &[u8]) -> Op
 }
 
 /// The answer to a datagram, if it is a challenge to this node.
-pub(crate) fn answer(keys: &NodeKeys, datagram: &[u8], load: impl FnOnce() -> Load) -> Option<[u8; SURVEY_BYTES]> {
-    let Challenge { nonce, .. } = Challenge::decode(datagram).filter(|challenge| challenge.node == keys.identity)?;
-    Some(Answer { nonce, circuit_key: keys.circuit_key(), load: load() }.encode())
+pub fn answer(keys: &NodeKeys, datagram: &[u8], load: impl FnOnce() -> Load) -> Option<[u8; SURVEY_BYTES]> {
+    if let Some(Challenge { nonce, .. }) = Challenge::decode(datagram).filter(|plain| plain.node == keys.identity) {
+        return Some(Answer { nonce, circuit_key: keys.circuit_key(), load: load() }.encode());
+    }
+    let (nonce, (timer, pass)) = decode::<(_, Pass)>(Kind::Challenge, datagram)?;
+    let bond = (pass == Pass::of(keys)).then(|| Bond::new(keys, timer))??;
+    Some(Answer { nonce, circuit_key: bond.seal(Bond::ANSWER, &nonce), load: Load::default() }.encode())
 }

@@ -175,20 +175,16 @@ pub enum Standing {
     Full,
     /// The directory lists only nodes whose cells are of its own version.
     Version(Mismatch),
-    /// A landmark or endpoint no longer reaches the others as quickly as it did after its survey.
+    /// A landmark or endpoint is in another boot than its survey names, and has no proved disc.
     Unconfirmed,
     /// A landmark or endpoint of which the directory has lost its latest word.
     Forgotten,
     /// A volunteer that is listed as a restored directory had it, and has not registered since.
     Unheard,
-    /// A landmark or endpoint that may have moved, though no answer came too soon.
-    Strayed,
-    /// A landmark whose run does not check its place. It starts to, and registers again.
+    /// A landmark or endpoint whose run has yet to check its place. A landmark that was not told to then starts to.
     Unchecked,
     /// It was a landmark or endpoint, and its host is the cooperative's.
     Revoked,
-    /// A landmark or endpoint that is called steady, and whose clock has stopped.
-    Unsteady,
 }
 
 impl Standing {
@@ -205,26 +201,17 @@ impl std::fmt::Display for Standing {
             Self::Endpoint => "listed as an endpoint",
             Self::Silent => "not listed: it stopped answering challenges",
             Self::Contradicted => "not listed: it answers too fast to be at its stated place; correct the place",
-            Self::NeedsSurvey => "not listed: its place is not the surveyed one; the operator must enrol it again",
+            Self::NeedsSurvey => "not listed: its place is not the surveyed one; correct its `position`, or `resurvey` it",
             Self::Unconfirmed => {
-                "not listed: other anchors answer it later than after its survey, or not at all; if it has moved or \
-                 its routes have changed, check its place and run `alibi admin resurvey`; but first put right any \
-                 anchor that is suspended by timings, since its witnesses may be waiting for that"
+                "not listed: its survey does not name this boot of its machine, and no steady anchor in service has \
+                 timed it; check its place and run `alibi admin resurvey`"
             }
             Self::Forgotten => {
                 "suspended by a restore of the directory, or its old disks, which may have forgotten a move: check \
                  its place and run `alibi admin resurvey`"
             }
             Self::Unheard => "listed as a volunteer relay, but not heard from since the directory was restored",
-            Self::Strayed => {
-                "suspended: it has started on another machine, or an anchor that found it farther away is gone; check \
-                 its place and run `alibi admin resurvey`"
-            }
-            Self::Unsteady => {
-                "suspended: it is called steady, but its clock has stood still, as a virtual machine's can; run \
-                 `alibi admin resurvey` with `--steady false`"
-            }
-            Self::Unchecked => "not listed: it is enrolled as a landmark, and has yet to check its place",
+            Self::Unchecked => "not listed: it is enrolled as an anchor, and has yet to check its place",
             Self::Revoked => "not listed: the network's operator revoked it, so stop it",
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => {
@@ -260,9 +247,7 @@ pub struct Registrar {
 
 /// What a landmark's or endpoint's survey needs, to keep it from working while its place is in doubt.
 pub struct Hold {
-    pub claimed: Point,
     pub run: CircuitKey,
-    pub port: u16,
     pub confirmation: Confirmation,
 }
 
@@ -292,12 +277,11 @@ impl Registrar {
         self.tried.clear();
     }
 
-    /// From now on it registers only while the returned confirmation is confirmed.
+    /// From now on it registers as an anchor, and [is held](Self::is_held) until the returned confirmation is set.
     pub fn hold(&mut self) -> Hold {
         let confirmation = self.confirmation.get_or_insert_default().clone();
         self.due = Stamp::default();
-        let Descriptor { claimed, circuit_key: run, port, .. } = self.descriptor;
-        Hold { claimed, run, port, confirmation }
+        Hold { run: self.descriptor.circuit_key, confirmation }
     }
 
     /// Sets the second address of its next registration.
@@ -319,18 +303,16 @@ impl Registrar {
         self.confirmation.as_ref().is_some_and(Confirmation::is_steady)
     }
 
-    /// See [`Confirmation::rise_us`]. A volunteer has none.
-    pub fn rise_us(&self) -> u32 {
-        self.confirmation.as_ref().map_or(0, Confirmation::rise_us)
-    }
-
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Stamp {
         self.due
     }
 
     pub fn standing(&self) -> Option<Standing> {
-        self.confirmation.as_ref().and_then(Confirmation::doubt).or(self.standing)
+        // One that its survey has yet to place may have been told more by the directory.
+        let doubt = self.confirmation.as_ref().and_then(Confirmation::doubt);
+        let refusal = self.standing.filter(|standing| !standing.is_listed() && doubt == Some(Standing::Unchecked));
+        refusal.or(doubt).or(self.standing)
     }
 
     /// The datagrams that are due. The first replica to answer gets the registration. If no standing comes of it, that
@@ -342,7 +324,7 @@ impl Registrar {
         // An anchor follows the directory, and so can see when it has been dropped.
         let content = self.confirmation.as_ref().is_some_and(Confirmation::is_listed)
             && self.settled.is_some_and(|settled| now < settled + REFRESH);
-        if content || self.is_held(now) {
+        if content {
             self.due = now + HOLD_POLL;
             return Vec::new();
         }

@@ -10,7 +10,8 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::calls::{GetLedger, GetLogShards, GetOperators, GetStandings};
+use crate::calls::{GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
+use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -35,12 +36,21 @@ impl Admin {
         self.0.call(order, TIMEOUT).await
     }
 
+    /// The same, for an order whose surveys name these boots.
+    pub async fn resurvey(&self, order: Order, boots: Vec<(PublicKey, Boot)>) -> Result<bool, Error> {
+        self.0.call(&Resurvey(order, boots), TIMEOUT).await
+    }
+
+    pub async fn surveys(&self) -> Result<Surveys, Error> {
+        self.0.call_any(&GetSurveys, TIMEOUT).await
+    }
+
     /// The orders that were carried out, and the position from which the last restore counted on.
     pub async fn ledger(&self) -> Result<(Ledger, u64), Error> {
         self.0.call_any(&GetLedger, TIMEOUT).await
     }
 
-    /// Adds members or replaces them, whatever the roster has. For an anchor this also lifts a suspension.
+    /// Adds members or replaces them, whatever the roster has. It names no boot, so only a new anchor is surveyed by it.
     pub async fn enrol(&self, members: Vec<Member>) -> Result<(), Error> {
         for some in members.chunks(MEMBERS_A_CALL) {
             self.order(&Order { id: rand::random(), turn: None, enrolled: some.to_vec(), removed: Vec::new() }).await?;

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
-use crate::{Case, Sighting, Word};
-use crate::{FOLLOW_WAIT, Finding, Footprint, Learned, Ledger, Order, Recalled, Testimony, View};
+use crate::surveys::{Boot, Dispatch, Surveys};
+use crate::{FOLLOW_WAIT, Finding, Footprint, Ledger, Order, Testimony, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -88,29 +88,32 @@ call!(GetKeyChange, "directory.key-change", Option<u64>, 64);
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]
 pub struct Register(pub Vec<Application>);
-call!(Register, "directory.register", Vec<Option<Standing>>, 1 << 20);
+call!(Register, "directory.register-2", Vec<Option<Standing>>, 1 << 20);
 
 /// From a surveyor.
 #[derive(Serialize, Deserialize)]
 pub struct Report(pub Vec<Finding>);
 call!(Report, "directory.report", (), 4 << 20);
 
-/// From an anchor: adds to what is remembered of its timings, and returns it all.
+/// From an anchor. The seal is its circuit key's, so that no other machine with its identity can speak for that run.
 #[derive(Serialize, Deserialize)]
-pub struct Remember {
-    pub learned: Learned,
-    pub word: Word,
+pub struct Confer {
+    pub dispatch: Dispatch,
+    pub seal: [u8; 32],
 }
-call!(Remember, "directory.recall", Recalled, 1 << 20);
+call!(Confer, "directory.confer", Conferred, 1 << 20);
 
-/// From an anchor: the answers that came too soon for it, if any. The reply is what then stands against it.
-#[derive(Serialize, Deserialize)]
-pub struct Accuse {
-    /// Where it answers challenges.
-    pub port: u16,
-    pub sightings: Vec<Sighting>,
+impl Confer {
+    pub const PURPOSE: &str = "alibi dispatch 1";
 }
-call!(Accuse, "directory.accuse", Case, 1 << 20);
+
+#[derive(Serialize, Deserialize)]
+pub enum Conferred {
+    /// As they are once the dispatch has been taken.
+    Surveys(Surveys),
+    /// It was not taken, since it was not sealed for this key of the leader's.
+    SealFor([u8; 32]),
+}
 
 /// From another replica: shows that a command would be recorded.
 #[derive(Serialize, Deserialize)]
@@ -162,6 +165,16 @@ call!(Redeem, "directory.redeem", bool, 128);
 // From the operator. The reply says whether it has been carried out, by this copy of it or another.
 call!(Order, "directory.order", bool, 4 << 20);
 
+/// The same, for an order whose surveys name these boots.
+#[derive(Serialize, Deserialize)]
+pub struct Resurvey(pub Order, pub Vec<(PublicKey, Boot)>);
+call!(Resurvey, "directory.resurvey", bool, 4 << 20);
+
+/// From the operator.
+#[derive(Serialize, Deserialize)]
+pub struct GetSurveys;
+call!(GetSurveys, "directory.surveys", Surveys, 0);
+
 /// From the operator: the orders that were carried out, and the position from which the last restore counted on.
 #[derive(Serialize, Deserialize)]
 pub struct GetLedger;
@@ -170,7 +183,7 @@ call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
 /// From the operator: every registered node's standing.
 #[derive(Serialize, Deserialize)]
 pub struct GetStandings;
-call!(GetStandings, "directory.standings", Vec<(PublicKey, Standing)>, 0);
+call!(GetStandings, "directory.standings-2", Vec<(PublicKey, Standing)>, 0);
 
 /// From the operator: the operators of all registered relays, listed or not.
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What a directory that has lost its latest history cannot vouch for, and how it finds out again.
 //!
-//! It may have forgotten any anchor's suspension, or the times that would show its move. The anchors know better. Each
+//! It may have forgotten any anchor's suspension. The anchors know better. Each
 //! speaks for itself, but its disk may be old, or it may have been cut off before its suspension, so it needs most anchors' word.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ pub struct Testimony {
     pub position: u64,
     /// Those in that snapshot.
     pub anchors: BTreeSet<PublicKey>,
-    /// The times remembered for it, if the run that saw the snapshot is the one in it.
+    /// Present if the run that saw the snapshot is the one in it. Only releases up to 0.6 put times in it.
     pub rtts_us: Option<Vec<(PublicKey, u32)>>,
     /// Whether an earlier run left this.
     pub from_disk: bool,
@@ -93,19 +93,17 @@ impl Doubts {
         self.anchors.remove(anchor);
     }
 
-    /// Takes a testimony from before the restore. Returns the times to remember for its anchor, if they are news.
-    pub fn hear(&mut self, anchor: &PublicKey, testimony: Testimony) -> Option<Vec<(PublicKey, u32)>> {
+    /// Takes a testimony from before the restore.
+    pub fn hear(&mut self, anchor: &PublicKey, testimony: Testimony) {
         let (number, from_disk) = (testimony.head.head.number, testimony.from_disk);
         self.heard += usize::from(self.unheard.remove(anchor));
         for (_, evidence) in self.anchors.iter_mut().filter(|(key, _)| !testimony.anchors.contains(key)) {
             evidence.missing_from = evidence.missing_from.max(number);
         }
-        // A start with no times is taken on trust.
-        let rtts_us = testimony.rtts_us.filter(|rtts_us| !(from_disk && rtts_us.is_empty()))?;
-        let evidence = self.anchors.get_mut(anchor).filter(|evidence| evidence.listed_in < number)?;
-        (evidence.listed_in, evidence.from_disk) = (number, from_disk);
-        // A witness that was surveyed meanwhile may be somewhere else.
-        Some(rtts_us.into_iter().filter(|(witness, _)| self.anchors.contains_key(witness)).collect())
+        let is_news = |evidence: &&mut Evidence| testimony.rtts_us.is_some() && evidence.listed_in < number;
+        if let Some(evidence) = self.anchors.get_mut(anchor).filter(is_news) {
+            (evidence.listed_in, evidence.from_disk) = (number, from_disk);
+        }
     }
 }
 
@@ -139,7 +137,7 @@ mod tests {
             // The first was cut off before its suspension, and the last was not yet listed after a restart.
             let mut said = [(a, saw(5, &[a, c], true)), (b, saw(7, &[b, c], true)), (c, saw(7, &[b, c], false))];
             said.rotate_left(usize::from(newest_first));
-            said.into_iter().for_each(|(anchor, testimony)| drop(doubts.hear(&anchor, testimony)));
+            said.into_iter().for_each(|(anchor, testimony)| doubts.hear(&anchor, testimony));
             assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [true, false, true]);
         }
     }
@@ -186,13 +184,13 @@ mod tests {
 
     #[test]
     fn a_survey_outlasts_late_word_of_the_same_loss() {
-        let ([a, b, c], mut doubts) = (KEYS, Doubts::default());
+        let ([a, b, _], mut doubts) = (KEYS, Doubts::default());
         doubts.gone_back(7, KEYS.into_iter());
         assert!(doubts.may_lack_orders(KEYS.into_iter()));
         doubts.surveyed(&a);
         doubts.gone_back(7, KEYS.into_iter());
         assert!(!doubts.may_lack_orders(KEYS.into_iter()));
-        assert_eq!(doubts.hear(&b, saw(7, &[b], true)), Some([(b, 9), (c, 9)].into()));
+        doubts.hear(&b, saw(7, &[b], true));
         assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [false, true, true]);
     }
 }

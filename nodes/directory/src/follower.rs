@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use alibi_base::{Home, Peer, PublicKey, Stamp};
 use alibi_net::clock;
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Bond;
 use alibi_records::Network;
 use alibi_records::roster::{Role, Roster};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
@@ -19,12 +21,13 @@ use tokio::sync::{broadcast, watch};
 use tokio::task::spawn_blocking;
 
 use crate::calls::{
-    Accuse, Attend, Feed, Follow, GetDeltas, GetKeyChange, GetSnapshot, Redeem, Remember, Report, Retrace, SetFull,
+    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetSnapshot, Redeem, Report, Retrace, SetFull,
     Testify,
 };
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
-use crate::{Case, Error, Finding, Footprint, Recalled, View, has_leapt};
+use crate::surveys::{Dispatch, Surveys};
+use crate::{Error, Finding, Footprint, View, has_leapt};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for an election.
@@ -235,17 +238,19 @@ impl Follower {
         self.0.group().call(&Report(findings), TIMEOUT).await
     }
 
-    /// For anchors: reports answers that came too soon, if any, and returns what stands against this one.
-    pub async fn accuse(&self, call: &Accuse) -> Result<Case, Error> {
-        self.0.group().call(call, TIMEOUT).await
-    }
-
-    /// For anchors: adds to the timings that confirm this one's place, and returns them all.
-    ///
-    /// If they are from a directory that has lost its latest history, [`Self::take_view_before_gap`] shows it by then.
-    pub async fn remember(&self, call: Remember) -> Result<Recalled, Error> {
-        let recalled = self.0.group().call(&call, TIMEOUT).await?;
-        self.read_anew().await.map(|()| recalled)
+    /// For anchors: has the directory take a dispatch of the run that has these keys, and returns the surveys.
+    pub async fn confer(&self, keys: &NodeKeys, dispatch: &Dispatch) -> Result<Surveys, Error> {
+        let mut call = Confer { dispatch: dispatch.clone(), seal: [0; 32] };
+        // The first call only brings the leader's key.
+        for _ in 0..2 {
+            match self.0.group().call(&call, TIMEOUT).await? {
+                Conferred::Surveys(surveys) => return Ok(surveys),
+                Conferred::SealFor(key) => {
+                    call.seal = Bond::new(keys, key).map_or(call.seal, |bond| bond.seal(Confer::PURPOSE, dispatch));
+                }
+            }
+        }
+        Err(Unavailable::CatchingUp.into())
     }
 
     /// The view before the first gap since the last call. The directory may have been restored, or have gone back, or

@@ -21,7 +21,7 @@ pub async fn catch_up(replica: Replica<State>) {
 async fn mark_ledger(replica: &Replica<State>) -> Option<()> {
     if replica.read(|state| state.ledger.done.is_empty()).await.ok()? {
         let order = Order { id: rand::random(), turn: None, enrolled: Vec::new(), removed: Vec::new() };
-        replica.propose(&Command::Order(order)).await.ok()?;
+        replica.propose(&Command::Order(order, Vec::new())).await.ok()?;
     }
     Some(())
 }

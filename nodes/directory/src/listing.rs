@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use alibi_base::{Hash, Identity, PublicKey};
-use alibi_proof::{Disc, Point};
 use alibi_records::registration::{Descriptor, Standing};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::{CircuitKey, Delta, Entry, Head, Kind};
@@ -12,8 +11,8 @@ use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
-use crate::charges::{Accusation, Case, Charges};
 use crate::doubts::Doubts;
+use crate::surveys::{Dispatch, Place, Surveys};
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
 const MAX_VOLUNTEERS: usize = 200_000;
@@ -34,7 +33,7 @@ pub struct Finding {
 pub enum Fault {
     Silent,
     Contradicted,
-    /// An anchor's word on itself. Like silence, it ends when the anchor registers again.
+    /// An anchor's word on itself, up to 0.6. Like silence, it ends when the anchor registers again.
     Unconfirmed,
 }
 
@@ -67,20 +66,10 @@ pub struct Listing {
     #[serde(skip)]
     doubts: Doubts,
     #[serde(skip)]
-    bars: Bars,
-}
-
-/// What keeps keys unlisted, however they register.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Bars {
-    charges: Charges,
+    surveys: Surveys,
     /// Nodes that were revoked. As volunteers they would show reporters' addresses to the cooperative's hosts.
+    #[serde(skip)]
     revoked: BTreeSet<PublicKey>,
-}
-
-/// Whether an anchor that says that it is at `claimed` may be listed.
-pub fn holds(surveyed: Disc, claimed: Point) -> bool {
-    surveyed.centre.distance(claimed).metres() <= surveyed.radius_m.into()
 }
 
 pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
@@ -89,30 +78,32 @@ pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
 
 impl Listing {
     /// Completes one that was read from a disk.
-    pub(crate) fn with(self, doubts: Doubts, bars: Bars) -> Self {
+    pub(crate) fn with(self, doubts: Doubts, surveys: Surveys, revoked: BTreeSet<PublicKey>) -> Self {
         let mut crowding = BTreeMap::new();
         for record in self.records.values().filter(|record| record.fault.is_none()) {
             *crowding.entry(record.ip).or_default() += 1;
         }
-        Self { crowding, doubts, bars, ..self }
+        Self { crowding, doubts, surveys, revoked, ..self }
     }
 
-    pub(crate) fn bars(&self) -> &Bars {
-        &self.bars
+    pub(crate) fn revoked(&self) -> &BTreeSet<PublicKey> {
+        &self.revoked
     }
 
-    pub(crate) fn change_charges(&mut self) -> &mut Charges {
+    pub fn surveys(&self) -> &Surveys {
+        &self.surveys
+    }
+
+    pub fn change_surveys(&mut self) -> &mut Surveys {
         self.position += 1;
-        &mut self.bars.charges
+        &mut self.surveys
     }
 
-    /// Records the answers that came too soon for an anchor. Returns whether any was news.
-    pub fn accuse(&mut self, accusation: &Accusation, roster: &Roster) -> bool {
-        self.change_charges().hear(accusation, roster)
-    }
-
-    pub fn case(&self, anchor: &PublicKey, roster: &Roster) -> Case {
-        self.bars.charges.case(anchor, roster, |key| Some(self.last_run(key)?.0))
+    /// The surveys as an anchor's dispatch would leave them, if it would change them.
+    pub fn surveys_after(&self, anchor: &PublicKey, dispatch: &Dispatch, roster: &Roster) -> Option<Surveys> {
+        let mut surveys = self.surveys.clone();
+        surveys.hear(anchor, dispatch, self.lists(anchor, roster));
+        (surveys != self.surveys).then_some(surveys)
     }
 
     pub(crate) fn doubts(&self) -> &Doubts {
@@ -126,11 +117,6 @@ impl Listing {
 
     pub(crate) fn surveyed(&mut self, key: &PublicKey) {
         self.doubts.surveyed(key);
-    }
-
-    /// Clears the charges against an anchor that was surveyed or removed, which brought the view to this position.
-    pub(crate) fn acquit(&mut self, anchor: &PublicKey, position: u64) {
-        self.bars.charges.surveyed(anchor, position);
     }
 
     /// Has every volunteer that was found misplaced timed afresh, once it registers again.
@@ -187,6 +173,7 @@ impl Listing {
             return Some(Standing::Full);
         }
         let record = Record { ip, descriptor, fault: contradicted.then_some(Fault::Contradicted), changed_at: 0 };
+        self.surveys.register(&key, SocketAddr::new(ip, record.descriptor.port), record.descriptor.circuit_key, record.descriptor.claimed);
         let standing = self.standing(&key, &record, roster);
         self.replace(key, Some(record));
         Some(standing)
@@ -216,7 +203,7 @@ impl Listing {
     pub fn enrolled(&mut self, member: &Member) {
         self.position += 1;
         if member.role.is_node() {
-            self.bars.revoked.remove(&member.key);
+            self.revoked.remove(&member.key);
         }
         if let Some(record) = self.records.get_mut(&member.key).filter(|_| member.role.is_node()) {
             record.fault.take_if(|fault| *fault == Fault::Contradicted);
@@ -225,12 +212,12 @@ impl Listing {
 
     /// A node that is removed is never listed again, unless it is enrolled again.
     pub fn revoke(&mut self, key: PublicKey) {
-        self.bars.revoked.insert(key);
+        self.revoked.insert(key);
         self.replace(key, None);
     }
 
     pub(crate) fn is_revoked(&self, key: &PublicKey) -> bool {
-        self.bars.revoked.contains(key)
+        self.revoked.contains(key)
     }
 
     pub(crate) fn operators(&self) -> BTreeSet<PublicKey> {
@@ -273,12 +260,10 @@ impl Listing {
     }
 
     pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
-        let registered = self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
+        self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
             Standing::Volunteer if self.doubts.volunteers.contains(key) => (*key, Standing::Unheard),
             standing => (*key, standing),
-        });
-        let unregistered = anchors_of(roster).filter(|key| !self.records.contains_key(key));
-        registered.chain(unregistered.filter_map(|key| Some((key, self.bars.charges.suspension(&key)?))))
+        })
     }
 
     /// Whether the next snapshot's anchors would differ from the view's.
@@ -330,8 +315,15 @@ impl Listing {
 
     /// A node's entry, or why it has none.
     fn entry(&self, key: &PublicKey, record: &Record, roster: &Roster) -> Result<Entry, Standing> {
-        self.bars.charges.suspension(key).map_or(Ok(()), Err)?;
-        let entry = record.entry(key, roster)?;
+        let place = || {
+            let run = self.surveys.get(key).and_then(|anchor| anchor.run).map(|run| run.circuit_key);
+            self.surveys.place(key).and_then(|place| (run == Some(record.descriptor.circuit_key)).then_some(place).ok_or(Standing::Unchecked))
+        };
+        // A stop outlasts silence, and is what the operator must hear of.
+        if self.surveys.get(key).is_some_and(|anchor| anchor.stopped_by.is_some()) {
+            return Err(Standing::Contradicted);
+        }
+        let entry = record.entry(key, roster, place)?;
         if self.doubts.suspends(key) { Err(Standing::Forgotten) } else { Ok(entry) }
     }
 }
@@ -342,33 +334,29 @@ impl Record {
         matches!(self.fault, Some(Fault::Silent | Fault::Unconfirmed))
     }
 
-    fn entry(&self, key: &PublicKey, roster: &Roster) -> Result<Entry, Standing> {
+    fn entry(&self, key: &PublicKey, roster: &Roster, place: impl Fn() -> Result<Place, Standing>) -> Result<Entry, Standing> {
         let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
         if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {
             return Err(Standing::Banned);
         }
         match self.fault {
-            Some(Fault::Silent) => return Err(Standing::Silent),
+            Some(Fault::Silent | Fault::Unconfirmed) => return Err(Standing::Silent),
             Some(Fault::Contradicted) => return Err(Standing::Contradicted),
-            Some(Fault::Unconfirmed) => return Err(Standing::Unconfirmed),
             None => {}
         }
+        let place = || place().map(|Place { disc, root, is_proved }| (disc, is_proved.then(|| root.into())));
         let kind = match roster.get(key) {
-            Some(Member { role: Role::Landmark { surveyed, steady }, .. }) => {
-                Kind::Landmark { surveyed: *surveyed, steady: *steady, root: None }
+            Some(&Member { role: Role::Landmark { steady, .. }, .. }) => {
+                place().map(|(surveyed, root)| Kind::Landmark { surveyed, steady, root })?
             }
-            Some(Member { role: Role::Endpoint { surveyed, steady }, name, .. }) => {
-                Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady, root: None }
+            Some(&Member { role: Role::Endpoint { steady, .. }, ref name, .. }) => {
+                place().map(|(surveyed, root)| Kind::Endpoint { name: name.clone(), surveyed, steady, root })?
             }
             // The address may be unchecked, so it must not lead into a reporter's own network.
             _ => Kind::Volunteer { claimed, ipv6: ipv6.filter(|&ipv6| Scope::of(self.ip).allows_ipv6(ipv6)) },
         };
         let address = SocketAddr::new(self.ip, port);
-        let entry = Entry { key: *key, address, circuit_key, operator: endorsement.operator, capacity, kind };
-        match entry.surveyed() {
-            Some(disc) if !holds(disc, claimed) => Err(Standing::NeedsSurvey),
-            _ => Ok(entry),
-        }
+        Ok(Entry { key: *key, address, circuit_key, operator: endorsement.operator, capacity, kind })
     }
 }
 

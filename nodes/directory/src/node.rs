@@ -3,12 +3,13 @@
 pub(crate) mod allowance;
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Bond;
 use alibi_records::Network;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_replica::{Group, Options, Replica, Unavailable};
@@ -17,11 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Accuse, Attend, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators, GetSnapshot,
-    GetStandings, HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, Retrace, SetFull, Testify,
+    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators, GetSnapshot,
+    GetStandings, HasResumed, ReadClock, Redeem, Register, Report, Resume, Resurvey, GetSurveys, Retrace, SetFull, Testify,
     WriteNothing,
 };
-use crate::charges::Accusation;
 use crate::checkup::Examine;
 use crate::history::History;
 use crate::ledger::Order;
@@ -30,7 +30,7 @@ use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::tidings::Rounds;
-use crate::{Case, Footprint, ListedKeys, Recalled, Testimony, inheriting, key_changes};
+use crate::{Footprint, ListedKeys, Testimony, inheriting, key_changes};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -89,6 +89,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             network,
             reads,
             reminder,
+            keys: NodeKeys::new(&identity, &mut rand::rng()),
             boot: alibi_net::clock::boot_id()?.into(),
             has_resumed,
             roll_called,
@@ -146,6 +147,8 @@ struct Server {
     network: Arc<Network>,
     reads: Arc<Reads>,
     reminder: Reminder,
+    /// Anchors seal their dispatches for these.
+    keys: NodeKeys,
     boot: Arc<str>,
     /// Whether, since this one started, the roll has been called or found needless. This one has applied that.
     has_resumed: Arc<AtomicBool>,
@@ -276,8 +279,7 @@ impl Server {
             server.call_roll_unless_enough_ran().await?;
             server.replica.commit_nothing().await
         });
-        self.serve(Callers::Surveyors, Self::remember);
-        self.serve(Callers::Surveyors, Self::accuse);
+        self.serve(Callers::Surveyors, Self::confer);
         self.serve(Callers::Surveyors, Self::hear);
         self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
             server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
@@ -304,10 +306,10 @@ impl Server {
             server.replica.propose(&Command::Join { invitation, client }).await?;
             server.replica.local(|state| state.view.roster.is_client(&client))
         });
-        self.serve(Callers::Operator, |server, _, order: Order| async move {
-            let id = order.id;
-            server.replica.propose(&Command::Order(order)).await?;
-            server.replica.local(|state| state.ledger.done.contains(&id))
+        self.serve(Callers::Operator, |server, _, order: Order| server.order(Resurvey(order, Vec::new())));
+        self.serve(Callers::Operator, |server, _, order: Resurvey| server.order(order));
+        self.serve(Callers::Operator, |server, _, GetSurveys| async move {
+            server.replica.read(|state| state.listing.surveys().clone()).await
         });
         self.serve(Callers::Operator, |server, _, GetLedger| async move {
             server.replica.read(|state| (state.ledger.clone(), state.leapt_to)).await
@@ -408,30 +410,21 @@ impl Server {
         self.replica.local(|state| (!state.is_stale()).then(|| feed(state)))?.ok_or(Unavailable::CatchingUp)
     }
 
-    async fn remember(self, anchor: PublicKey, Remember { learned, word }: Remember) -> Result<Recalled, Unavailable> {
-        let epoch = learned.epoch;
-        if self.replica.local(|state| state.is_news(&anchor, epoch, &word))? {
-            self.replica.propose(&Command::Word { anchor, epoch, word }).await?;
-        }
-        if !learned.rtts_us.is_empty() {
-            self.replica.propose(&Command::Remember { anchor, learned }).await?;
-        }
-        self.replica.local(|state| state.recall(&anchor))
+    async fn order(self, Resurvey(order, boots): Resurvey) -> Result<bool, Unavailable> {
+        let id = order.id;
+        self.replica.propose(&Command::Order(order, boots)).await?;
+        self.replica.local(|state| state.ledger.done.contains(&id))
     }
 
-    async fn accuse(self, anchor: PublicKey, Accuse { port, sightings }: Accuse) -> Result<Case, Unavailable> {
-        if !sightings.is_empty() {
-            let address = self.node.connected(anchor).map(|caller| SocketAddr::new(caller.address.ip(), port));
-            self.replica
-                .propose(&Command::Accuse(Accusation {
-                    timer: anchor,
-                    address,
-                    sightings,
-                    date: alibi_net::clock::wall(),
-                }))
-                .await?;
+    async fn confer(self, anchor: PublicKey, Confer { dispatch, seal }: Confer) -> Result<Conferred, Unavailable> {
+        self.replica.leading()?;
+        if !Bond::new(&self.keys, dispatch.run.0).is_some_and(|bond| bond.opens(Confer::PURPOSE, &dispatch, &seal)) {
+            return Ok(Conferred::SealFor(self.keys.circuit_key()));
         }
-        self.replica.local(|state| state.listing.case(&anchor, &state.view.roster))
+        if self.replica.local(|state| state.listing.surveys_after(&anchor, &dispatch, &state.view.roster).is_some())? {
+            self.replica.propose(&Command::Dispatch(anchor, dispatch.into())).await?;
+        }
+        self.replica.local(|state| Conferred::Surveys(state.listing.surveys().clone()))
     }
 
     async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {

@@ -15,26 +15,24 @@ use serde::{Deserialize, Serialize};
 
 use self::roll_call::RollCall;
 use crate::calls::Feed;
-use crate::doubts::Doubts;
 use crate::history::History;
 use crate::listing::{Application, Listing, anchors_of};
-use crate::memory::{Marks, Memory};
 use crate::restoring::RosterPart;
 use crate::tidemarks::{SetTidemark, Tidemarks};
 use crate::trail::Trail;
 use crate::view::Event;
-use crate::{Accusation, Word, same_site};
-use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
+use crate::surveys::{Boot, Dispatch, Surveys};
+use crate::{Fault, Finding, Ledger, Order, Testimony, View, released};
 
-/// Format 4 lacks the ledger, bars, marks, tidemarks, roll and trail, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
-const FORMAT: u8 = 5;
+/// Format 5 lacks the surveys, 4 the ledger, revoked keys, tidemarks, roll and trail too, 3 the doubts, and 2 all that
+/// restores leave. Formats 2 to 5 also hold what is [`released`].
+const FORMAT: u8 = 6;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 
 pub struct State {
     pub view: View,
     pub listing: Listing,
-    memory: Memory,
     pub history: History,
     /// Whether the founding members were enrolled.
     pub founded: bool,
@@ -52,8 +50,8 @@ pub struct State {
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    /// Enrols the first members, once.
-    Found(Vec<Member>),
+    /// A [`Command::Found`] of a release up to 0.6, which leaves no survey open.
+    ReleasedFound(Vec<Member>),
     Roster {
         enrolled: Vec<Member>,
         removed: Vec<PublicKey>,
@@ -67,10 +65,7 @@ pub enum Command {
     Report(Vec<Finding>),
     /// Signed by the leader. It counts only if it follows the newest snapshot.
     Publish(Box<Delta>),
-    Remember {
-        anchor: PublicKey,
-        learned: Learned,
-    },
+    ReleasedRemember(released::Remember),
     /// Written by a restore. It counts only if the directory is older than it, or lacked an order.
     Recall(RosterPart),
     /// Ends a restore: positions and snapshots count on from here.
@@ -90,16 +85,12 @@ pub enum Command {
     },
     /// An anchor has seen this position or link of the trail, and the directory has lost it without a restore.
     GoneBack(u64),
-    /// Becomes a [`Command::Roster`] if the ledger admits it.
-    Order(Order),
+    /// The same for a [`Command::Order`].
+    ReleasedOrder(Order),
     /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
     RecallOrders(Vec<u64>),
-    Accuse(Accusation),
-    Word {
-        anchor: PublicKey,
-        epoch: u64,
-        word: Word,
-    },
+    ReleasedAccuse(released::Accuse),
+    ReleasedWord(released::Word),
     Tidemark {
         shard: u16,
         set: SetTidemark,
@@ -114,6 +105,11 @@ pub enum Command {
     CallRoll,
     /// What this anchor remembers has been compared with the directory.
     Attend(PublicKey),
+    /// Enrols the first members, once.
+    Found(Vec<Member>),
+    /// Becomes a [`Command::Roster`] if the ledger admits it. The surveys of the anchors in it name these boots.
+    Order(Order, Vec<(PublicKey, Boot)>),
+    Dispatch(PublicKey, Box<Dispatch>),
 }
 
 impl Machine for State {
@@ -123,37 +119,43 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
-        let ((mut bars, mut marks, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
+        let (mut doubts, mut ledger, mut surveys) = Default::default();
+        let ((mut revoked, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
         roll_call.is_inherited = matches!(saved, None | Some([4, ..]));
         let mut trail = None;
+        let forget = |(first, _, restores): (_, released::Memory, _)| (first, restores);
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
                 let kept;
-                (doubts, ledger, bars, marks, tidemarks, roll_call, kept) = saved;
+                (doubts, ledger, revoked, tidemarks, roll_call, kept, surveys) = saved;
                 trail = Some(kept);
                 older
             }),
+            Some([5, state @ ..]) => codec::decode(state).map(|(older, saved)| {
+                let (kept, _charges, _marks): (_, released::Charges, released::Marks);
+                (doubts, ledger, (_charges, revoked), _marks, tidemarks, roll_call, kept) = saved;
+                trail = Some(kept);
+                forget(older)
+            }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
                 doubts = saved;
-                older
+                forget(older)
             }),
-            Some([3, state @ ..]) => codec::decode(state),
-            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| (first, memory, Default::default())),
-            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), Default::default())),
+            Some([3, state @ ..]) => codec::decode(state).map(forget),
+            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| forget((first, memory, Default::default()))),
+            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Default::default())),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let ((view, listing, founded), mut memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
-        let listing = Listing::with(listing, doubts, bars);
+        let ((view, listing, founded), (leapt_to, doubted)): ((View, _, _), _) = decoded.map_err(io::Error::other)?;
+        Surveys::follow(&mut surveys, &view.roster);
+        let listing = Listing::with(listing, doubts, surveys, revoked);
         // An earlier release's restore ends a trail too: that of an upgrade from which it went back.
         let trail = trail.unwrap_or_else(|| Trail::from(leapt_to));
-        memory.marks = marks;
         let (history, recent) = (History::open(files)?, VecDeque::new());
         Ok(Self {
             view,
             listing,
-            memory,
             founded,
             leapt_to,
             ledger,
@@ -169,11 +171,16 @@ impl Machine for State {
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
         match command {
             Command::Found(enrolled) if !self.founded => {
+                self.listing.change_surveys().order(&enrolled, &[], |_| true);
+                return self.apply(Command::ReleasedFound(enrolled));
+            }
+            Command::ReleasedFound(enrolled) if !self.founded => {
                 self.founded = true;
                 enrolled.iter().for_each(|member| self.listing.forget(member.key));
                 self.record(Event::Roster { enrolled, removed: Vec::new() });
+                self.listing.change_surveys().follow(&self.view.roster);
             }
-            Command::Found(_) => {}
+            Command::Found(_) | Command::ReleasedFound(_) => {}
             Command::Roster { enrolled, removed } => {
                 for key in enrolled.iter().map(|member| &member.key).chain(&removed) {
                     self.doubted.remove(key);
@@ -181,12 +188,8 @@ impl Machine for State {
                 }
                 self.change_roster(enrolled, removed);
             }
-            Command::Order(order) => {
-                if self.ledger.admit(&order, &self.view.roster) {
-                    self.trail.extend(&order.id);
-                    return self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed });
-                }
-            }
+            Command::Order(order, boots) => return self.order(order, Some(&boots)),
+            Command::ReleasedOrder(order) => return self.order(order, None),
             Command::RecallOrders(ids) => self.ledger.recall(ids),
             Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
             Command::Join { invitation, client } => {
@@ -203,17 +206,14 @@ impl Machine for State {
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
             Command::Publish(delta) => self.publish(Arc::from(delta)),
-            // One that is unlisted may not be at its surveyed place.
-            Command::Remember { anchor, learned } if self.listing.lists(&anchor, &self.view.roster) => {
-                self.memory.learn(anchor, false, learned);
-            }
-            Command::Remember { .. } => {}
-            Command::Accuse(accusation) => {
-                if self.listing.accuse(&accusation, &self.view.roster) {
-                    self.have_anchors_ask();
+            Command::Dispatch(anchor, dispatch) => {
+                if let Some(surveys) = self.listing.surveys_after(&anchor, &dispatch, &self.view.roster) {
+                    *self.listing.change_surveys() = surveys;
+                    // Every anchor asks for the surveys after a change of the roster, even an empty one.
+                    self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new() });
                 }
             }
-            Command::Word { anchor, epoch, word } => self.take_word(anchor, epoch, &word),
+            Command::ReleasedRemember(_) | Command::ReleasedAccuse(_) | Command::ReleasedWord(_) => {}
             Command::SetFull { replica, full } => self.set_full(&replica, full),
             Command::Tidemark { shard, set } => self.tidemarks.set(shard, set),
             Command::Recall(part) => self.recall_roster(part),
@@ -222,6 +222,7 @@ impl Machine for State {
                 self.leapt_to = start.max(self.view.position + 1);
                 self.view.position = self.leapt_to;
                 self.ledger.leap(self.leapt_to);
+                self.listing.change_surveys().after_loss(self.leapt_to);
                 self.trail = Trail::from(self.leapt_to);
                 self.recent.clear();
             }
@@ -233,22 +234,19 @@ impl Machine for State {
             Command::CallRoll => self.roll_call.begin(self.view.anchors.entries().map(|entry| entry.key)),
             Command::Attend(anchor) if self.view.roster.surveyed(&anchor).is_some() => self.roll_call.hear(anchor),
             Command::Attend(_) => {}
-            Command::Testify { anchor, testimony } => {
-                // A running anchor's times are the newest. Those on a disk may be older than the copy's.
-                let may_rise = !testimony.from_disk;
-                if let Some(rtts_us) = self.listing.change_doubts().hear(&anchor, *testimony) {
-                    self.memory.learn(anchor, may_rise, Learned { epoch: self.memory.epoch(), rtts_us });
-                }
+            Command::Testify { anchor, testimony } => self.listing.change_doubts().hear(&anchor, *testimony),
+            Command::GoneBack(from) => {
+                self.listing.change_doubts().gone_back(from, anchors_of(&self.view.roster));
+                self.listing.change_surveys().after_loss(0);
             }
-            Command::GoneBack(from) => self.listing.change_doubts().gone_back(from, anchors_of(&self.view.roster)),
         }
         Ok(Vec::new())
     }
 
     fn save(&self) -> Vec<u8> {
-        let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks, &self.roll_call, &self.trail);
-        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), newest))
+        let Self { view, listing, founded, leapt_to, doubted, .. } = self;
+        let newest = (&self.ledger, listing.revoked(), &self.tidemarks, &self.roll_call, &self.trail, listing.surveys());
+        codec::encode(&(FORMAT, view, listing, founded, leapt_to, doubted, listing.doubts(), newest))
     }
 }
 
@@ -271,6 +269,19 @@ impl State {
         snapshot < self.leapt_to
     }
 
+    /// An earlier release's order has no `boots`, and leaves no survey open.
+    fn order(&mut self, order: Order, boots: Option<&[(PublicKey, Boot)]>) -> io::Result<Vec<Option<Standing>>> {
+        if !self.ledger.admit(&order, &self.view.roster) {
+            return Ok(Vec::new());
+        }
+        self.trail.extend(&order.id);
+        if let Some(boots) = boots {
+            let returning = Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
+            self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
+        }
+        self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed })
+    }
+
     fn register(&mut self, application: Application) -> Option<Standing> {
         let key = application.key;
         let standing = self.listing.register(application, &self.view.roster)?;
@@ -290,6 +301,7 @@ impl State {
         new_nodes.for_each(|member| self.listing.forget(member.key));
         enrolled.iter().for_each(|member| self.listing.enrolled(member));
         self.record(Event::Roster { enrolled, removed });
+        self.listing.change_surveys().follow(&self.view.roster);
     }
 
     fn set_full(&mut self, replica: &PublicKey, full: bool) {
@@ -321,12 +333,13 @@ impl State {
         // The roster has no order of its own, and every replica must do the same.
         let removed = BTreeSet::from_iter(removed).into_iter().collect();
         let changed = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member));
-        // The copy has no times by which to check a place that was surveyed after it. At the same place, its times stay.
+        // The copy does not know which boot a later survey named.
         let (surveyed, others): (Vec<_>, Vec<_>) =
             changed.partition(|member| member.role.surveyed() != roster.surveyed(&member.key));
         let doubted: Vec<_> = surveyed.iter().map(|member| member.key).chain(part.unlisted).collect();
         self.change_roster(surveyed, removed);
         self.record(Event::Roster { enrolled: others, removed: Vec::new() });
+        self.listing.change_surveys().follow(&self.view.roster);
         for key in doubted {
             self.doubted.insert(key);
             self.suspend_if_doubted(key);
@@ -339,59 +352,16 @@ impl State {
     fn survey(&mut self, enrolled: &[Member], removed: &[PublicKey]) {
         let places = enrolled.iter().map(|member| (&member.key, member.role.surveyed()));
         let places = places.chain(removed.iter().map(|key| (key, None)));
-        let surveys = Vec::from_iter(places.filter_map(|(key, new)| Some((key, self.view.roster.surveyed(key)?, new))));
-        for &(anchor, old, new) in &surveys {
+        let surveys = Vec::from_iter(places.filter(|(key, _)| self.view.roster.surveyed(key).is_some()));
+        for &(anchor, new) in &surveys {
             match new {
                 Some(_) => self.roll_call.excuse(anchor),
                 None => self.roll_call.remove(anchor),
             }
-            let stayed = new.is_some_and(|new| same_site(old.centre, new.centre));
-            self.memory
-                .surveyed(anchor, stayed)
-                .into_iter()
-                .for_each(|other| _ = self.listing.change_charges().stray(other));
         }
         // Any of them may have been the surveyor, and wrongly placed itself.
         if !surveys.is_empty() {
             self.listing.pardon_volunteers(&self.view.roster);
-        }
-        surveys.into_iter().for_each(|(anchor, ..)| self.listing.acquit(anchor, self.view.position + 1));
-    }
-
-    fn marks_after(&self, anchor: &PublicKey, epoch: u64, word: &Word) -> Option<Marks> {
-        self.memory.marks_after(anchor, self.listing.lists(anchor, &self.view.roster), epoch, word)
-    }
-
-    /// Whether an anchor's word could change anything.
-    pub fn is_news(&self, anchor: &PublicKey, epoch: u64, word: &Word) -> bool {
-        self.marks_after(anchor, epoch, word) != Some(self.memory.marks_of(anchor))
-    }
-
-    fn take_word(&mut self, anchor: PublicKey, epoch: u64, word: &Word) {
-        match self.marks_after(&anchor, epoch, word) {
-            Some(marks) => drop(self.memory.marks.insert(anchor, marks)),
-            None => {
-                if self.listing.change_charges().stray(anchor) {
-                    self.have_anchors_ask();
-                }
-            }
-        }
-    }
-
-    /// Every anchor asks what stands against it after a change of the roster, even an empty one.
-    fn have_anchors_ask(&mut self) {
-        self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new() });
-    }
-
-    pub fn recall(&self, anchor: &PublicKey) -> Recalled {
-        let witness = |(&key, &rtt_us)| Some((Peer { key, address: self.listing.last_run(&key)?.0 }, rtt_us));
-        let Marks { outdated, objectors, .. } = self.memory.marks_of(anchor);
-        Recalled {
-            outdated,
-            objectors,
-            epoch: self.memory.epoch(),
-            rtts_us: self.memory.of(anchor).filter_map(witness).collect(),
-            last_run: self.listing.last_run(anchor).map(|(_, run)| run),
         }
     }
 
@@ -485,8 +455,8 @@ pub(crate) mod tests {
         type Outcome = ();
 
         fn open(leapt_to: &u64, _: Option<&[u8]>, files: Files) -> io::Result<Self> {
-            let State { view, listing, memory, doubted, .. } = State::open(&(), None, files.clone())?;
-            let saved = codec::encode(&(4_u8, view, &listing, true, memory, leapt_to, doubted, listing.doubts()));
+            let State { view, listing, doubted, .. } = State::open(&(), None, files.clone())?;
+            let saved = codec::encode(&(4_u8, view, &listing, true, released::Memory::default(), leapt_to, doubted, listing.doubts()));
             Ok(Self(State::open(&(), Some(&saved), files)?.trail))
         }
 

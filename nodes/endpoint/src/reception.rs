@@ -104,8 +104,8 @@ impl Reception {
     }
 
     /// See [`Endpoint::stand`].
-    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
-        self.circuits.stand(in_place, rise_us);
+    pub fn stand(&mut self, in_place: bool) {
+        self.circuits.stand(in_place);
     }
 
     /// See [`Endpoint::see_date`]. It also looks whether the clocks have stopped.

@@ -120,7 +120,7 @@ impl Worker {
 
     fn stand(&mut self, now: Stamp) {
         let confirmation = &self.backend.confirmation;
-        self.circuits.stand(confirmation.is_confirmed(now), confirmation.rise_us());
+        self.circuits.stand(confirmation.is_confirmed(now));
     }
 
     fn receive(&mut self, inbox: &mut Inbox) {

@@ -68,10 +68,7 @@ impl<H: Hook> Carrier<H> {
             self.uplink.push(packet.from, 0, &registration);
             return None;
         }
-        if packet.bytes.len() == SURVEY_BYTES {
-            self.uplink.rise_us = self.registrar.rise_us();
-            self.uplink.clock_us = if self.registrar.is_anchor() { now.raw_ns / 1_000 } else { 0 };
-        } else if self.registrar.is_held(now) {
+        if packet.bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
             return None;
         }
         let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6();

@@ -51,9 +51,6 @@ pub struct Uplink {
     /// While it sheds, it asks the admission rule about every cell.
     shedding: bool,
     pub totals: Totals,
-    /// For a landmark's answers to challenges.
-    pub rise_us: u32,
-    pub clock_us: u64,
     pub offered_per_s: u32,
     rate: Option<Pacer>,
     pub scope: Scope,
@@ -74,8 +71,6 @@ impl Uplink {
             metered: 0,
             packets_per_s: 0,
             shedding: false,
-            rise_us: 0,
-            clock_us: 0,
             totals: Totals::default(),
             offered_per_s: config.offered_per_s(),
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
@@ -151,6 +146,6 @@ impl Host for Uplink {
 
     fn load(&mut self, _: Stamp) -> Load {
         self.meter();
-        Load { packets_per_s: self.packets_per_s, circuits: 0, rise_us: self.rise_us, clock_us: self.clock_us }
+        Load { packets_per_s: self.packets_per_s, circuits: 0 }
     }
 }

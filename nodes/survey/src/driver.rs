@@ -12,7 +12,7 @@ use alibi_directory::{Follower, Update};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::NodeKeys;
-use alibi_onion::survey::{Answer, Challenge};
+use alibi_onion::survey::{Answer, SURVEY_BYTES};
 use alibi_planner::Planners;
 use alibi_protocol::signpost::Signpost;
 use alibi_records::Network;
@@ -22,11 +22,8 @@ use tokio::runtime::Handle;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::task::JoinHandle;
 
-use crate::informer::Informer;
 use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
-use crate::testifier::Testifier;
-use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
 const TICK: Duration = Duration::from_millis(40);
@@ -64,9 +61,9 @@ pub fn run(home: &Home, hold: Hold, keys: NodeKeys, signpost: Signpost) -> anyho
 
 /// Surveys on a new thread, so that no other work delays its stamps. Call this inside a tokio runtime.
 ///
-/// It first checks this node's own place, and only then lets it register. If the survey fails, the process ends, so
+/// The node carries nothing until the directory has given it a disc. If the survey fails, the process ends, so
 /// that whatever supervises it starts it again.
-pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, _keys: NodeKeys) -> io::Result<()> {
+pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, keys: NodeKeys) -> io::Result<()> {
     let (home, key) = (home.clone(), node.peer().key);
     let driver = Driver {
         surveyor: Surveyor::new(key, &mut rand::rng()),
@@ -78,7 +75,7 @@ pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, _keys: No
         reporting: None,
     };
     let survey = move || {
-        let Err(error) = driver.run(&home, key, hold);
+        let Err(error) = driver.run(&home, (key, keys), hold);
         tracing::error!(%error, "the survey has stopped");
         alibi_base::stderr::exit_failing();
     };
@@ -86,72 +83,56 @@ pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, _keys: No
 }
 
 impl Driver {
-    fn run(mut self, home: &Home, key: PublicKey, hold: Hold) -> io::Result<Infallible> {
-        let mut testifier = Testifier::start(key, home, self.directory.clone(), self.runtime.clone());
-        let mut informer = Informer::new(key, home, &hold, self.directory.clone(), self.runtime.clone());
-        vet(key, &hold, &self.socket, &self.directory, &self.runtime, &mut informer, &mut testifier)?;
+    fn run(mut self, home: &Home, keys: (PublicKey, NodeKeys), hold: Hold) -> io::Result<Infallible> {
+        let mut keeper = Keeper::start(keys, home, hold, self.directory.clone(), self.runtime.clone())?;
         let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
-        let mut keeper = Keeper::start(key, home, hold, self.directory.clone(), self.runtime.clone(), testifier);
-        self.follow(Update::Reset, &mut keeper, &mut informer);
+        self.follow(Update::Reset, &mut keeper);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {
             let report_due = reported + REPORT_EVERY;
-            let due = [self.surveyor.deadline(), informer.lookout.deadline(), Some(keeper.check.deadline())]
-                .into_iter()
-                .flatten()
-                .fold(report_due, Stamp::min);
+            let due = self.surveyor.deadline().into_iter().fold(report_due.min(keeper.deadline(polled)), Stamp::min);
             let due = next_turn(due, polled);
             // Stamps order by the raw clock. A wait that the other clock ended early would leave this loop spinning.
             self.socket.receive(&mut inbox, Some(clock::until(due)))?;
             let reading = arrivals.read();
             for datagram in inbox.datagrams() {
                 if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
-                    informer.lookout.answered(arrived, &answer);
-                    let timed = [self.surveyor.answered(arrived, &answer), keeper.check.answered(arrived, &answer)];
-                    timed.into_iter().flatten().for_each(|timed| informer.lookout.timed(timed));
+                    self.surveyor.answered(arrived, &answer).or_else(|| keeper.timer.answered(arrived, &answer));
                 }
             }
-            informer.enforce();
             let now = reading.now;
+            keeper.enforce(now);
             if now < due {
                 continue;
             }
             loop {
                 match updates.try_recv() {
-                    Ok(update) => self.follow(update, &mut keeper, &mut informer),
-                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset, &mut keeper, &mut informer),
+                    Ok(update) => self.follow(update, &mut keeper),
+                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset, &mut keeper),
                     Err(_) => break,
                 }
             }
-            self.surveyor.stand(keeper.check.confirmed(now).filter(|_| !informer.lookout.is_in_doubt()));
+            keeper.confer(now);
+            self.surveyor.stand(keeper.enforce(now).then_some(now));
             if now >= report_due {
                 self.report(now);
                 reported = now;
             }
-            informer.confer(now);
-            keeper.check.disputes = informer.lookout.open_disputes();
-            keeper.check.fellows.clone_from(&informer.lookout.fellows);
-            keeper.confer(now);
-            self.send(informer.lookout.poll(clock::now()), &mut outbox);
-            self.send(keeper.poll(clock::now()), &mut outbox);
+            self.send(keeper.timer.poll(clock::now()), &mut outbox);
             polled = clock::now();
             let challenges = self.surveyor.poll(polled);
-            self.send(challenges, &mut outbox);
+            self.send(challenges.into_iter().map(|(address, challenge)| (address, challenge.encode())), &mut outbox);
         }
     }
 
-    fn send(&self, challenges: Vec<(SocketAddr, Challenge)>, outbox: &mut Outbox) {
-        challenges.iter().for_each(|(address, challenge)| outbox.push(*address, None, 0, &challenge.encode()));
+    fn send(&self, challenges: impl IntoIterator<Item = (SocketAddr, [u8; SURVEY_BYTES])>, outbox: &mut Outbox) {
+        challenges.into_iter().for_each(|(address, challenge)| outbox.push(address, None, 0, &challenge));
         self.socket.send(outbox);
     }
 
-    fn follow(&mut self, update: Update, keeper: &mut Keeper, informer: &mut Informer) {
-        let roster_changed = !matches!(update, Update::Snapshot(_));
-        informer.outdated |= roster_changed;
-        if keeper.follow(roster_changed) {
-            informer.lookout.follow(clock::now(), &self.directory.view());
-        }
+    fn follow(&mut self, update: Update, keeper: &mut Keeper) {
+        keeper.outdated |= !matches!(update, Update::Snapshot(_));
         match update {
             Update::Roster => {}
             Update::Snapshot(delta) => self.surveyor.update(clock::now(), &delta.dropped, delta.listed.iter()),

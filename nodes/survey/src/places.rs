@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use alibi_base::planted::{self, planted};
 use alibi_base::{PublicKey, Stamp};
-use alibi_onion::survey::Answer;
 use alibi_proof::{AtLeast, AtMost, Margin};
-use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
 use crate::targets::Target;
@@ -22,34 +20,14 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const REFUTING: u32 = 2;
 const CONVICTING: u32 = 5;
 
-/// An answer to a challenge.
-#[derive(Debug, Clone, Copy)]
-pub struct Timed {
-    pub(crate) key: PublicKey,
-    pub(crate) run: CircuitKey,
-    pub(crate) sent: Stamp,
-    pub(crate) arrived: Stamp,
-    pub(crate) clock_us: u64,
-}
-
-impl Timed {
-    pub(crate) fn new(key: PublicKey, sent: Stamp, arrived: Stamp, answer: &Answer) -> Self {
-        Self { key, run: CircuitKey(answer.circuit_key), sent, arrived, clock_us: answer.load.clock_us }
-    }
-
-    /// Rounded up.
-    pub(crate) fn rtt_us(&self) -> u32 {
-        u32::try_from(self.arrived.at_most_since(self.sent).as_micros() + 1).unwrap_or(u32::MAX)
-    }
+/// Rounded up.
+pub(crate) fn rtt_us(sent: Stamp, arrived: Stamp) -> u32 {
+    u32::try_from(arrived.at_most_since(sent).as_micros() + 1).unwrap_or(u32::MAX)
 }
 
 /// Whether a signal could not go this far and back in this time.
 pub(crate) fn beats_light(apart: AtLeast, rtt_us: u32) -> bool {
-    longest_too_soon_us(apart).is_some_and(|short_us| rtt_us <= short_us)
-}
-
-pub(crate) fn longest_too_soon_us(apart: AtLeast) -> Option<u32> {
-    Margin::LEAST.longest_short_of(apart + apart)
+    Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us)
 }
 
 /// The volunteers that have been answering too soon.
@@ -65,19 +43,20 @@ struct Conflict {
 
 impl Conflicts {
     /// Notes a volunteer's answer, when the surveyor's place was last `confirmed`. Returns whether it is in conflict.
-    pub fn timed(&mut self, timed: Timed, own: &Target, target: &Target, confirmed: Option<Stamp>) -> bool {
+    pub fn timed(&mut self, now: Stamp, rtt_us: u32, own: &Target, target: &Target, confirmed: Option<Stamp>) -> bool {
+        let key = target.peer.key;
         let apart = own.place.distance(target.place) - AtMost::new(CLAIM_TOLERANCE_M);
-        if beats_light(apart, timed.rtt_us()) && !planted(planted::Fault::ClaimedPositions) {
-            let it = self.0.entry(timed.key).or_insert(Conflict { since: timed.arrived, weight: 0, convicts: false });
+        if beats_light(apart, rtt_us) && !planted(planted::Fault::ClaimedPositions) {
+            let it = self.0.entry(key).or_insert(Conflict { since: now, weight: 0, convicts: false });
             it.weight += 1;
             it.convicts =
-                it.weight >= CONVICTING && it.since + PATIENCE <= timed.arrived && Some(it.since) <= confirmed;
-        } else if let Some(conflict) = self.0.get_mut(&timed.key).filter(|conflict| conflict.weight > REFUTING) {
+                it.weight >= CONVICTING && it.since + PATIENCE <= now && Some(it.since) <= confirmed;
+        } else if let Some(conflict) = self.0.get_mut(&key).filter(|conflict| conflict.weight > REFUTING) {
             (conflict.weight, conflict.convicts) = (conflict.weight - REFUTING, false);
         } else {
-            self.forget(&timed.key);
+            self.forget(&key);
         }
-        self.is_with(&timed.key)
+        self.is_with(&key)
     }
 
     pub fn is_with(&self, key: &PublicKey) -> bool {

@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{CryptoRng, Rng, SeedableRng};
 
-use crate::places::{Conflicts, Timed};
+use crate::places::{Conflicts, rtt_us};
 use crate::schedule::{Schedule, Task};
 use crate::targets::{Target, Targets};
 
@@ -160,8 +160,8 @@ impl Surveyor {
         }
     }
 
-    /// Takes an answer that arrived no later than `now`. An anchor's is returned, for the [`crate::Lookout`].
-    pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<Timed> {
+    /// Takes an answer that arrived no later than `now`.
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
         let &(key, sent) = self.waiting.get(&answer.nonce)?;
         if self.targets.is_outside(&self.own, &key) {
             self.last_answer = now;
@@ -172,8 +172,7 @@ impl Surveyor {
             return None;
         }
         self.waiting.remove(&answer.nonce);
-        let timed = Timed::new(key, sent, now, answer);
-        let rtt_us = timed.rtt_us();
+        let rtt_us = rtt_us(sent, now);
         let load = answer.load.packets_per_s;
         (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
@@ -184,10 +183,10 @@ impl Surveyor {
             self.late_turn = self.late_turn.max(now) + LATE_GAP;
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        if !target.is_anchor && self.conflicts.timed(timed, own, target, self.confirmed) {
+        if !target.is_anchor && self.conflicts.timed(now, rtt_us, own, target, self.confirmed) {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        target.is_anchor.then_some(timed)
+        Some(())
     }
 
     pub fn take_timings(&mut self) -> Vec<Timing> {

@@ -16,12 +16,10 @@ use crate::tracker::track;
 
 /// Holds its latest testimony.
 const FILE: &str = "testimony-1";
-/// News of the anchors or of this one's times is written at once, and any other no more often than this.
+/// News of the anchors is written at once, and any other no more often than this.
 const WRITE_EVERY: Duration = Duration::from_secs(1);
 const ATTEND_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
-
-type Times = Vec<(PublicKey, u32)>;
 
 pub(crate) struct Testifier {
     key: PublicKey,
@@ -29,14 +27,14 @@ pub(crate) struct Testifier {
     runtime: Handle,
     note: Note,
     footprint: watch::Receiver<Footprint>,
-    /// The root of the anchors in the file, and its times.
-    written: (Hash, Times),
+    /// The root of the anchors in the file.
+    written: Hash,
     /// Its position, and when it was written.
     written_at: (u64, Instant),
     /// What it has told, or is telling. While the directory admits to having gone back, it and the file are kept for a restore.
     testimony: Option<Testimony>,
     telling: Option<JoinHandle<bool>>,
-    /// What an earlier run left, until this one is listed. No later testimony has times, so it is told after each.
+    /// What an earlier run left, until this one is listed. No later testimony shows it listed, so it is told after each.
     left: Option<Testimony>,
     /// Whether it has known a directory that was sure of its disks. If not, it can vouch for none, now or after a restart.
     remembers: bool,
@@ -55,7 +53,6 @@ impl Testifier {
         let has_gone_back = |it: &Testimony| runtime.block_on(tell(key, directory.clone(), it.clone(), Vec::new()));
         let left = read(&note);
         let testimony = left.clone().filter(has_gone_back);
-        // The check of its place comes next, and may have to wait for others.
         let attending = left.clone().map(|left| runtime.spawn(attend(directory.clone(), left, footprint.clone())));
         Self {
             key,
@@ -63,7 +60,7 @@ impl Testifier {
             runtime,
             note,
             footprint,
-            written: (Hash::ZERO, Times::new()),
+            written: Hash::ZERO,
             written_at: (0, Instant::now()),
             testimony,
             telling: None,
@@ -75,17 +72,15 @@ impl Testifier {
         }
     }
 
-    /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
-    pub fn poll(&mut self, run: CircuitKey, rtts_us: Times) -> bool {
-        self.speak(run, &rtts_us);
+    pub fn poll(&mut self, run: CircuitKey) {
+        self.speak(run);
         if self.remembers && self.testimony.is_none() && self.note.is_idle() {
-            self.write(run, rtts_us);
+            self.write(run);
         }
-        self.telling.is_none()
     }
 
-    /// Tells of any gap, and answers any roll call. It leaves the note alone, so it suits a run that has no times yet.
-    pub fn speak(&mut self, run: CircuitKey, rtts_us: &Times) {
+    /// Tells of any gap, and answers any roll call.
+    fn speak(&mut self, run: CircuitKey) {
         if let Some(told) = self.telling.take_if(|telling| telling.is_finished())
             && self.runtime.block_on(told).is_ok_and(|gone_back| !gone_back)
         {
@@ -95,7 +90,7 @@ impl Testifier {
             && let Some((before, is_unvouched)) = self.directory.take_view_before_gap()
         {
             // A directory that knows it is on old disks lists no anchor, which says nothing against any.
-            let new = self.testimony_of(&before, run, rtts_us).filter(|_| !is_unvouched);
+            let new = self.testimony_of(&before, run).filter(|_| !is_unvouched);
             self.testimony = self.testimony.take().or(new);
             let view = self.directory.view();
             let lost = before.entries.values().filter(|entry| !view.entries.contains_key(&entry.key));
@@ -114,7 +109,7 @@ impl Testifier {
         }
         self.remembers |= self.directory.last_read().is_some() && self.directory.vouched_view().is_some();
         if self.remembers && self.telling.is_none() {
-            self.attend(run, rtts_us);
+            self.attend(run);
         }
     }
 
@@ -124,13 +119,13 @@ impl Testifier {
     }
 
     /// Has the directory compare itself with what this anchor has seen: at first, and whenever it calls the roll.
-    fn attend(&mut self, run: CircuitKey, rtts_us: &Times) {
+    fn attend(&mut self, run: CircuitKey) {
         if let Some(attended) = self.attending.take_if(|attending| attending.is_finished()) {
             self.on_roll = self.runtime.block_on(attended).unwrap_or(false);
         }
         let is_wanted = !self.on_roll || self.directory.is_calling_roll();
         if is_wanted && self.attending.is_none() && self.attend_at <= Instant::now() {
-            let newest = || self.testimony_of(&*self.directory.vouched_view()?, run, rtts_us);
+            let newest = || self.testimony_of(&*self.directory.vouched_view()?, run);
             let Some(testimony) = self.testimony.clone().or_else(newest) else { return };
             self.attending =
                 Some(self.runtime.spawn(attend(self.directory.clone(), testimony, self.footprint.clone())));
@@ -138,9 +133,9 @@ impl Testifier {
         }
     }
 
-    fn write(&mut self, run: CircuitKey, rtts_us: Times) {
+    fn write(&mut self, run: CircuitKey) {
         let Some(view) = self.directory.vouched_view() else { return };
-        let news = (view.anchors.root(), rtts_us);
+        let news = view.anchors.root();
         let has_moved_on = view.position > self.written_at.0 && self.written_at.1.elapsed() >= WRITE_EVERY;
         // While an earlier run is still listed, what it left holds.
         if news == self.written && !has_moved_on
@@ -148,15 +143,15 @@ impl Testifier {
         {
             return;
         }
-        let Some(testimony) = self.testimony_of(&view, run, &news.1) else { return };
+        let Some(testimony) = self.testimony_of(&view, run) else { return };
         (self.written, self.written_at) = (news, (view.position, Instant::now()));
         self.note.write(&Testimony { from_disk: true, ..testimony });
     }
 
-    fn testimony_of(&self, view: &View, run: CircuitKey, rtts_us: &Times) -> Option<Testimony> {
+    fn testimony_of(&self, view: &View, run: CircuitKey) -> Option<Testimony> {
         let listed = view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key == run);
         let (anchors, rtts_us) =
-            (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(|| rtts_us.clone()));
+            (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(Vec::new));
         Some(Testimony { head: view.head?, position: view.position, anchors, rtts_us, from_disk: false })
     }
 }

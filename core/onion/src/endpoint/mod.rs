@@ -98,7 +98,6 @@ pub struct Endpoint<T> {
     loose: Loose,
     events: VecDeque<Event<T>>,
     in_place: bool,
-    rise_us: u32,
     /// The wall clock less the steady clock.
     date_lead_us: i64,
     checked: Option<Stamp>,
@@ -137,17 +136,16 @@ impl<T> Endpoint<T> {
             loose: Loose::default(),
             events: VecDeque::new(),
             in_place: true,
-            rise_us: 0,
             date_lead_us: 0,
             checked: None,
             unchecked: BTreeSet::new(),
         }
     }
 
-    /// Says whether the endpoint's place is confirmed, and gives its [`Load::rise_us`]. While it is not, it neither
+    /// Says whether the endpoint's place is confirmed. While it is not, it neither
     /// hears nor sends on any circuit that could carry payload, and the others carry on.
-    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
-        (self.in_place, self.rise_us) = (in_place, rise_us);
+    pub fn stand(&mut self, in_place: bool) {
+        self.in_place = in_place;
     }
 
     /// Takes the wall clock, from which each new circuit's dates start. Call it as the endpoint starts, and often after that.
@@ -184,7 +182,7 @@ impl<T> Endpoint<T> {
             }
             (Kind::Challenge, Err(_)) => {
                 let answer =
-                    survey::answer(&self.gate.keys, bytes, || Load { rise_us: self.rise_us, ..Load::default() });
+                    survey::answer(&self.gate.keys, bytes, Load::default);
                 return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
             }
             _ => {}

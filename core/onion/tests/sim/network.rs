@@ -362,7 +362,7 @@ impl Host for Owner<'_> {
     }
 
     fn load(&mut self, _: Stamp) -> Load {
-        Load { packets_per_s: u32::MAX, circuits: 0, rise_us: u32::MAX, clock_us: u64::MAX / 1_000 }
+        Load { packets_per_s: u32::MAX, circuits: 0 }
     }
 
     fn passing(&mut self, Passing { circuit, direction, timed, tag, layers, .. }: Passing<'_>) -> bool {

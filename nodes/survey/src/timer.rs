@@ -1,0 +1,225 @@
+//! One run of an anchor, as it times the others. It has no I/O: [`Surveys`], answers and the time go in, and challenges
+//! and [`Dispatch`]es come out.
+//!
+//! Only the holder of a run's circuit key can answer its challenges. So a time is a fact about two boots, which can prove
+//! a disc for one of them, or contradict their discs.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::surveys::{Boot, Conflict, Dispatch, Place, Progress, Surveys, Timing};
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::{Answer, Bond, Pass, SURVEY_BYTES};
+use alibi_records::registration::Standing;
+use alibi_records::snapshot::CircuitKey;
+use foldhash::HashMap;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, Rng, SeedableRng};
+
+use crate::places::{beats_light, rtt_us};
+
+/// A busy machine can only make an answer late, so news of an anchor has it challenged several times.
+const VOLLEYS: u8 = 5;
+const VOLLEY_GAP: Duration = Duration::from_millis(30);
+/// Light goes to the far side of the Earth and back in less, so no later answer can be too soon.
+const LAST_ANSWER: Duration = Duration::from_millis(200);
+/// After that it challenges one anchor in this time, each in turn.
+const ROUND_GAP: Duration = Duration::from_millis(500);
+/// Longer than any real link's RTT.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// Time enough for an error that jitter mostly hides to show.
+const SEASONED_AFTER: Duration = Duration::from_secs(600);
+
+pub struct Timer {
+    key: PublicKey,
+    keys: NodeKeys,
+    boot: Boot,
+    is_first_boot: bool,
+    started: Stamp,
+    /// The directory's, with the conflicts that it has yet to hear of.
+    surveys: Surveys,
+    conflicts: Vec<Conflict>,
+    /// The number of its own survey and its stated place, and since when it has had them.
+    own: (u64, Option<Place>),
+    own_since: Stamp,
+    /// The volleys that are left of its trial, and when the last one left.
+    trial: (u8, Stamp),
+    targets: BTreeMap<PublicKey, Target>,
+    /// By nonce.
+    waiting: HashMap<u64, (PublicKey, Stamp)>,
+    next_volley: Stamp,
+    /// When the next of the round is due, and who was the last.
+    round: (Stamp, PublicKey),
+    random: StdRng,
+}
+
+struct Target {
+    address: SocketAddr,
+    /// Its time is the least so far.
+    timing: Timing,
+    place: Option<Place>,
+    bond: Bond,
+    pass: Pass,
+    volleys: u8,
+}
+
+impl Timer {
+    /// `conflicts` are those that an earlier run left [unheard](Self::conflicts).
+    pub fn new(
+        now: Stamp,
+        (key, keys): (PublicKey, NodeKeys),
+        (boot, is_first_boot): (Boot, bool),
+        conflicts: Vec<Conflict>,
+        random: &mut impl CryptoRng,
+    ) -> Self {
+        let (surveys, own, targets, waiting) = Default::default();
+        Self {
+            key,
+            keys,
+            boot,
+            is_first_boot,
+            started: now,
+            surveys,
+            conflicts,
+            own,
+            own_since: now,
+            trial: (VOLLEYS, now),
+            targets,
+            waiting,
+            next_volley: now,
+            round: (now, key),
+            random: StdRng::from_rng(random),
+        }
+    }
+
+    /// Takes the directory's answer to a dispatch.
+    pub fn follow(&mut self, now: Stamp, mut surveys: Surveys) {
+        self.conflicts.retain(|conflict| surveys.contradict(&self.key, conflict));
+        self.surveys = surveys;
+        self.aim(now);
+    }
+
+    /// Why this run must carry nothing, if it must not.
+    pub fn doubt(&self, now: Stamp) -> Option<Standing> {
+        if now.slept_since(self.started) {
+            return Some(Standing::Unconfirmed);
+        }
+        let doubt = self.surveys.place(&self.key).err();
+        if self.is_declared() { doubt } else { doubt.filter(|it| *it == Standing::Contradicted).or(Some(Standing::Unchecked)) }
+    }
+
+    /// What it has found and the directory has not recorded. Keep it on disk, so that a restart clears nothing.
+    pub fn conflicts(&self) -> &[Conflict] {
+        &self.conflicts
+    }
+
+    /// What to tell the directory, and whether any of that is news. `is_listed` is whether its snapshot has this run.
+    pub fn dispatch(&self, now: Stamp, is_listed: bool) -> (Dispatch, bool) {
+        let proves = |timing: &Timing| is_listed && self.surveys.proved_by(&self.key, timing).is_some();
+        let dispatch = Dispatch {
+            run: CircuitKey(self.keys.circuit_key()),
+            boot: self.boot,
+            is_first_boot: self.is_first_boot,
+            pass: Pass::of(&self.keys),
+            number: self.own.0,
+            progress: self.progress(now),
+            timings: self.targets.values().map(|target| target.timing).filter(proves).collect(),
+            conflicts: self.conflicts.clone(),
+        };
+        let has_progressed = self.surveys.get(&self.key).is_some_and(|own| own.progress() < dispatch.progress);
+        let has_found = !dispatch.timings.is_empty() || !dispatch.conflicts.is_empty();
+        (dispatch, !self.is_declared() || has_progressed || has_found)
+    }
+
+    /// When to call [`Self::poll`].
+    pub fn deadline(&self) -> Stamp {
+        let is_eager = self.trial.0 > 0 || self.targets.values().any(|target| target.volleys > 0);
+        if is_eager { self.next_volley.min(self.round.0) } else { self.round.0 }
+    }
+
+    /// The challenges that are due. They must leave no earlier than `now`.
+    pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, [u8; SURVEY_BYTES])> {
+        self.waiting.retain(|_, (_, sent)| now < *sent + TIMEOUT);
+        let mut due = Vec::new();
+        if self.next_volley <= now {
+            self.next_volley = now + VOLLEY_GAP;
+            self.trial = self.trial.0.checked_sub(1).map_or(self.trial, |left| (left, now));
+            for (key, target) in self.targets.iter_mut().filter(|(_, target)| target.volleys > 0) {
+                target.volleys -= 1;
+                due.push(*key);
+            }
+        }
+        if self.round.0 <= now {
+            let next = self.targets.keys().find(|key| **key > self.round.1).or(self.targets.keys().next());
+            self.round = (now + ROUND_GAP, *next.unwrap_or(&self.key));
+            due.extend(next);
+        }
+        let challenge = |key| {
+            let (nonce, Target { address, bond, pass, .. }) = (self.random.random(), &self.targets[&key]);
+            self.waiting.insert(nonce, (key, now));
+            (*address, bond.challenge(*pass, nonce))
+        };
+        due.into_iter().map(challenge).collect()
+    }
+
+    /// Takes an answer that arrived no later than `now`.
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
+        let &(key, sent) = self.waiting.get(&answer.nonce).filter(|_| !now.slept_since(self.started))?;
+        let target = self.targets.get_mut(&key).filter(|target| target.bond.is_answered_by(answer))?;
+        self.waiting.remove(&answer.nonce);
+        let rtt_us = rtt_us(sent, now);
+        target.timing.rtt_us = target.timing.rtt_us.min(rtt_us);
+        let places = [self.own.1.as_ref()?, target.place.as_ref()?];
+        let conflict = Conflict { target: key, roots: places.map(|place| (place.root.anchor, place.root.survey)) };
+        if beats_light(places[0].disc.distance(places[1].disc), rtt_us) && self.surveys.contradict(&self.key, &conflict)
+        {
+            self.conflicts.push(conflict);
+            self.aim(now);
+        }
+        Some(())
+    }
+
+    fn is_declared(&self) -> bool {
+        let run = self.surveys.get(&self.key).and_then(|own| own.run);
+        run.is_some_and(|run| run.circuit_key.0 == self.keys.circuit_key() && run.declared.is_some())
+    }
+
+    /// Silent neighbours hold up no trial: it only looks for an error in the survey, which is trusted.
+    fn progress(&self, now: Stamp) -> Progress {
+        let is_surveyed = self.own.1.as_ref().is_some_and(|place| !place.is_proved);
+        if !is_surveyed || self.trial.0 > 0 || now < self.trial.1 + LAST_ANSWER {
+            Progress::Untried
+        } else if now < self.own_since + SEASONED_AFTER {
+            Progress::Tried
+        } else {
+            Progress::Seasoned
+        }
+    }
+
+    /// Times every anchor while it has a place itself. It forgets what it measured under an earlier survey of either.
+    fn aim(&mut self, now: Stamp) {
+        let number = self.surveys.get(&self.key).map_or(0, |own| own.number);
+        let own = (number, self.surveys.stated_place(&self.key).ok().filter(|_| self.is_declared()));
+        let mut old = std::mem::take(&mut self.targets);
+        if own != self.own {
+            (self.own, self.own_since, self.trial) = (own, now, (VOLLEYS, now));
+            old.clear();
+        }
+        let mut kept = Vec::new();
+        for (&key, anchor) in self.surveys.iter().filter(|(key, _)| **key != self.key && self.own.1.is_some()) {
+            let Some((run, (_, pass))) = anchor.run.and_then(|run| Some((run, run.declared?))) else { continue };
+            let timing = Timing { target: key, number: anchor.number, run: run.circuit_key, rtt_us: u32::MAX };
+            let (address, place) = (run.address, self.surveys.stated_place(&key).ok());
+            if let Some(was) = old.remove(&key).filter(|was| Timing { rtt_us: u32::MAX, ..was.timing } == timing) {
+                let volleys = if (was.address, &was.place) == (address, &place) { was.volleys } else { VOLLEYS };
+                self.targets.insert(key, Target { address, place, volleys, ..was });
+                kept.push(key);
+            } else if let Some(bond) = Bond::new(&self.keys, run.circuit_key.0) {
+                self.targets.insert(key, Target { address, timing, place, bond, pass, volleys: VOLLEYS });
+            }
+        }
+        self.waiting.retain(|_, (key, _)| kept.binary_search(key).is_ok());
+    }
+}
