@@ -19,6 +19,7 @@ mod retention;
 mod session;
 mod status;
 mod strays;
+mod surveys;
 mod unfinished;
 
 pub use folder::Folder;
@@ -28,3 +29,4 @@ pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;
 pub use status::Status;
+pub use surveys::{Resurvey, Surveyed, not_steady};

@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use alibi_base::{BadInput, Hash, Home, Identity, Peer, files};
+use alibi_base::{BadInput, Hash, Home, Identity, Peer};
 use alibi_directory::View;
 use alibi_log::Started;
-use alibi_proof::{Disc, Point};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{DirectoryReplica, Network};
 use anyhow::ensure;
@@ -14,7 +13,7 @@ use anyhow::ensure;
 use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
 use crate::layout::{check_family, registry_of};
-use crate::session::{Change, find};
+use crate::session::Change;
 use crate::strays::taken_back;
 use crate::unfinished::Unfinished;
 use crate::{Folder, Layout, Session};
@@ -219,44 +218,5 @@ impl Session {
         let removed = removed.await;
         self.folder.lock()?;
         removed
-    }
-
-    /// Records an anchor's surveyed place, which lifts any suspension, and its radius or steadiness if given.
-    /// Returns the disc that was recorded, and its home, with the new place.
-    pub async fn resurvey(
-        &self,
-        who: &str,
-        position: Point,
-        radius_m: Option<u32>,
-        steady: Option<bool>,
-    ) -> anyhow::Result<(Disc, Option<Home>)> {
-        let folder = self.folder.lock()?;
-        let recorded = self.order(|view| {
-            let [member] = &find(&view.roster, who)?[..] else {
-                return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into());
-            };
-            let mut member = member.clone();
-            let (Role::Landmark { surveyed, steady: is_steady } | Role::Endpoint { surveyed, steady: is_steady }) =
-                &mut member.role
-            else {
-                return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into());
-            };
-            let disc = Disc::new(position, radius_m.unwrap_or(surveyed.radius_m));
-            (*surveyed, *is_steady) = (disc, steady.unwrap_or(*is_steady));
-            Ok((Change::enrol(vec![member.clone()]), (member, disc)))
-        });
-        let (member, disc) = recorded.await?;
-        folder.settle()?;
-        let home = folder.find_home(&member.key)?;
-        match (&home, member.role) {
-            (None, _) => {}
-            (Some(home), Role::Landmark { .. }) => {
-                files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?
-            }
-            (Some(home), _) => {
-                files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?
-            }
-        }
-        Ok((disc, home))
     }
 }

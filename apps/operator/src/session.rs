@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{BadInput, PublicKey};
+use alibi_directory::surveys::Boot;
 use alibi_directory::{Admin, Follower, Ledger, Order, Seen, View};
 use alibi_records::roster::{Member, Roster};
 use alibi_rpc::Node;
@@ -107,8 +108,13 @@ impl Session {
 
     /// Returns whether the order was carried out. If so, the folder has it.
     pub(crate) async fn give(&self, order: Order) -> anyhow::Result<bool> {
+        self.give_with(order, Vec::new()).await
+    }
+
+    /// The same, for an order whose surveys name these boots.
+    pub(crate) async fn give_with(&self, order: Order, boots: Vec<(PublicKey, Boot)>) -> anyhow::Result<bool> {
         let unsure = "the directory did not confirm the order, but may have carried it out: run the command again";
-        let done = self.directory.order(&order).await.context(unsure)?;
+        let done = self.directory.resurvey(order.clone(), boots).await.context(unsure)?;
         if done {
             let unrecorded =
                 "the order was carried out, but a restore could undo it until `alibi admin members` succeeds";

@@ -1,5 +1,6 @@
 //! The subcommands, grouped by who uses them.
 
+mod anchors;
 pub mod explain;
 pub mod inbox;
 pub mod lab;

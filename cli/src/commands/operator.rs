@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_operator::{Folder, Layout, Restore, Session};
-use alibi_proof::Point;
 use alibi_records::roster::Role;
+
+use super::anchors;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -95,20 +96,8 @@ pub enum Action {
         #[arg(value_name = "log-N", value_parser = shard_number)]
         shard: u16,
     },
-    /// Record a landmark's or endpoint's surveyed place, after a move or a suspension
-    Resurvey {
-        /// Its name or key
-        who: String,
-        /// Where it stands
-        #[arg(value_name = "LAT,LON", allow_hyphen_values = true)]
-        place: Point,
-        /// It must truly be within this many metres of there. Left out, that stays as it was
-        #[arg(long, value_name = "METRES")]
-        radius_m: Option<u32>,
-        /// Whether its host is one physical machine that nothing pauses or migrates. Left out, that stays as it was
-        #[arg(long, value_name = "true|false")]
-        steady: Option<bool>,
-    },
+    /// State that a running landmark or endpoint is at its surveyed place, or at a new one
+    Resurvey(anchors::Resurvey),
     /// Take a dead replica out of its group, and add a new one
     ReplaceReplica {
         #[command(flatten)]
@@ -186,9 +175,11 @@ pub struct NewReplica {
 pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Init { layout, folder } => {
-            let homes = alibi_operator::init(&Layout::read(&layout)?, &folder.home)?;
+            let layout = Layout::read(&layout)?;
+            let homes = alibi_operator::init(&layout, &folder.home)?;
             println!("{} now holds every key of the network: keep it private, and back it up.", folder.home.display());
             to_start(&homes);
+            anchors::advise(&layout);
         }
         Command::Status { folder, json } => {
             let status = Session::open(Folder::open(&folder.home)?)?.status().await;
@@ -233,21 +224,18 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
         Action::Add { layout, instead_of } => {
+            let layout = Layout::read(&layout)?;
             let tell = |homes: &[Home]| match homes {
                 [] => println!("Enrolled. No new home was needed."),
-                homes => to_start(homes),
+                homes => {
+                    to_start(homes);
+                    anchors::advise(&layout);
+                }
             };
-            session(folder)?.add(&Layout::read(&layout)?, instead_of, tell).await?
+            session(folder)?.add(&layout, instead_of, tell).await?
         }
         Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
-        Action::Resurvey { who, place, radius_m, steady } => {
-            let (surveyed, home) = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
-            println!("Recorded: {who} is within {} m of {}.", surveyed.radius_m, surveyed.centre);
-            home.inspect(|home| {
-                let written = home.config_path();
-                println!("In the node.toml on its host, set `position` as in {}, and restart it.", written.display())
-            });
-        }
+        Action::Resurvey(asked) => asked.run(session(folder)?).await?,
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;
             let beside = session.begin_replacement(old.old, new.new, old.force).await?;

@@ -240,12 +240,12 @@ impl Network {
         })
     }
 
-    /// Waits until an anchor's disk has its times to so many others. Without any, no restore takes its word.
-    pub fn await_times(&self, name: &str, count: usize) {
-        eventually("an anchor's times to be remembered", || {
+    /// Waits until an anchor's disk says that it is listed. Until then no restore takes its word.
+    pub fn await_testimony(&self, name: &str) {
+        eventually("an anchor's testimony", || {
             let note = fs::read(self.home_of(name).join("data/testimony-1")).unwrap_or_default();
             let testimony = alibi_base::codec::decode_prefix::<alibi_directory::Testimony>(&note).ok();
-            testimony.and_then(|(it, _)| it.rtts_us).filter(|rtts_us| rtts_us.len() == count).map(drop).ok_or(())
+            testimony.and_then(|(it, _)| it.rtts_us).map(drop).ok_or(())
         });
     }
 
@@ -257,12 +257,6 @@ impl Network {
                 alibi_directory::Tidings::gather(vec![alibi_base::Peer { key, address: (self.ip, 7400).into() }]);
             told.map_err(drop).and_then(|told| are_such(&told).then_some(()).ok_or(()))
         });
-    }
-
-    /// The same, and lets them fall. A first time is the least of a few, which a busy machine can all make late.
-    pub fn await_settled_times(&self, name: &str, count: usize) {
-        self.await_times(name, count);
-        thread::sleep(Duration::from_secs(2));
     }
 
     pub fn invite(&self, name: &str) -> String {

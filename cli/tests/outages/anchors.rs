@@ -65,7 +65,7 @@ fn two_sites_that_move_at_once_stop_although_their_lone_witness_takes_the_blame(
         network.start_node(&format!("relay-{port}"));
     }
     network.await_status("3 landmarks");
-    movers.iter().for_each(|(_, port, _)| network.await_times(&format!("relay-{port}"), 3));
+    movers.iter().for_each(|(_, port, _)| network.await_testimony(&format!("relay-{port}")));
     // That is too soon for Paris, but not for each other.
     movers.iter().for_each(|&(_, port, _)| switch.delay(port, 1));
     eventually("no landmark to be listed, and none to return", || {
@@ -99,7 +99,7 @@ fn a_landmark_checks_its_place_whatever_its_options_say_and_is_no_volunteer_once
     fs::write(&config, options.replace("landmark = true", "")).unwrap();
     fs::remove_file(&testimony).ok();
     network.start_node(name);
-    network.await_settled_times(name, 1);
+    network.await_testimony(name);
     switch.delay(LANDMARK, 20);
     await_problem(&network, &["place_unconfirmed"], "tower");
 

@@ -165,8 +165,8 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
 #[test]
 fn status_names_a_landmark_whose_routes_are_longer_or_that_is_dead_and_the_bureau_that_waits_for_it() {
     let (mut network, switch) = start();
-    network.await_times("endpoint-7400", 1);
-    network.await_settled_times("relay-7300", 1);
+    network.await_testimony("endpoint-7400");
+    network.await_testimony("relay-7300");
     switch.delay(LANDMARK, 20);
     await_problem(&network, &["place_unconfirmed"], "tower");
     switch.delay(LANDMARK, 0);

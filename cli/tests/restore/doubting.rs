@@ -217,7 +217,7 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
 impl Network {
     /// Loses a saved receipt, by a restore of the directory and old disks under the shard. The endpoint stays down.
     fn take_both_back(&mut self, endpoint_too: bool) {
-        self.await_times("endpoint-7400", 1);
+        self.await_testimony("endpoint-7400");
         self.join("ana");
         self.send("ana", "harbour", "kept").ok();
         self.run(&["admin", "backup", "backup"]).ok();

@@ -64,7 +64,7 @@ impl Network {
             self.run(&["admin", "resurvey", name, place, "--steady", "true"]).ok();
         }
         std::thread::sleep(Duration::from_secs(1));
-        ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| self.await_times(name, 3));
+        ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| self.await_testimony(name));
     }
 
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
@@ -142,7 +142,7 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
 #[test]
 fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_their_own_surveys() {
     let (mut network, switch) = with_mast_and_spire();
-    ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_times(name, 3));
+    ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_testimony(name));
     network.run(&["admin", "backup", "backup"]).ok();
     switch.delay(MAST, 0);
     network.await_log("relay-7301", "contradicted=3");
@@ -165,7 +165,7 @@ fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_t
 #[test]
 fn two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it() {
     let (mut network, switch) = with_mast_and_spire();
-    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_times(name, 3));
+    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_testimony(name));
     switch.delay(MAST, 0);
     ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_log(name, "that this node has stayed"));
     network.kill("relay-7301");
@@ -200,7 +200,7 @@ fn times_that_the_copy_lacks_still_show_a_later_move() {
     network.run(&["admin", "backup", "backup"]).ok();
     network.start_node("relay-7301");
     network.await_status("2 landmarks");
-    network.await_settled_times("relay-7301", 2);
+    network.await_testimony("relay-7301");
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
@@ -313,7 +313,7 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
 fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
     let mut network = Network::start();
     network.join("ana");
-    network.await_times("relay-7300", 1);
+    network.await_testimony("relay-7300");
     let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "ana"]).ok();
 
@@ -335,7 +335,7 @@ fn known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_wen
     let mut network = Network::start();
     network.join("ana");
     let anchors = ["relay-7300", "endpoint-7400"];
-    anchors.iter().for_each(|name| network.await_times(name, 1));
+    anchors.iter().for_each(|name| network.await_testimony(name));
     anchors.iter().for_each(|name| network.kill(name));
     let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "ana"]).ok();
@@ -352,7 +352,7 @@ fn known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_wen
 #[test]
 fn a_leader_that_restarts_alone_calls_no_roll() {
     let mut network = Network::start();
-    network.await_times("relay-7300", 1);
+    network.await_testimony("relay-7300");
     network.kill("relay-7300");
     let status = |network: &Network| serde_json::from_str::<Value>(&network.run(&["status", "--json"]).out).unwrap();
     let leader = |network: &Network| {
@@ -373,7 +373,7 @@ fn after_a_power_cut_a_bureau_gives_leases_once_most_anchors_have_spoken_or_been
     let await_send = |network: &Network| {
         eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|it| it.code == Some(0)).ok_or(()))
     };
-    network.await_times("relay-7300", 1);
+    network.await_testimony("relay-7300");
     network.stop("directory").iter().for_each(|name| network.start_node(name));
     await_send(&network);
 

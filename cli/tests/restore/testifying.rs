@@ -75,7 +75,7 @@ fn an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore()
 fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore() {
     let (mut network, switch) = switch::start();
     network.add_editor("sacked");
-    network.await_times(BUREAU, 1);
+    network.await_testimony(BUREAU);
     let replicas = network.keep_directory_disks();
     switch.cut(&DIRECTORY_PORTS, &[7400]);
     network.run(&["admin", "revoke", "sacked"]).ok();
@@ -95,7 +95,7 @@ fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore()
 fn new_orders_on_old_disks_hide_no_lost_revocation() {
     let mut network = Network::start();
     network.add_editor("sacked");
-    network.await_times(TOWER, 1);
+    network.await_testimony(TOWER);
     let replicas = network.keep_directory_disks();
     network.await_status("1 endpoint");
     // Another copy of the operator's folder knows no more than the old disks.
@@ -115,7 +115,7 @@ fn new_orders_on_old_disks_hide_no_lost_revocation() {
 #[test]
 fn an_anchor_that_cannot_check_its_place_answers_each_roll_call() {
     let (mut network, switch) = switch::start();
-    network.await_times(TOWER, 1);
+    network.await_testimony(TOWER);
     network.kill(TOWER);
     switch.cut(&[7300], &[7400]);
     network.start_node(TOWER);
@@ -128,7 +128,7 @@ fn an_anchor_that_cannot_check_its_place_answers_each_roll_call() {
 #[test]
 fn no_first_lease_rests_on_most_replicas_that_restarted_until_most_anchors_have_spoken() {
     let mut network = Network::start();
-    [BUREAU, TOWER].iter().for_each(|name| network.await_times(name, 1));
+    [BUREAU, TOWER].iter().for_each(|name| network.await_testimony(name));
     [BUREAU, TOWER].iter().for_each(|name| network.kill(name));
     let (home, runtime) = (Home::new(network.home_of(BUREAU)), tokio::runtime::Runtime::new().unwrap());
     let (file, _entered) = (alibi_records::Network::of(&home).unwrap(), runtime.enter());

@@ -223,3 +223,6 @@ impl Timer {
         self.waiting.retain(|_, (key, _)| kept.binary_search(key).is_ok());
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,10 +7,13 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use alibi_base::{Home, Identity, Peer, Stamp, files};
+use alibi_directory::surveys::{Boot, Dispatch, Progress};
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Pass;
 use alibi_directory::{Admin, Follower};
 use alibi_log::Submitter;
 use alibi_proof::{Disc, Point};
-use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::registration::{Descriptor, Endorsement, Registrar, Standing};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use alibi_records::{DirectoryReplica, Network};
@@ -266,14 +269,15 @@ impl Rig {
     pub async fn register(&self, identity: &Identity, claimed: Point) -> anyhow::Result<()> {
         // The directory limits the nodes at one address.
         let socket = UdpSocket::bind((loopback(), 0)).await?;
-        let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(rand::random()));
+        let keys = NodeKeys::new(identity, &mut rand::rng());
+        let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(keys.circuit_key()));
         let endorsement = Endorsement::new(&self.operator, &identity.public());
         let descriptor = Descriptor { port, ipv6: None, circuit_key, claimed, capacity: 1000, endorsement };
         let (mut registrar, mut answer) =
             (Registrar::new(&self.network, identity.clone(), descriptor, &mut rand::rng()), [0; 512]);
         // Only an anchor says that it checks its place. The directory lists no volunteer that does.
         if self.directory.view().roster.surveyed(&identity.public()).is_some() {
-            registrar.hold().confirmation.confirm_until(Stamp::default() + Duration::MAX);
+            registrar.hold();
         }
         let attempt = async || {
             let (registry, mut request) = registrar.poll(registrar.deadline()).pop()?;
@@ -287,8 +291,25 @@ impl Rig {
             }
         };
         let standing = eventually("a registration", attempt).await?;
+        if standing == Standing::Unchecked {
+            return self.declare(identity, &keys).await;
+        }
         ensure!(standing.is_listed(), "{standing}");
         Ok(())
+    }
+
+    /// Says for an anchor what its survey would: that it is in its first boot, and that no timing contradicts it.
+    async fn declare(&self, identity: &Identity, keys: &NodeKeys) -> anyhow::Result<()> {
+        let directory = Follower::start(&Node::caller(identity, self.network.directory[0].address)?, &self.network);
+        let (key, boot) = (identity.public(), Boot::new("the rig's", Duration::ZERO));
+        let (run, pass, progress) = (CircuitKey(keys.circuit_key()), Pass::of(keys), Progress::Tried);
+        let declared = async || {
+            let (number, (timings, conflicts)) = (self.admin().surveys().await.ok()?.get(&key)?.number, Default::default());
+            let dispatch = Dispatch { run, boot, is_first_boot: true, pass, number, progress, timings, conflicts };
+            directory.confer(keys, &dispatch).await.ok()
+        };
+        let place = eventually("a dispatch", declared).await?.place(&key);
+        place.map(drop).map_err(|standing| anyhow::anyhow!("{standing}"))
     }
 
     /// What an endpoint with this key would write through.

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use alibi_base::{Identity, PublicKey, Stamp, codec};
-use alibi_directory::{
-    Accusation, Application, Case, Event, FOLLOW_WAIT, Finding, Listing, Sighting, VOLUNTEERS_INTERVAL, View,
-};
+use alibi_directory::surveys::{Dispatch, Surveys};
+use alibi_directory::{Application, Event, FOLLOW_WAIT, Finding, Listing, VOLUNTEERS_INTERVAL, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{SNAPSHOT_KEY, Scenery};
 use alibi_net::seam::Frame;
@@ -22,8 +21,8 @@ pub struct Directory {
     pub view: Arc<View>,
     delta: Option<Arc<Delta>>,
     listing: Listing,
-    /// Counts the changes in the evidence against anchors.
-    pub cases: u64,
+    /// Counts the changes in the surveys.
+    pub surveys_changed: u64,
     signing_key: Identity,
     /// Every snapshot, from number 1.
     snapshots: Vec<(SignedHead, Arc<Anchors>)>,
@@ -42,15 +41,16 @@ pub struct Follower {
 
 impl Directory {
     pub fn new(scenery: &Scenery) -> Self {
-        let enrolled = scenery.cast.members.iter().filter_map(|member| scenery.enrolment(member)).collect();
-        let mut view = View::default();
+        let enrolled: Vec<_> = scenery.cast.members.iter().filter_map(|member| scenery.enrolment(member)).collect();
+        let (mut view, mut listing) = (View::default(), Listing::default());
+        listing.change_surveys().order(&enrolled, &[], |_| true);
         view.apply(&Event::Roster { enrolled, removed: Vec::new() });
         Self {
             group: Group::new(scenery.cast.directory.clone().collect()),
             view: Arc::new(view),
             delta: None,
-            listing: Listing::default(),
-            cases: 0,
+            listing,
+            surveys_changed: 0,
             signing_key: scenery.cast.shared_key(SNAPSHOT_KEY),
             snapshots: Vec::new(),
             published_for: 0,
@@ -84,19 +84,14 @@ impl Directory {
         }
     }
 
-    pub fn accuse(
-        &mut self,
-        (id, key): (NodeId, PublicKey),
-        sightings: &[Sighting],
-        network: &mut Network,
-    ) -> Option<Case> {
+    /// Nobody forges a dispatch here, so it has no seal.
+    pub fn confer(&mut self, (id, key): (NodeId, PublicKey), dispatch: &Dispatch, network: &mut Network) -> Option<Surveys> {
         self.group.call(id, network)?;
-        if !sightings.is_empty() {
-            let date = std::time::Duration::from_nanos(network.queue.now_ns);
-            let accusation = Accusation { timer: key, address: None, sightings: sightings.into(), date };
-            self.cases += u64::from(self.listing.accuse(&accusation, &self.view.roster));
+        if let Some(surveys) = self.listing.surveys_after(&key, dispatch, &self.view.roster) {
+            *self.listing.change_surveys() = surveys;
+            self.surveys_changed += 1;
         }
-        Some(self.listing.case(&key, &self.view.roster))
+        Some(self.listing.surveys().clone())
     }
 
     /// Signs a snapshot, if the list should change.

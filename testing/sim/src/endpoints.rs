@@ -67,10 +67,10 @@ impl Endpoint {
             key: member.key,
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
-            reception: Reception::new(member.key, keys, clocks.clone(), random),
+            reception: Reception::new(member.key, keys.clone(), clocks.clone(), random),
             clocks,
             registrar: Registrar::new(&scenery.network, identity, descriptor, random),
-            survey: Survey::new(member, point(member.place), planners.starts, random),
+            survey: Survey::new(member, keys, planners.starts, random),
             summary: Summary::default(),
         }
     }

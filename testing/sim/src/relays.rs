@@ -32,10 +32,12 @@ impl Relay {
         let (id, config) = (scenery.cast.relay(index), scenery.relay_config(index, claimed[index]));
         let (member, identity) = (scenery.cast.member(id), scenery.cast.identity(id));
         let hook = Counting { packets: Packets::default(), mischief: scenery.mischief(index).map(Box::new) };
+        let carrier = Carrier::new(&config, &identity, &scenery.network, hook, random);
+        let survey = || Box::new(Survey::new(member, carrier.keys.clone(), planners.starts, random));
         Self {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
-            carrier: Carrier::new(&config, &identity, &scenery.network, hook, random),
-            survey: config.landmark.then(|| Box::new(Survey::new(member, config.position, planners.starts, random))),
+            survey: config.landmark.then(survey),
+            carrier,
         }
     }
 

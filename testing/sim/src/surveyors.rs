@@ -1,14 +1,15 @@
 //! The surveyor beside each landmark and endpoint.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_directory::surveys::Boot;
 use alibi_earth::NodeId;
 use alibi_lab::parts::Member;
 use alibi_onion::survey::Answer;
-use alibi_onion::{Outgoing, Purpose};
-use alibi_proof::Point;
-use alibi_survey::{Lookout, REPORT_EVERY, Surveyor, next_turn};
+use alibi_onion::{NodeKeys, Outgoing, Purpose};
+use alibi_survey::{REPORT_EVERY, Surveyor, Timer, next_turn};
 use rand::rngs::StdRng;
 
 use crate::directory::Follower;
@@ -23,36 +24,35 @@ pub struct Survey {
     key: PublicKey,
     address: SocketAddrV4,
     surveyor: Surveyor,
-    lookout: Lookout,
-    /// The number of the directory's changes of evidence that it has heard of.
-    cases: u64,
+    keys: NodeKeys,
+    boot: Boot,
+    /// Made at its first turn, which tells the time.
+    timer: Option<Timer>,
+    /// The number of the directory's changes of the surveys that it has heard of.
+    surveys_changed: u64,
     due: Stamp,
     report_due: Stamp,
     planner_starts: u32,
 }
 
 impl Survey {
-    pub fn new(member: &Member, claimed: Point, planner_starts: u32, random: &mut StdRng) -> Self {
+    pub fn new(member: &Member, keys: NodeKeys, planner_starts: u32, random: &mut StdRng) -> Self {
         let (key, address) = (member.key, SocketAddrV4::new(member.addresses[0], SURVEY_PORT));
-        let (follower, cases, due, report_due) = Default::default();
-        let (surveyor, lookout) = (Surveyor::new(key, random), Lookout::new(key, claimed, &[], random));
-        Self { follower, key, address, surveyor, lookout, cases, due, report_due, planner_starts }
+        let (follower, timer, surveys_changed, due, report_due) = Default::default();
+        let (surveyor, boot) = (Surveyor::new(key, random), Boot::new("its only boot", Duration::ZERO));
+        Self { follower, key, address, surveyor, keys, boot, timer, surveys_changed, due, report_due, planner_starts }
     }
 
     pub fn receive(&mut self, now: Stamp, bytes: &[u8]) {
         if let Some(answer) = Answer::decode(bytes) {
-            self.lookout.answered(now, &answer);
-            self.surveyor.answered(now, &answer).into_iter().for_each(|timed| self.lookout.timed(timed));
+            self.surveyor.answered(now, &answer).or_else(|| self.timer.as_mut()?.answered(now, &answer));
         }
     }
 
     /// Returns whether the view moved on.
     pub fn follow(&mut self, now: Stamp, feed: &Feed) -> bool {
-        let (next, anchors) = (self.follower.view.number() + 1, self.follower.view.anchors.root());
+        let next = self.follower.view.number() + 1;
         let newer = self.follower.take(feed);
-        if anchors != self.follower.view.anchors.root() {
-            self.lookout.follow(now, &self.follower.view);
-        }
         match feed.delta.as_ref().filter(|delta| delta.head.head.number == next) {
             _ if !newer => {}
             Some(delta) => self.surveyor.update(now, &delta.dropped, delta.listed.iter()),
@@ -63,7 +63,7 @@ impl Survey {
 
     /// Reports and challenges, if it is time to. Returns when it next is.
     pub fn turn(&mut self, id: NodeId, now: Stamp, simulation: &mut Simulation<'_>) -> Stamp {
-        let Simulation { network, directory, planners, hosts, .. } = simulation;
+        let Simulation { network, directory, planners, hosts, random, .. } = simulation;
         if now < self.due {
             return self.due;
         }
@@ -77,19 +77,24 @@ impl Survey {
                 }
             }
             directory.report(id, self.surveyor.findings(), network);
-            let sightings = self.lookout.unreported();
-            if (self.cases != directory.cases || !sightings.is_empty())
-                && let Some(case) = directory.accuse((id, self.key), &sightings, network)
-            {
-                self.cases = directory.cases;
-                self.lookout.hear(now, &sightings, &case);
-            }
         }
-        self.surveyor.stand((!self.lookout.is_in_doubt()).then_some(now));
-        for (to, challenge) in self.surveyor.poll(now).into_iter().chain(self.lookout.poll(now)) {
-            network.send(self.address, Outgoing { to, bytes: &challenge.encode(), tag: 0, purpose: Purpose::Survey });
+        let (keys, boot) = ((self.key, self.keys.clone()), (self.boot, true));
+        let timer = self.timer.get_or_insert_with(|| Timer::new(now, keys, boot, Vec::new(), random));
+        let listed = self.follower.view.anchors.get(&self.key);
+        let is_listed = listed.is_some_and(|entry| entry.circuit_key.0 == self.keys.circuit_key());
+        let (dispatch, is_news) = timer.dispatch(now, is_listed);
+        if (is_news || self.surveys_changed != directory.surveys_changed)
+            && let Some(surveys) = directory.confer((id, self.key), &dispatch, network)
+        {
+            self.surveys_changed = directory.surveys_changed;
+            timer.follow(now, surveys);
         }
-        let deadlines = [self.surveyor.deadline(), self.lookout.deadline()];
+        self.surveyor.stand(timer.doubt(now).is_none().then_some(now));
+        let plain = self.surveyor.poll(now).into_iter().map(|(to, challenge)| (to, challenge.encode()));
+        for (to, challenge) in plain.chain(timer.poll(now)) {
+            network.send(self.address, Outgoing { to, bytes: &challenge, tag: 0, purpose: Purpose::Survey });
+        }
+        let deadlines = [self.surveyor.deadline(), Some(if is_listed { timer.deadline() } else { now })];
         self.due = next_turn(deadlines.into_iter().flatten().fold(self.report_due, Stamp::min), now);
         self.due
     }

@@ -1,5 +1,6 @@
-//! Which listed landmarks do not answer. The directory drops a dead one only after most of a minute.
+//! Which anchors answer. The directory drops a dead one only after most of a minute.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -8,14 +9,16 @@ use alibi_base::Peer;
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
+use alibi_records::snapshot::CircuitKey;
 
 const TRIES: usize = 5;
 const WAIT: Duration = Duration::from_millis(300);
 
-/// Challenges them, as a surveyor would.
-pub fn silent(own: IpAddr, landmarks: &[Peer]) -> io::Result<Vec<Peer>> {
+/// Challenges them, as a surveyor would, and returns the circuit key with which each answered.
+pub fn circuit_keys(own: IpAddr, anchors: &[Peer]) -> io::Result<Vec<Option<CircuitKey>>> {
     let (socket, mut inbox, mut outbox) = (Socket::bind(SocketAddr::new(own, 0))?, Inbox::default(), Outbox::default());
-    let mut waiting: Vec<(Peer, u64)> = landmarks.iter().map(|&landmark| (landmark, rand::random())).collect();
+    let nonces: Vec<u64> = anchors.iter().map(|_| rand::random()).collect();
+    let (mut waiting, mut answers) = (Vec::from_iter(anchors.iter().copied().zip(nonces.clone())), HashMap::new());
     for _ in 0..TRIES {
         for &(Peer { key, address }, nonce) in &waiting {
             outbox.push(address, None, 0, &Challenge { node: key, nonce }.encode());
@@ -26,8 +29,9 @@ pub fn silent(own: IpAddr, landmarks: &[Peer]) -> io::Result<Vec<Peer>> {
             socket.receive(&mut inbox, Some(clock::until(until)))?;
             for answer in inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes)) {
                 waiting.retain(|&(_, nonce)| nonce != answer.nonce);
+                answers.insert(answer.nonce, CircuitKey(answer.circuit_key));
             }
         }
     }
-    Ok(waiting.into_iter().map(|(landmark, _)| landmark).collect())
+    Ok(nonces.iter().map(|nonce| answers.remove(nonce)).collect())
 }

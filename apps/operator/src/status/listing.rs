@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::View;
+use alibi_directory::surveys::Surveys;
 use alibi_planner::ReadsDirectory;
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
@@ -14,7 +15,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 
 use super::{Cause, Instance, Problem, TIMEOUT, landmarks};
-use crate::Session;
+use crate::{Session, not_steady};
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
 
@@ -31,6 +32,7 @@ pub struct Listing {
     silent: usize,
     contradicted: usize,
     banned: usize,
+    anchors: Vec<Anchor>,
     planners: Vec<Planner>,
     reporters: usize,
     editors: usize,
@@ -40,6 +42,20 @@ pub struct Listing {
     is_log_full: bool,
     #[serde(skip)]
     landmark_problems: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+struct Anchor {
+    name: String,
+    key: PublicKey,
+    is_endpoint: bool,
+    steady: bool,
+    /// That of the disc with which it is listed.
+    radius_m: Option<u32>,
+    /// The anchor whose survey is at the root of its disc, if that is a proved one.
+    proved_from: Option<String>,
+    /// The anchor to which it was too near, if that stopped it.
+    stopped_by: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -60,7 +76,11 @@ impl Session {
         let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();
         let listed = view.anchors.entries().filter(|entry| entry.endpoint_name().is_none()).map(|entry| entry.peer());
         let (own, listed) = (self.node.peer().address.ip(), Vec::from_iter(listed));
-        let silent = tokio::task::spawn_blocking(move || landmarks::silent(own, &listed)).await??;
+        let silent = move || {
+            let answers = listed.iter().zip(landmarks::circuit_keys(own, &listed)?);
+            std::io::Result::Ok(Vec::from_iter(answers.filter_map(|(peer, answer)| answer.is_none().then_some(*peer))))
+        };
+        let silent = tokio::task::spawn_blocking(silent).await??;
         let landmarks = view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. }));
         let landmark_problems = landmarks.filter_map(|node| {
             let down = silent.iter().any(|landmark| landmark.key == node.key);
@@ -86,6 +106,7 @@ impl Session {
             volunteers: view.entries.len() - anchors,
             landmarks: anchors - endpoints,
             endpoints,
+            anchors: anchors_of(view, &self.directory.surveys().await?),
             unheard: standings.values().filter(|standing| **standing == Standing::Unheard).count(),
             silent: count(Standing::Silent),
             contradicted: count(Standing::Contradicted),
@@ -99,6 +120,20 @@ impl Session {
     }
 }
 
+fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {
+    let name = |key| format!("{} ({key:?})", view.roster.get(&key).map_or("a revoked anchor", |it| &it.name));
+    let anchor = |&Member { key, name: ref own, ref role }: &Member| Anchor {
+        name: own.clone(),
+        key,
+        is_endpoint: matches!(role, Role::Endpoint { .. }),
+        steady: role.is_steady(),
+        radius_m: view.anchors.get(&key).and_then(|entry| Some(entry.surveyed()?.radius_m)),
+        proved_from: view.anchors.get(&key).and_then(|entry| Some(name(entry.root()?.anchor))),
+        stopped_by: surveys.get(&key).and_then(|it| it.stopped_by).map(name),
+    };
+    view.roster.nodes().filter(|node| node.role.surveyed().is_some()).map(anchor).collect()
+}
+
 /// `None` if the newest snapshot has this anchor.
 pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> Option<(Cause, String)> {
     view.anchors.get(anchor).is_none().then(|| match standings.get(anchor) {
@@ -109,29 +144,11 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
             "suspended, by timings that contradict its place or by a restore: check its place, and `resurvey` it"
                 .to_owned(),
         ),
-        Some(Standing::Unconfirmed) => (Cause::PlaceUnconfirmed, why_unconfirmed(view, standings)),
-        Some(standing @ (Standing::NeedsSurvey | Standing::Forgotten | Standing::Strayed | Standing::Unsteady)) => {
+        Some(standing @ (Standing::NeedsSurvey | Standing::Forgotten | Standing::Unconfirmed)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())
         }
         Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
     })
-}
-
-/// An anchor waits for one that is down if no other would see it move, so those are named before a survey is advised.
-fn why_unconfirmed(view: &View, standings: &Standings) -> String {
-    let is_down = |node: &&Member| {
-        let is_silent = matches!(standings.get(&node.key), None | Some(Standing::Silent));
-        node.role.surveyed().is_some() && view.anchors.get(&node.key).is_none() && is_silent
-    };
-    let down = Vec::from_iter(view.roster.nodes().filter(is_down).map(|node| node.name.as_str())).join(", ");
-    let otherwise = Standing::Unconfirmed;
-    if down.is_empty() {
-        return otherwise.to_string();
-    }
-    format!(
-        "it may be waiting for an anchor that is down ({down}), since no other would see it move: start that one, or \
-         revoke it if it is gone for good. Otherwise it is {otherwise}"
-    )
 }
 
 impl Listing {
@@ -148,6 +165,11 @@ impl Listing {
         ];
         let lacking = lacking.into_iter().filter(|(lacks, _)| *lacks && self.reporters > 0);
         let mut problems = Vec::from_iter(lacking.map(|(_, why)| Cause::NobodyCanSend.of("the network", why)));
+        let instances = || self.anchors.iter().filter(|anchor| anchor.is_endpoint && self.reporters > 0);
+        let unsteady = instances().filter(|one| !instances().any(|other| other.name == one.name && other.steady));
+        for bureau in BTreeSet::from_iter(unsteady.map(|instance| &instance.name)) {
+            problems.push(Cause::NobodyCanSend.of(format!("bureau {bureau}"), "none of its instances is stated steady"));
+        }
         for (bureau, checkup) in bureaus.iter().filter_map(|bureau| Some((bureau.subject(), bureau.checkup.as_ref()?)))
         {
             for Planner { address, .. } in
@@ -197,6 +219,22 @@ impl fmt::Display for Listing {
             writeln!(f, "  reporters can join once three relays are listed, one of them a volunteer's")?;
         }
         writeln!(f, "  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned")?;
+        for Anchor { name, key, steady, radius_m, proved_from, stopped_by, .. } in &self.anchors {
+            if let Some((radius_m, root)) = radius_m.zip(proved_from.as_ref()) {
+                writeln!(
+                    f,
+                    "{name} ({key:?}) has a proved disc of {} km about {root}. To give it its surveyed disc, check its \
+                     place and run `alibi admin resurvey {key:?}`.",
+                    radius_m.div_ceil(1000)
+                )?;
+            }
+            if let Some(other) = stopped_by {
+                writeln!(f, "{name} ({key:?}) is stopped: it is nearer to {other} than their places allow.")?;
+            }
+            if !steady {
+                writeln!(f, "{}", not_steady(name))?;
+            }
+        }
         for shard in &self.full_shards {
             writeln!(f, "log-{shard} is full")?;
         }
@@ -205,28 +243,5 @@ impl fmt::Display for Listing {
         }
         let Self { reporters, editors, invitations, .. } = self;
         writeln!(f, "people: {reporters} reporters, {editors} editors, {invitations} unused invitations")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use alibi_proof::Disc;
-
-    use super::*;
-
-    #[test]
-    fn an_unconfirmed_anchor_is_said_to_wait_for_those_that_are_down() {
-        let (mut view, [london, dublin]) = (View::default(), [1, 2].map(|byte| PublicKey([byte; 32])));
-        for (key, name, place) in [(london, "london", "51.5,-0.1"), (dublin, "dublin", "53.3,-6.3")] {
-            let role = Role::Landmark { surveyed: Disc::new(place.parse().unwrap(), 1000), steady: false };
-            Arc::make_mut(&mut view.roster).insert(Member { key, name: name.into(), role });
-        }
-        for (standing, is_named) in [(Standing::Silent, true), (Standing::Unconfirmed, false)] {
-            let standings = Standings::from([(london, Standing::Unconfirmed), (dublin, standing)]);
-            let (_, why) = why_unlisted(&london, &view, &standings).unwrap();
-            assert_eq!(why.contains("down (dublin)"), is_named, "{why}");
-        }
     }
 }

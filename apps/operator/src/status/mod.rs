@@ -2,7 +2,7 @@
 
 mod bureaus;
 mod groups;
-mod landmarks;
+pub(crate) mod landmarks;
 mod listing;
 mod problem;
 

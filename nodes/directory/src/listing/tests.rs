@@ -1,9 +1,12 @@
 use std::sync::Arc;
 
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Pass;
 use alibi_proof::{Disc, Point};
 use alibi_records::registration::Endorsement;
 
 use super::*;
+use crate::surveys::{Boot, Progress};
 use crate::view::Event;
 
 const PARIS: &str = "48.86,2.35";
@@ -19,6 +22,10 @@ fn node(number: u8) -> Identity {
     Identity::from_seed([number; 32])
 }
 
+fn boot() -> Boot {
+    Boot::new("one", std::time::Duration::ZERO)
+}
+
 impl Directory {
     fn application(&self, number: u8, start: u8, place: &str) -> Application {
         let key = node(number).public();
@@ -29,13 +36,26 @@ impl Directory {
     }
 
     fn register(&mut self, number: u8, start: u8, place: &str) -> Option<Standing> {
-        self.listing.register(self.application(number, start, place), &self.view.roster)
+        let standing = self.listing.register(self.application(number, start, place), &self.view.roster)?;
+        Some(self.declare(number).unwrap_or(standing))
+    }
+
+    /// Has an anchor's latest run say that it is in the one boot that all have, and that it has passed its trial.
+    fn declare(&mut self, number: u8) -> Option<Standing> {
+        let key = node(number).public();
+        let (anchor, pass) = (self.listing.surveys.get(&key)?, Pass::of(&NodeKeys::new(&node(number), &mut rand::rng())));
+        let (run, number, progress, (timings, conflicts)) = (anchor.run?.circuit_key, anchor.number, Progress::Tried, Default::default());
+        let dispatch = Dispatch { run, boot: boot(), is_first_boot: true, pass, number, progress, timings, conflicts };
+        self.listing.surveys.hear(&key, &dispatch, false);
+        Some(self.listing.standing(&key, self.listing.records.get(&key)?, &self.view.roster))
     }
 
     fn enrol(&mut self, number: u8, role: Role) {
         let member = Member { key: node(number).public(), name: "name".into(), role };
         self.listing.enrolled(&member);
+        self.listing.surveys.order(std::slice::from_ref(&member), &[(member.key, boot())], |_| true);
         Arc::make_mut(&mut self.view.roster).insert(member);
+        self.declare(number);
     }
 
     fn find(&mut self, number: u8, start: u8, fault: Fault) {

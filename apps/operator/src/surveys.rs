@@ -1,0 +1,153 @@
+//! The operator's word on anchors: where they are, whether they are steady, and that one was not to be trusted.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use alibi_base::{BadInput, Home, Peer, PublicKey, files};
+use alibi_directory::Order;
+use alibi_directory::surveys::{Boot, Run};
+use alibi_proof::{Disc, Point};
+use alibi_records::roster::{Member, Role, Roster};
+use anyhow::{Context, ensure};
+
+use crate::Session;
+use crate::session::{UNREAD, find};
+use crate::status::landmarks::circuit_keys;
+
+/// An anchor that has just been started takes a moment to reach the directory.
+const START_TIME: Duration = Duration::from_secs(8);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// What a survey changes. What is left out stays as it was.
+#[derive(Default, PartialEq)]
+pub struct Resurvey {
+    pub place: Option<Point>,
+    pub radius_m: Option<u32>,
+    pub steady: Option<bool>,
+}
+
+/// What became of one anchor.
+pub struct Surveyed {
+    pub member: Member,
+    /// Where the machine answered whose boot the survey names. `None` if it is not running.
+    pub running_at: Option<SocketAddr>,
+    /// Its home, if a new place was written there.
+    pub moved_home: Option<Home>,
+}
+
+/// What answers under an anchor's key.
+#[derive(Clone, Copy, PartialEq)]
+enum Found {
+    Running(SocketAddr, Boot),
+    /// A run that the directory has yet to hear from.
+    Starting,
+    Nothing,
+}
+
+impl Session {
+    /// Surveys the anchors that are called `who`, or all, in the boots that are running. That lifts any stop.
+    ///
+    /// An anchor that is not running is left alone, unless its survey changes. The new survey then names no boot.
+    pub async fn resurvey(&self, who: Option<&str>, change: &Resurvey) -> anyhow::Result<Vec<Surveyed>> {
+        let folder = self.folder.lock()?;
+        let (is_bare, started) = (*change == Resurvey::default(), Instant::now());
+        let (members, found) = loop {
+            let (view, ledger) = self.read_and_record().await?;
+            let members = Vec::from_iter(anchors(&view.roster, who)?.into_iter().map(|it| change.applied_to(it)));
+            let several = || BadInput(format!("several members are called {:?}: give the key of one", members[0].name));
+            ensure!(change.place.is_none() || members.len() == 1, several());
+            let found = self.find_running(&members).await?;
+            let may_come = found.contains(&Found::Starting) || change.place.is_none() && found.contains(&Found::Nothing);
+            if !may_come || started.elapsed() > START_TIME {
+                let (mut enrolled, mut boots) = (Vec::new(), Vec::new());
+                for (member, found) in members.iter().zip(&found) {
+                    match found {
+                        Found::Running(_, boot) => boots.push((member.key, *boot)),
+                        _ if is_bare => continue,
+                        _ => {}
+                    }
+                    enrolled.push(member.clone());
+                }
+                ensure!(!enrolled.is_empty(), "no such anchor is running and reaches the directory: start it first");
+                let order = Order { id: rand::random(), turn: Some(ledger.turn), enrolled, removed: Vec::new() };
+                if self.give_with(order, boots).await? {
+                    break (members, found);
+                }
+            }
+            tokio::time::sleep(PAUSE.mul_f64(rand::random())).await;
+        };
+        folder.settle()?;
+        let surveyed = |(member, found): (Member, Found)| {
+            let running_at = if let Found::Running(address, _) = found { Some(address) } else { None };
+            let moved = change.place.zip(folder.find_home(&member.key)?);
+            let moved_home = moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?;
+            Ok(Surveyed { member, running_at, moved_home })
+        };
+        members.into_iter().zip(found).map(surveyed).collect()
+    }
+
+    /// Challenges the last two runs of each. A run that answers with its own circuit key is in the boot that it declared.
+    async fn find_running(&self, members: &[Member]) -> anyhow::Result<Vec<Found>> {
+        let surveys = self.directory.surveys().await.context(UNREAD)?;
+        let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
+        let runs: Vec<(PublicKey, Run)> =
+            members.iter().flat_map(|it| runs_of(&it.key).map(|run| (it.key, run))).collect();
+        let peers = Vec::from_iter(runs.iter().map(|&(key, run)| Peer { key, address: run.address }));
+        let own = self.node.peer().address.ip();
+        let answers = tokio::task::spawn_blocking(move || circuit_keys(own, &peers)).await??;
+        let find = |member: &Member| {
+            let heard = runs.iter().zip(&answers).filter(|((key, _), answer)| *key == member.key && answer.is_some());
+            let alive = heard.clone().filter(|((_, run), answer)| **answer == Some(run.circuit_key));
+            match alive.map(|((_, run), _)| run).collect::<Vec<_>>()[..] {
+                [one, other] => anyhow::bail!(
+                    "two machines run under the key of {}, at {} and {}: stop the one that you did not survey",
+                    member.name,
+                    one.address,
+                    other.address
+                ),
+                [&Run { address, declared: Some((boot, _)), .. }] => Ok(Found::Running(address, boot)),
+                _ => Ok(if heard.count() > 0 { Found::Starting } else { Found::Nothing }),
+            }
+        };
+        members.iter().map(find).collect()
+    }
+}
+
+impl Resurvey {
+    fn applied_to(&self, mut member: Member) -> Member {
+        if let Role::Landmark { surveyed, steady } | Role::Endpoint { surveyed, steady } = &mut member.role {
+            *surveyed = Disc::new(self.place.unwrap_or(surveyed.centre), self.radius_m.unwrap_or(surveyed.radius_m));
+            *steady = self.steady.unwrap_or(*steady);
+        }
+        member
+    }
+}
+
+/// What the operator is told of an anchor that she has not stated steady.
+pub fn not_steady(name: &str) -> String {
+    format!(
+        "{name} is not stated steady, so it carries no payload. If nothing pauses, migrates or moves its machine while it \
+         runs, say so with `alibi admin resurvey {name} --steady true`."
+    )
+}
+
+/// The anchors with this name or key, or all. There is at least one.
+fn anchors(roster: &Roster, who: Option<&str>) -> Result<Vec<Member>, BadInput> {
+    let mut members = who.map_or_else(|| Ok(roster.nodes().cloned().collect()), |who| find(roster, who))?;
+    members.retain(|member| member.role.surveyed().is_some());
+    members.sort_by(|one, other| one.name.cmp(&other.name));
+    match who {
+        _ if !members.is_empty() => Ok(members),
+        Some(who) => Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint"))),
+        None => Err(BadInput::new("no landmark or endpoint is enrolled")),
+    }
+}
+
+fn write_position(home: Home, role: &Role, position: Point) -> anyhow::Result<Home> {
+    if matches!(role, Role::Landmark { .. }) {
+        files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?;
+    } else {
+        files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
+    }
+    Ok(home)
+}

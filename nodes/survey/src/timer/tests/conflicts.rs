@@ -1,0 +1,132 @@
+//! Answers that come sooner than light allows. Each takes a false survey, or a false statement that a machine is steady.
+
+use alibi_proof::Point;
+use alibi_records::registration::Standing;
+
+use super::world::*;
+
+/// One in which no anchor is a newcomer.
+fn seasoned(cities: &[usize]) -> World {
+    let mut world = World::of(cities);
+    world.now = world.now + std::time::Duration::from_secs(600);
+    world.run(1);
+    world.is_sound = false;
+    world
+}
+
+#[test]
+fn a_newcomers_wrong_survey_stops_only_itself_before_it_is_listed() {
+    for cities in [&[PARIS][..], &[PARIS, PARIS, FRANKFURT, MADRID]] {
+        let (mut world, newcomer) = (World::of(cities), cities.len());
+        world.enrol([(city(WARSAW), city(PARIS))]);
+        world.start(newcomer);
+        for _ in 0..40 {
+            world.step();
+            assert!((0..newcomer).all(|old| world.machines[old].running.as_ref().unwrap().1.doubt(world.now).is_none()));
+        }
+        assert_eq!(world.run(5), [newcomer]);
+    }
+}
+
+/// One answer in about twenty is too soon.
+#[test]
+fn an_error_that_jitter_mostly_hides_still_stops_only_the_newcomer() {
+    for seed in 0..10 {
+        let mut world = World::founded(&[FRANKFURT], seed);
+        world.start(0);
+        world.run(1);
+        (world.jitter_us, world.is_sound) = (3_000, false);
+        world.enrol([(city(PARIS), Point::from_degrees(49.1, 3.4).unwrap())]);
+        world.start(1);
+        assert_eq!(world.run(60), [1], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_disc_that_a_newcomer_proved_falls_with_it_and_stops_nobody() {
+    let mut world = World::of(&[PARIS, PARIS]);
+    world.is_sound = false;
+    (0..2).for_each(|old| world.kill(old));
+    world.enrol([(city(WARSAW), city(PARIS))]);
+    world.start(2);
+    world.run(1);
+    world.reboot(1, city(PARIS));
+    world.run(1);
+    assert_eq!(world.place(1).unwrap().disc.centre, city(WARSAW));
+    world.kill(2);
+    world.start(0);
+    assert_eq!(world.run(2), [2]);
+    assert_eq!(world.place(1).unwrap().disc.centre, city(PARIS));
+}
+
+#[test]
+fn between_equals_both_stop_and_only_its_own_survey_frees_each() {
+    let mut world = seasoned(&[PARIS, FRANKFURT]);
+    world.machines[0].truth = city(FRANKFURT);
+    assert_eq!(world.run(2), [0, 1]);
+    world.reboot(0, city(PARIS));
+    world.start(1);
+    assert_eq!(world.run(3), [0, 1]);
+    world.resurvey(&[1], true);
+    assert_eq!(world.run(3), [0]);
+    assert_eq!(world.place(0), Err(Standing::Contradicted));
+    world.resurvey(&[0], true);
+    assert_eq!(world.run(3), [0; 0]);
+}
+
+#[test]
+fn a_machine_that_moves_while_it_runs_stops_within_seconds_and_takes_one_other_with_it() {
+    let mut world = seasoned(&[PARIS, FRANKFURT, WARSAW, MADRID, STOCKHOLM]);
+    world.machines[3].truth = city(FRANKFURT);
+    let stopped = world.run(3);
+    assert!(stopped.contains(&3) && stopped.len() == 2, "{stopped:?}");
+    assert_eq!(world.run(30), stopped);
+}
+
+#[test]
+fn an_anchor_that_is_not_steady_takes_the_blame_for_its_move_and_for_its_clock() {
+    let faults: [fn(&mut Machine); 2] = [|it| it.truth = city(FRANKFURT), |it| it.stutter = 0.2];
+    for fault in faults {
+        let mut world = seasoned(&[PARIS, FRANKFURT, WARSAW]);
+        world.resurvey(&[0], false);
+        world.now = world.now + std::time::Duration::from_secs(600);
+        world.run(1);
+        fault(&mut world.machines[0]);
+        assert_eq!(world.run(20), [0]);
+    }
+}
+
+#[test]
+fn an_anchor_stops_before_the_directory_knows_and_a_restart_or_the_others_death_clears_nothing() {
+    let mut world = seasoned(&[PARIS, FRANKFURT]);
+    (world.cut_off, world.machines[0].truth) = ([0, 1].into(), city(FRANKFURT));
+    assert_eq!(world.run(2), [0; 0]);
+    assert_eq!(world.machines[0].running.as_ref().unwrap().1.doubt(world.now), Some(Standing::Contradicted));
+    world.kill(1);
+    world.cut_off.clear();
+    world.start(0);
+    assert_eq!(world.run(1), [0, 1]);
+}
+
+#[test]
+fn late_word_of_a_conflict_does_not_undo_the_survey_that_mended_it() {
+    let mut world = seasoned(&[PARIS, FRANKFURT]);
+    (world.cut_off, world.machines[0].truth) = ([1].into(), city(FRANKFURT));
+    assert_eq!(world.run(2), [0, 1]);
+    world.machines[0].claimed = city(FRANKFURT);
+    world.start(0);
+    world.resurvey(&[0, 1], true);
+    world.cut_off.clear();
+    assert_eq!(world.run(3), [0; 0]);
+}
+
+#[test]
+fn a_new_place_that_the_anchor_does_not_yet_claim_stops_nobody() {
+    let mut world = World::of(&[PARIS, PARIS]);
+    world.machines[0].claimed = city(WARSAW);
+    world.resurvey(&[0], true);
+    assert_eq!(world.run(3), [0]);
+    assert_eq!(world.place(0), Err(Standing::NeedsSurvey));
+    world.reboot(0, city(WARSAW));
+    assert_eq!(world.run(2), [0; 0]);
+}

@@ -1,0 +1,3 @@
+mod boots;
+mod conflicts;
+mod world;
