@@ -85,7 +85,7 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
     let more = format!(
         "\u{feff}log_shards = [[\"{ip}:7110\", \"{ip}:7111\", \"{ip}:7112\"]]\r\n\
          [[landmark]]\r\nname = \"mast\"\r\naddress = \"{ip}:7301\"\r\nplace = \"{PLACE}\"\r\n\
-         [[endpoint]]\r\nname = \"annex\"\r\naddress = \"{ip}:7401\"\r\nplace = \"{PLACE}\"\r\n\
+         [[endpoint]]\r\nsteady = true\r\nname = \"annex\"\r\naddress = \"{ip}:7401\"\r\nplace = \"{PLACE}\"\r\n\
          services.echo = {{ address = \"{echo}\" }}\r\n"
     );
     fs::write(network.path("more.toml"), more).unwrap();

@@ -143,7 +143,11 @@ fn a_refusal_names_a_bureau_that_works() {
     // No distance is simulated here, so this bureau nears a border by the width of its disc.
     let (address, echo) = (network.address(7401), common::echo_service());
     let site = format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000");
-    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.echo.address = \"{echo}\"")).unwrap();
+    fs::write(
+        network.path("more.toml"),
+        format!("[[endpoint]]\nsteady = true\n{site}\nservices.echo.address = \"{echo}\""),
+    )
+    .unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
     network.await_status("2 endpoints");

@@ -57,7 +57,8 @@ impl Session {
             let several = || BadInput(format!("several members are called {:?}: give the key of one", members[0].name));
             ensure!(change.place.is_none() || members.len() == 1, several());
             let found = self.find_running(&members).await?;
-            let may_come = found.contains(&Found::Starting) || change.place.is_none() && found.contains(&Found::Nothing);
+            let may_come =
+                found.contains(&Found::Starting) || change.place.is_none() && found.contains(&Found::Nothing);
             if !may_come || started.elapsed() > START_TIME {
                 let (mut enrolled, mut boots) = (Vec::new(), Vec::new());
                 for (member, found) in members.iter().zip(&found) {

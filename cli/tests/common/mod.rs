@@ -137,8 +137,8 @@ impl Network {
         let (directory, log) = (addresses(DIRECTORY_PORTS), addresses(LOG_PORTS));
         let layout = format!(
             "name = \"test\"\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = [\"{ip}:7200\"]\n\
-             [[landmark]]\nname = \"tower\"\naddress = \"{ip}:7300\"\nplace = \"{PLACE}\"\n\
-             [[endpoint]]\nname = \"{BUREAU}\"\naddress = \"{ip}:7400\"\nplace = \"{PLACE}\"\n{services}\n"
+             [[landmark]]\nsteady = true\nname = \"tower\"\naddress = \"{ip}:7300\"\nplace = \"{PLACE}\"\n\
+             [[endpoint]]\nsteady = true\nname = \"{BUREAU}\"\naddress = \"{ip}:7400\"\nplace = \"{PLACE}\"\n{services}\n"
         );
         fs::write(network.path("layout.toml"), layout).unwrap();
         let told = network.run(&["init", "layout.toml"]).ok();

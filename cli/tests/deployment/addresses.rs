@@ -44,8 +44,8 @@ fn every_node_says_that_its_address_is_not_this_hosts() {
         [7000, 7100, 7200, 7300, 7400].map(|port| format!("198.51.100.1:{port}"));
     let layout = format!(
         "name = 'test'\ndirectory = ['{directory}']\nlog_shards = [['{log}']]\nplanners = ['{planner}']\n\
-         [[landmark]]\nname = 'tower'\naddress = '{landmark}'\nplace = '{PLACE}'\n\
-         [[endpoint]]\nname = '{BUREAU}'\naddress = '{endpoint}'\nplace = '{PLACE}'\n\
+         [[landmark]]\nsteady = true\nname = 'tower'\naddress = '{landmark}'\nplace = '{PLACE}'\n\
+         [[endpoint]]\nsteady = true\nname = '{BUREAU}'\naddress = '{endpoint}'\nplace = '{PLACE}'\n\
          services.inbox.address = 'localhost:7800'\n"
     );
     fs::write(internet.network.path("layout.toml"), layout).unwrap();

@@ -59,8 +59,8 @@ impl Internet {
         let (directory, log) = (replicas(7000), replicas(7100));
         let layout = format!(
             "name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
-             [[landmark]]\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
-             [[endpoint]]\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
+             [[landmark]]\nsteady = true\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
+             [[endpoint]]\nsteady = true\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
              services.inbox.address = 'localhost:7800'\n"
         );
         fs::write(self.network.path("layout.toml"), layout.replace("host1.test:7200", "host1.test")).unwrap();

@@ -87,7 +87,7 @@ fn init_and_change_keys() {
     let [directory, log, planner, endpoint] = [7000, 7100, 7200, 7400].map(|port| network.address(port));
     let layout = format!(
         "name = \"test\"\ndirectory = [{directory:?}]\nlog_shards = [[{log:?}]]\nplanners = [{planner:?}]\n\
-         [[endpoint]]\nname = \"paris\"\naddress = {endpoint:?}\nplace = {PLACE:?}\nservices.echo.address = \"[::1]:7\""
+         [[endpoint]]\nsteady = true\nname = \"paris\"\naddress = {endpoint:?}\nplace = {PLACE:?}\nservices.echo.address = \"[::1]:7\""
     );
     fs::write(network.path("layout.toml"), layout.replace(&log, "[::1]:7100")).unwrap();
     network.say("init layout.toml").fails(2, "all on IPv4 or all on IPv6");

@@ -41,7 +41,7 @@ fn more_instances_than_the_directory_takes_calls_for_all_answer_while_a_shard_is
     let mut network = Network::start();
     let instance = |port| {
         let site = format!("name = \"annex\"\naddress = {:?}\nplace = {PLACE:?}", network.address(port));
-        format!("[[endpoint]]\n{site}\nservices.echo.address = \"{}:7801\"\n", network.ip)
+        format!("[[endpoint]]\nsteady = true\n{site}\nservices.echo.address = \"{}:7801\"\n", network.ip)
     };
     fs::write(network.path("more.toml"), String::from_iter((7401..7440).map(instance))).unwrap();
     let told = network.say("admin add more.toml").ok();

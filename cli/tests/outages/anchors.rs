@@ -10,6 +10,8 @@ use crate::switch::start;
 use crate::{LANDMARK, await_problem};
 
 const MAST: u16 = 7301;
+/// So far that even a busy machine answers too soon.
+const SYDNEY: &str = "-33.9,151.2";
 
 impl Network {
     fn await_relays(&self, words: &str, count: usize) {
@@ -21,59 +23,66 @@ impl Network {
 }
 
 #[test]
-fn a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_survey_clear_only_itself() {
+fn a_newcomers_wrong_survey_stops_only_itself_until_it_is_put_right() {
     let (mut network, _) = start();
-    let warsaw = "52.2,21.0";
-    let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{warsaw}\"", network.address(MAST));
+    let more = format!(
+        "[[landmark]]\nsteady = true\nname = \"mast\"\naddress = \"{}\"\nplace = \"{SYDNEY}\"",
+        network.address(MAST)
+    );
     fs::write(network.path("more.toml"), more).unwrap();
     network.run(&["admin", "add", "more.toml"]).ok();
-    network.kill("endpoint-7400");
-    // Nothing delays its packets, so either it is in Paris, or the two that are surveyed there are in Warsaw.
+    // Nothing delays its packets, so it is in Paris.
     network.start_node("relay-7301");
-    network.await_relays("too fast", 2);
-
-    // The bureau was down, and so has not been timed. It may not start without the witness against its site.
-    network.kill("relay-7301");
-    network.start_node("endpoint-7400");
-    eventually("its wait", || {
-        network.log_of("endpoint-7400").contains("contradicted it are silent").then_some(()).ok_or(())
-    });
-    network.start_node("relay-7301");
-    network.await_relays("too fast", 3);
-
-    network.kill("relay-7301");
-    network.run(&["admin", "resurvey", "mast", warsaw]).ok();
-    network.kill("endpoint-7400");
-    network.start_node("endpoint-7400");
-    network.run(&["admin", "resurvey", "tower", PLACE]).ok();
-    network.await_relays("listed as a landmark", 1);
     network.await_relays("too fast", 1);
-    network.run(&["admin", "resurvey", "paris", PLACE]).ok();
-    eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+    assert!(network.run(&["status"]).out.contains("is stopped: it is nearer to"));
+    network.send("ana", "harbour", "hello").ok();
+
+    // Neither a restart nor the death of those that contradicted it frees it.
+    ["relay-7301", "relay-7300", "endpoint-7400"].iter().for_each(|name| network.kill(name));
+    network.start_node("relay-7301");
+    eventually("its stop", || {
+        (network.log_of("relay-7301").matches("came too soon").count() == 2).then_some(()).ok_or(())
+    });
+    ["relay-7300", "endpoint-7400"].iter().for_each(|name| network.start_node(name));
+    await_problem(&network, &["place_unconfirmed"], "mast");
+
+    network.run(&["admin", "resurvey", "mast", PLACE]).ok();
+    network.kill("relay-7301");
+    network.start_node("relay-7301");
+    assert!(!network.await_status("2 landmarks").contains("proved disc"));
+    assert!(!network.log_of("endpoint-7400").contains("too soon"));
 }
 
 #[test]
-fn two_sites_that_move_at_once_stop_although_their_lone_witness_takes_the_blame() {
-    let (mut network, switch) = start();
-    let movers = [("warsaw", MAST, "52.2,21.0"), ("lodz", MAST + 1, "51.8,19.5")];
-    for (name, port, place) in movers {
-        let more =
-            format!("[[landmark]]\nname = \"{name}\"\naddress = \"{}\"\nplace = \"{place}\"", network.address(port));
-        fs::write(network.path("more.toml"), more).unwrap();
-        network.run(&["admin", "add", "more.toml"]).ok();
-        switch.delay(port, 40);
-        network.start_node(&format!("relay-{port}"));
-    }
-    network.await_status("3 landmarks");
-    movers.iter().for_each(|(_, port, _)| network.await_testimony(&format!("relay-{port}")));
-    // That is too soon for Paris, but not for each other.
-    movers.iter().for_each(|&(_, port, _)| switch.delay(port, 1));
-    eventually("no landmark to be listed, and none to return", || {
-        let relays = network.run(&["admin", "relays"]).out;
-        let is_out = || !network.run(&["admin", "relays"]).ok().contains("listed as a landmark");
-        let stays_out = (0..4).all(|_| (std::thread::sleep(Duration::from_millis(500)), is_out()).1);
-        if stays_out { Ok(()) } else { Err(relays) }
-    });
+fn anchors_of_one_survey_that_contradict_each_other_both_stop() {
+    let (mut network, _) = start();
+    // Only a change makes a new survey, so this gives them the same age.
+    network.run(&["admin", "resurvey", "--all", "--radius-m", "20000000"]).ok();
+    let config = network.home_of("relay-7300").join("node.toml");
+    network.run(&["admin", "resurvey", "tower", SYDNEY]).ok();
+    assert!(fs::read_to_string(config).unwrap().contains("151.2"));
+    network.kill("relay-7300");
+    network.start_node("relay-7300");
+    network.run(&["admin", "resurvey", "--all", "--radius-m", "1000"]).ok();
+    network.await_relays("too fast", 2);
+    assert_ne!(network.send("ana", "harbour", "hello").code, Some(0));
+}
+
+#[test]
+fn an_anchor_that_is_not_stated_steady_is_named_until_the_operator_states_it() {
+    let (network, _) = start();
+    let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{PLACE}\"", network.address(MAST));
+    fs::write(network.path("more.toml"), more).unwrap();
+    let said = "is not stated steady, so it carries no payload";
+    assert!(network.run(&["admin", "add", "more.toml"]).ok().contains(&format!("mast {said}")));
+    network.run(&["admin", "revoke", "mast"]).ok();
+
+    assert!(network.run(&["admin", "resurvey", "paris", "--steady", "false"]).ok().contains(said));
+    let status = await_problem(&network, &["nobody_can_send"], "paris");
+    assert_eq!(status["bureaus"][0]["carries_payload"], false);
+    assert!(network.run(&["status"]).out.contains(&format!("paris {said}")));
+    network.run(&["admin", "resurvey", "paris", "--steady", "true"]).ok();
+    assert!(!network.await_status("1 endpoints").contains(said));
 }
 
 #[test]
@@ -90,18 +99,15 @@ fn a_directory_that_cannot_record_gives_no_lease_and_a_slow_one_does() {
 
 #[test]
 fn a_landmark_checks_its_place_whatever_its_options_say_and_is_no_volunteer_once_revoked() {
-    let (mut network, switch) = start();
+    let (mut network, _) = start();
     let (name, config) = ("relay-7300", network.home_of("relay-7300").join("node.toml"));
-    let testimony = network.home_of(name).join("data/testimony-1");
     network.kill(name);
     let options = fs::read_to_string(&config).unwrap();
     assert!(options.contains("landmark = true"));
     fs::write(&config, options.replace("landmark = true", "")).unwrap();
-    fs::remove_file(&testimony).ok();
-    network.start_node(name);
-    network.await_testimony(name);
-    switch.delay(LANDMARK, 20);
-    await_problem(&network, &["place_unconfirmed"], "tower");
+    network.kill("endpoint-7400");
+    network.boot(name);
+    await_problem(&network, &["place_unconfirmed", "bureau_down"], "tower");
 
     // Its host keeps its home, whatever becomes of the operator's copy.
     network.kill(name);

@@ -1,6 +1,7 @@
 //! Links are cut and nodes die. Receipts must still be saved, and `alibi status` must name each cause.
 
 mod anchors;
+mod boots;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
@@ -139,7 +140,8 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
         "name = \"annex\"\naddress = \"{second}\"\nplace = \"{PLACE}\"\nservices.echo.address = \"{}\"",
         echo_service()
     );
-    fs::write(network.path("more.toml"), format!("log_shards = [[\"{shard}\"]]\n[[endpoint]]\n{site}")).unwrap();
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{shard}\"]]\n[[endpoint]]\nsteady = true\n{site}"))
+        .unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
     network.await_status("saves to 2 of 2 shards");
@@ -163,20 +165,22 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
 }
 
 #[test]
-fn status_names_a_landmark_whose_routes_are_longer_or_that_is_dead_and_the_bureau_that_waits_for_it() {
+fn longer_routes_and_a_dead_neighbour_stop_no_anchor_and_status_names_the_dead_one() {
     let (mut network, switch) = start();
-    network.await_testimony("endpoint-7400");
-    network.await_testimony("relay-7300");
     switch.delay(LANDMARK, 20);
-    await_problem(&network, &["place_unconfirmed"], "tower");
-    switch.delay(LANDMARK, 0);
+    network.kill(&format!("relay-{LANDMARK}"));
+    network.start_node(&format!("relay-{LANDMARK}"));
+    eventually("its return", || {
+        (network.log_of("relay-7300").matches("place is confirmed").count() == 2).then_some(()).ok_or(())
+    });
     network.await_status("1 landmarks");
 
     network.kill(&format!("relay-{LANDMARK}"));
     await_problem(&network, &["landmark_down"], "tower");
     network.kill(&format!("endpoint-{ENDPOINT}"));
     network.start_node(&format!("endpoint-{ENDPOINT}"));
-    await_problem(&network, &["place_unconfirmed", "landmark_down"], BUREAU);
+    await_problem(&network, &["landmark_down"], "tower");
+    assert_eq!(status(&network)["bureaus"][0]["carries_payload"], true);
 }
 
 #[test]
@@ -185,7 +189,7 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
     let (second, echo) = (network.address(ENDPOINT + 1), echo_service());
     let site =
         format!("name = \"paris\"\naddress = \"{second}\"\nplace = \"{PLACE}\"\nservices.echo.address = \"{echo}\"");
-    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}")).unwrap();
+    fs::write(network.path("more.toml"), format!("[[endpoint]]\nsteady = true\n{site}")).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
     network.await_status("2 endpoints");

@@ -31,20 +31,26 @@ fn with_mast() -> (Network, Switch) {
     (network, switch)
 }
 
-/// The same with a third in Rennes, so that two sites contradict the mast when it moves, and with all of them running.
+/// The same with a third in Rennes, and with all of them running. The mast is the newcomer.
 pub fn with_mast_and_spire() -> (Network, Switch) {
-    let (mut network, switch) = with_mast();
+    let (mut network, switch) = switch::start();
     network.add_landmark("spire", SPIRE, RENNES);
     switch.delay(SPIRE, FROM_RENNES_MS);
-    ["relay-7301", "relay-7302"].iter().for_each(|name| network.start_node(name));
+    network.start_node("relay-7302");
+    network.await_status("2 landmarks");
+    network.add_landmark("mast", MAST, WARSAW);
+    switch.delay(MAST, FROM_WARSAW_MS);
+    network.start_node("relay-7301");
     network.await_status("3 landmarks");
     (network, switch)
 }
 
 impl Network {
     fn add_landmark(&self, name: &str, port: u16, place: &str) {
-        let more =
-            format!("[[landmark]]\nname = \"{name}\"\naddress = \"{}\"\nplace = \"{place}\"", self.address(port));
+        let more = format!(
+            "[[landmark]]\nsteady = true\nname = \"{name}\"\naddress = \"{}\"\nplace = \"{place}\"",
+            self.address(port)
+        );
         fs::write(self.path("more.toml"), more).unwrap();
         self.run(&["admin", "add", "more.toml"]).ok();
     }
@@ -58,21 +64,16 @@ impl Network {
         eventually(words, || self.log_of(name).contains(words).then_some(()).ok_or(()));
     }
 
-    /// Only a steady anchor can tell the mast's move from its own.
-    fn call_the_witnesses_steady(&self) {
-        for (name, place) in [("paris", PLACE), ("tower", PLACE), ("spire", RENNES)] {
-            self.run(&["admin", "resurvey", name, place, "--steady", "true"]).ok();
-        }
-        std::thread::sleep(Duration::from_secs(1));
+    fn await_the_witnesses(&self) {
         ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| self.await_testimony(name));
     }
 
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
     fn move_the_mast(&mut self, switch: &Switch) {
         switch.delay(MAST, 0);
-        self.await_log("relay-7301", "contradicted=3");
+        self.await_log("relay-7301", "came too soon");
         switch.delay(MAST, FROM_WARSAW_MS);
-        // Its first witness was suspended with it until the second spoke. The anchors note a return within half a second.
+        // The anchors note that within half a second.
         eventually("a send", || Some(self.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
         std::thread::sleep(Duration::from_secs(1));
     }
@@ -114,7 +115,7 @@ impl Network {
 #[test]
 fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_disks_are_lost() {
     let (mut network, switch) = with_mast_and_spire();
-    network.call_the_witnesses_steady();
+    network.await_the_witnesses();
     network.run(&["admin", "backup", "backup"]).ok();
     network.move_the_mast(&switch);
 
@@ -142,61 +143,29 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
 #[test]
 fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_their_own_surveys() {
     let (mut network, switch) = with_mast_and_spire();
-    ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_testimony(name));
+    let witnesses = ["paris", "tower", "spire"];
+    witnesses.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "false"]).ok()));
+    eventually("their return", || network.run(&["status"]).out.find("3 landmarks, 1 endpoints").ok_or(()));
     network.run(&["admin", "backup", "backup"]).ok();
     switch.delay(MAST, 0);
-    network.await_log("relay-7301", "contradicted=3");
+    ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_log(name, "came too soon"));
     switch.delay(MAST, FROM_WARSAW_MS);
-    eventually("the witnesses to stop", || network.run(&["status"]).out.find("0 landmarks, 0 endpoints").ok_or(()));
+    eventually("the witnesses to stop", || network.run(&["status"]).out.find("1 landmarks, 0 endpoints").ok_or(()));
     // The anchors note that within a second.
     std::thread::sleep(Duration::from_secs(1));
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
-    network.await_suspended(&["mast", "spire", "tower", "paris"]);
-    for (name, place) in [("paris", PLACE), ("tower", PLACE), ("spire", RENNES)] {
-        network.run(&["admin", "resurvey", name, place]).ok();
-    }
-    network.await_suspended(&["mast"]);
-    network.send("ana", "harbour", "the bureau is back").ok();
-}
-
-/// Paris and Rennes may as well have gone to Warsaw together.
-#[test]
-fn two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it() {
-    let (mut network, switch) = with_mast_and_spire();
-    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_testimony(name));
-    switch.delay(MAST, 0);
-    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_log(name, "that this node has stayed"));
-    network.kill("relay-7301");
-    network.run(&["admin", "revoke", "mast"]).ok();
-    eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
-}
-
-/// The directory is lost before a second site has spoken, so nothing says which of the two is misplaced.
-#[test]
-fn witnesses_that_were_out_with_an_anchor_when_the_directory_was_lost_return_by_their_own_surveys() {
-    let (mut network, switch) = with_mast();
-    network.start_node("relay-7301");
-    network.await_status("2 landmarks");
-    network.run(&["admin", "backup", "backup"]).ok();
-    switch.delay(MAST, 0);
-    network.await_log("relay-7301", "contradicted=2");
-    switch.delay(MAST, FROM_WARSAW_MS);
-    // The directory publishes that, and the anchors note it, within a second.
-    std::thread::sleep(Duration::from_secs(2));
-
-    network.stop("directory");
-    network.restore(&["backup", "--group", "directory"]);
-    network.await_suspended(&["mast", "tower", "paris"]);
-    ["tower", "paris"].iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, PLACE]).ok()));
-    network.await_suspended(&["mast"]);
+    let is_suspended = || network.run(&["admin", "relays"]).out.matches("by a restore").count() == witnesses.len();
+    eventually("the suspensions", || is_suspended().then_some(()).ok_or(()));
+    witnesses.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "true"]).ok()));
+    network.await_status("3 landmarks");
     network.send("ana", "harbour", "the bureau is back").ok();
 }
 
 #[test]
-fn times_that_the_copy_lacks_still_show_a_later_move() {
-    let (mut network, switch) = with_mast();
+fn a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey() {
+    let (mut network, _switch) = with_mast();
     network.run(&["admin", "backup", "backup"]).ok();
     network.start_node("relay-7301");
     network.await_status("2 landmarks");
@@ -204,16 +173,17 @@ fn times_that_the_copy_lacks_still_show_a_later_move() {
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
-    network.await_status("2 landmarks");
-    switch.delay(MAST, 3 * FROM_WARSAW_MS);
-    network.restart("relay-7301");
-    network.await_log("relay-7301", "so it carries nothing");
+    network.await_status("has a proved disc");
+    network.run(&["admin", "resurvey", "mast"]).ok();
+    eventually("its surveyed disc", || {
+        (!network.await_status("2 landmarks").contains("proved disc")).then_some(()).ok_or(())
+    });
 }
 
 #[test]
 fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() {
     let (mut network, switch) = with_mast_and_spire();
-    network.call_the_witnesses_steady();
+    network.await_the_witnesses();
     let replicas = network.keep_directory_disks();
     network.move_the_mast(&switch);
 
@@ -234,7 +204,7 @@ fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_r
     network.send("ana", "harbour", "hello").ok();
     let replicas = network.keep_directory_disks();
     let note = network.home_of("relay-7300").join("data/testimony-1");
-    // By then its times have settled, and are no reason to write the note again.
+    // By then the anchors have settled, and are no reason to write the note again.
     std::thread::sleep(Duration::from_secs(3));
     ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
     let position = || codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0.position;

@@ -10,7 +10,9 @@ use crate::{REPORTER, audit, noise};
 /// Adds an endpoint, which brings their number to `count`.
 pub fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
     let address = network.address(7399 + count);
-    let site = format!("[[endpoint]]\nname = \"{name}\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\n{lines}");
+    let site = format!(
+        "[[endpoint]]\nsteady = true\nname = \"{name}\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\n{lines}"
+    );
     fs::write(network.path("more.toml"), site).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
@@ -69,8 +71,11 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     let (mut bureau, bytes) = (Bureau::start(), noise(4, 160_000_000));
     fs::write(bureau.network.path("film"), &bytes).unwrap();
     let site = format!("name = \"paris\"\naddress = \"{}\"\nplace = \"{PLACE}\"", bureau.network.address(7401));
-    fs::write(bureau.network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.inbox.address = \"own:1\""))
-        .unwrap();
+    fs::write(
+        bureau.network.path("more.toml"),
+        format!("[[endpoint]]\nsteady = true\n{site}\nservices.inbox.address = \"own:1\""),
+    )
+    .unwrap();
     bureau.network.run(&["admin", "add", "more.toml"]).fails(2, "would not share an inbox");
     let inbox = format!("services.inbox.address = \"{}\"", bureau.inbox_address);
     add_endpoint(&mut bureau.network, "paris", 2, &inbox);

@@ -8,8 +8,8 @@ use alibi_base::{Hash, PublicKey, codec};
 use aws_lc_rs::{constant_time, hmac};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeKeys, noise};
 use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
+use crate::{NodeKeys, noise};
 
 /// The length of a challenge, and of an answer.
 pub const SURVEY_BYTES: usize = 64;

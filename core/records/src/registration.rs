@@ -201,7 +201,9 @@ impl std::fmt::Display for Standing {
             Self::Endpoint => "listed as an endpoint",
             Self::Silent => "not listed: it stopped answering challenges",
             Self::Contradicted => "not listed: it answers too fast to be at its stated place; correct the place",
-            Self::NeedsSurvey => "not listed: its place is not the surveyed one; correct its `position`, or `resurvey` it",
+            Self::NeedsSurvey => {
+                "not listed: its place is not the surveyed one; correct its `position`, or `resurvey` it"
+            }
             Self::Unconfirmed => {
                 "not listed: its survey does not name this boot of its machine, and no steady anchor in service has \
                  timed it; check its place and run `alibi admin resurvey`"

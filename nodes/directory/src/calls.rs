@@ -13,8 +13,8 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
-use crate::view::Event;
 use crate::surveys::{Boot, Dispatch, Surveys};
+use crate::view::Event;
 use crate::{FOLLOW_WAIT, Finding, Footprint, Ledger, Order, Testimony, View};
 
 macro_rules! call {

@@ -24,9 +24,9 @@ use crate::calls::{
     Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetSnapshot, Redeem, Report, Retrace, SetFull,
     Testify,
 };
+use crate::surveys::{Dispatch, Surveys};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
-use crate::surveys::{Dispatch, Surveys};
 use crate::{Error, Finding, Footprint, View, has_leapt};
 
 const TIMEOUT: Duration = Duration::from_secs(10);

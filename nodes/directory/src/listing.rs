@@ -173,7 +173,12 @@ impl Listing {
             return Some(Standing::Full);
         }
         let record = Record { ip, descriptor, fault: contradicted.then_some(Fault::Contradicted), changed_at: 0 };
-        self.surveys.register(&key, SocketAddr::new(ip, record.descriptor.port), record.descriptor.circuit_key, record.descriptor.claimed);
+        self.surveys.register(
+            &key,
+            SocketAddr::new(ip, record.descriptor.port),
+            record.descriptor.circuit_key,
+            record.descriptor.claimed,
+        );
         let standing = self.standing(&key, &record, roster);
         self.replace(key, Some(record));
         Some(standing)
@@ -317,7 +322,9 @@ impl Listing {
     fn entry(&self, key: &PublicKey, record: &Record, roster: &Roster) -> Result<Entry, Standing> {
         let place = || {
             let run = self.surveys.get(key).and_then(|anchor| anchor.run).map(|run| run.circuit_key);
-            self.surveys.place(key).and_then(|place| (run == Some(record.descriptor.circuit_key)).then_some(place).ok_or(Standing::Unchecked))
+            self.surveys.place(key).and_then(|place| {
+                (run == Some(record.descriptor.circuit_key)).then_some(place).ok_or(Standing::Unchecked)
+            })
         };
         // A stop outlasts silence, and is what the operator must hear of.
         if self.surveys.get(key).is_some_and(|anchor| anchor.stopped_by.is_some()) {
@@ -334,7 +341,12 @@ impl Record {
         matches!(self.fault, Some(Fault::Silent | Fault::Unconfirmed))
     }
 
-    fn entry(&self, key: &PublicKey, roster: &Roster, place: impl Fn() -> Result<Place, Standing>) -> Result<Entry, Standing> {
+    fn entry(
+        &self,
+        key: &PublicKey,
+        roster: &Roster,
+        place: impl Fn() -> Result<Place, Standing>,
+    ) -> Result<Entry, Standing> {
         let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
         if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {
             return Err(Standing::Banned);

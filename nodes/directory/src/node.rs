@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators, GetSnapshot,
-    GetStandings, HasResumed, ReadClock, Redeem, Register, Report, Resume, Resurvey, GetSurveys, Retrace, SetFull, Testify,
-    WriteNothing,
+    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators,
+    GetSnapshot, GetStandings, GetSurveys, HasResumed, ReadClock, Redeem, Register, Report, Resume, Resurvey, Retrace,
+    SetFull, Testify, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;

@@ -18,10 +18,10 @@ use crate::calls::Feed;
 use crate::history::History;
 use crate::listing::{Application, Listing, anchors_of};
 use crate::restoring::RosterPart;
+use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::tidemarks::{SetTidemark, Tidemarks};
 use crate::trail::Trail;
 use crate::view::Event;
-use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::{Fault, Finding, Ledger, Order, Testimony, View, released};
 
 /// Format 5 lacks the surveys, 4 the ledger, revoked keys, tidemarks, roll and trail too, 3 the doubts, and 2 all that
@@ -143,7 +143,9 @@ impl Machine for State {
                 forget(older)
             }),
             Some([3, state @ ..]) => codec::decode(state).map(forget),
-            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| forget((first, memory, Default::default()))),
+            Some([2, state @ ..]) => {
+                codec::decode(state).map(|(first, memory)| forget((first, memory, Default::default())))
+            }
             Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Default::default())),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
@@ -153,19 +155,7 @@ impl Machine for State {
         // An earlier release's restore ends a trail too: that of an upgrade from which it went back.
         let trail = trail.unwrap_or_else(|| Trail::from(leapt_to));
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self {
-            view,
-            listing,
-            founded,
-            leapt_to,
-            ledger,
-            tidemarks,
-            roll_call,
-            trail,
-            doubted,
-            history,
-            recent,
-        })
+        Ok(Self { view, listing, founded, leapt_to, ledger, tidemarks, roll_call, trail, doubted, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -245,7 +235,8 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, leapt_to, doubted, .. } = self;
-        let newest = (&self.ledger, listing.revoked(), &self.tidemarks, &self.roll_call, &self.trail, listing.surveys());
+        let newest =
+            (&self.ledger, listing.revoked(), &self.tidemarks, &self.roll_call, &self.trail, listing.surveys());
         codec::encode(&(FORMAT, view, listing, founded, leapt_to, doubted, listing.doubts(), newest))
     }
 }
@@ -276,7 +267,8 @@ impl State {
         }
         self.trail.extend(&order.id);
         if let Some(boots) = boots {
-            let returning = Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
+            let returning =
+                Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
             self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
         }
         self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed })
@@ -456,7 +448,16 @@ pub(crate) mod tests {
 
         fn open(leapt_to: &u64, _: Option<&[u8]>, files: Files) -> io::Result<Self> {
             let State { view, listing, doubted, .. } = State::open(&(), None, files.clone())?;
-            let saved = codec::encode(&(4_u8, view, &listing, true, released::Memory::default(), leapt_to, doubted, listing.doubts()));
+            let saved = codec::encode(&(
+                4_u8,
+                view,
+                &listing,
+                true,
+                released::Memory::default(),
+                leapt_to,
+                doubted,
+                listing.doubts(),
+            ));
             Ok(Self(State::open(&(), Some(&saved), files)?.trail))
         }
 

@@ -16,6 +16,8 @@ use crate::note::Note;
 use crate::testifier::Testifier;
 use crate::timer::Timer;
 
+/// A test sets this to have a process pass for a later boot. It is added to the real id, so it can hide no reboot.
+pub const REBOOTS_VARIABLE: &str = "ALIBI_REBOOTS";
 /// Holds the boot in which this home was first started.
 const FIRST_BOOT: &str = "first-boot-1";
 /// Holds the conflicts that the directory has not recorded.
@@ -54,8 +56,9 @@ impl Keeper {
         directory: Follower,
         runtime: Handle,
     ) -> io::Result<Self> {
+        let id = clock::boot_id()? + &std::env::var(REBOOTS_VARIABLE).unwrap_or_default();
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
-        let (started, boot) = (clock::now(), Boot::new(&clock::boot_id()?, clock::asleep_since_boot()));
+        let (started, boot) = (clock::now(), Boot::new(&id, clock::asleep_since_boot()));
         let is_first_boot = is_first_boot(home, boot)
             .inspect_err(|error| tracing::warn!(%error, "cannot tell whether this is this node's first boot"))
             .unwrap_or(false);

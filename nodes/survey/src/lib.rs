@@ -20,6 +20,7 @@ mod timer;
 mod tracker;
 
 pub use driver::{REPORT_EVERY, next_turn, run, start};
+pub use keeper::REBOOTS_VARIABLE;
 pub use surveyor::Surveyor;
 pub use teller::Teller;
 pub use timer::Timer;

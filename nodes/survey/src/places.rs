@@ -49,8 +49,7 @@ impl Conflicts {
         if beats_light(apart, rtt_us) && !planted(planted::Fault::ClaimedPositions) {
             let it = self.0.entry(key).or_insert(Conflict { since: now, weight: 0, convicts: false });
             it.weight += 1;
-            it.convicts =
-                it.weight >= CONVICTING && it.since + PATIENCE <= now && Some(it.since) <= confirmed;
+            it.convicts = it.weight >= CONVICTING && it.since + PATIENCE <= now && Some(it.since) <= confirmed;
         } else if let Some(conflict) = self.0.get_mut(&key).filter(|conflict| conflict.weight > REFUTING) {
             (conflict.weight, conflict.convicts) = (conflict.weight - REFUTING, false);
         } else {

@@ -150,8 +150,7 @@ impl Testifier {
 
     fn testimony_of(&self, view: &View, run: CircuitKey) -> Option<Testimony> {
         let listed = view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key == run);
-        let (anchors, rtts_us) =
-            (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(Vec::new));
+        let (anchors, rtts_us) = (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(Vec::new));
         Some(Testimony { head: view.head?, position: view.position, anchors, rtts_us, from_disk: false })
     }
 }

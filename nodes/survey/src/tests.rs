@@ -65,7 +65,8 @@ impl World {
         let surveyors = entries[..anchors.len()].iter().map(start).collect();
         entries.iter().for_each(|entry| map.list(entry));
         let (answers, dropped, unlisted, stutter, unconfirmed) = Default::default();
-        let mut world = Self { now, entries, truth, surveyors, map, answers, dropped, unlisted, stutter, unconfirmed, random };
+        let mut world =
+            Self { now, entries, truth, surveyors, map, answers, dropped, unlisted, stutter, unconfirmed, random };
         world.publish();
         world
     }

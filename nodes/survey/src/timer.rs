@@ -107,7 +107,11 @@ impl Timer {
             return Some(Standing::Unconfirmed);
         }
         let doubt = self.surveys.place(&self.key).err();
-        if self.is_declared() { doubt } else { doubt.filter(|it| *it == Standing::Contradicted).or(Some(Standing::Unchecked)) }
+        if self.is_declared() {
+            doubt
+        } else {
+            doubt.filter(|it| *it == Standing::Contradicted).or(Some(Standing::Unchecked))
+        }
     }
 
     /// What it has found and the directory has not recorded. Keep it on disk, so that a restart clears nothing.

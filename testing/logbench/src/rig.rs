@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Home, Identity, Peer, Stamp, files};
 use alibi_directory::surveys::{Boot, Dispatch, Progress};
-use alibi_onion::NodeKeys;
-use alibi_onion::survey::Pass;
 use alibi_directory::{Admin, Follower};
 use alibi_log::Submitter;
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Pass;
 use alibi_proof::{Disc, Point};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar, Standing};
 use alibi_records::roster::{Member, Role};
@@ -305,7 +305,8 @@ impl Rig {
         let (key, boot) = (identity.public(), Boot::new("the rig's", Duration::ZERO));
         let (run, pass, progress) = (CircuitKey(keys.circuit_key()), Pass::of(keys), Progress::Tried);
         let declared = async || {
-            let (number, (timings, conflicts)) = (self.admin().surveys().await.ok()?.get(&key)?.number, Default::default());
+            let (number, (timings, conflicts)) =
+                (self.admin().surveys().await.ok()?.get(&key)?.number, Default::default());
             let dispatch = Dispatch { run, boot, is_first_boot: true, pass, number, progress, timings, conflicts };
             directory.confer(keys, &dispatch).await.ok()
         };

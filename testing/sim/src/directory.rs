@@ -85,7 +85,12 @@ impl Directory {
     }
 
     /// Nobody forges a dispatch here, so it has no seal.
-    pub fn confer(&mut self, (id, key): (NodeId, PublicKey), dispatch: &Dispatch, network: &mut Network) -> Option<Surveys> {
+    pub fn confer(
+        &mut self,
+        (id, key): (NodeId, PublicKey),
+        dispatch: &Dispatch,
+        network: &mut Network,
+    ) -> Option<Surveys> {
         self.group.call(id, network)?;
         if let Some(surveys) = self.listing.surveys_after(&key, dispatch, &self.view.roster) {
             *self.listing.change_surveys() = surveys;

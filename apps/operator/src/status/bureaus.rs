@@ -41,7 +41,9 @@ impl Session {
                 name: node.name.clone(),
                 key: node.key,
                 answers: checkup.is_some(),
-                carries_payload: node.role.is_steady() && unlisted.is_none() && checkup.as_ref().is_some_and(|checkup| checkup.in_place),
+                carries_payload: node.role.is_steady()
+                    && unlisted.is_none()
+                    && checkup.as_ref().is_some_and(|checkup| checkup.in_place),
                 saves_to: shards.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| shard).collect(),
                 checkup,
                 unlisted,

@@ -168,7 +168,8 @@ impl Listing {
         let instances = || self.anchors.iter().filter(|anchor| anchor.is_endpoint && self.reporters > 0);
         let unsteady = instances().filter(|one| !instances().any(|other| other.name == one.name && other.steady));
         for bureau in BTreeSet::from_iter(unsteady.map(|instance| &instance.name)) {
-            problems.push(Cause::NobodyCanSend.of(format!("bureau {bureau}"), "none of its instances is stated steady"));
+            problems
+                .push(Cause::NobodyCanSend.of(format!("bureau {bureau}"), "none of its instances is stated steady"));
         }
         for (bureau, checkup) in bureaus.iter().filter_map(|bureau| Some((bureau.subject(), bureau.checkup.as_ref()?)))
         {

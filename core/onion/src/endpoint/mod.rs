@@ -181,8 +181,7 @@ impl<T> Endpoint<T> {
                 }
             }
             (Kind::Challenge, Err(_)) => {
-                let answer =
-                    survey::answer(&self.gate.keys, bytes, Load::default);
+                let answer = survey::answer(&self.gate.keys, bytes, Load::default);
                 return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
             }
             _ => {}

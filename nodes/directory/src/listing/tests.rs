@@ -43,8 +43,10 @@ impl Directory {
     /// Has an anchor's latest run say that it is in the one boot that all have, and that it has passed its trial.
     fn declare(&mut self, number: u8) -> Option<Standing> {
         let key = node(number).public();
-        let (anchor, pass) = (self.listing.surveys.get(&key)?, Pass::of(&NodeKeys::new(&node(number), &mut rand::rng())));
-        let (run, number, progress, (timings, conflicts)) = (anchor.run?.circuit_key, anchor.number, Progress::Tried, Default::default());
+        let (anchor, pass) =
+            (self.listing.surveys.get(&key)?, Pass::of(&NodeKeys::new(&node(number), &mut rand::rng())));
+        let (run, number, progress, (timings, conflicts)) =
+            (anchor.run?.circuit_key, anchor.number, Progress::Tried, Default::default());
         let dispatch = Dispatch { run, boot: boot(), is_first_boot: true, pass, number, progress, timings, conflicts };
         self.listing.surveys.hear(&key, &dispatch, false);
         Some(self.listing.standing(&key, self.listing.records.get(&key)?, &self.view.roster))

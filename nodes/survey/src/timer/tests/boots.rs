@@ -192,7 +192,8 @@ fn nobody_answers_for_a_run_without_its_circuit_key() {
     world.reboot(1, city(WARSAW));
     world.step();
     let keys = [1, beside].map(|machine| world.machines[machine].running.as_ref().unwrap().0.clone());
-    let (now, timer) = (world.now + std::time::Duration::from_secs(1), &mut world.machines[0].running.as_mut().unwrap().1);
+    let (now, timer) =
+        (world.now + std::time::Duration::from_secs(1), &mut world.machines[0].running.as_mut().unwrap().1);
     timer.follow(now, world.surveys.clone());
     let (_, challenge) = timer.poll(now)[0];
     let nonce = Challenge::decode(&challenge).unwrap().nonce;
@@ -215,7 +216,8 @@ fn a_run_that_has_slept_carries_nothing_and_times_nobody() {
 fn no_mix_of_reboots_moves_clones_and_true_surveys_gives_a_false_disc_or_a_stop() {
     let mut proved = 0;
     for seed in 0..20 {
-        let (mut world, mut random) = (World::founded(&[PARIS, PARIS, FRANKFURT, WARSAW], seed), StdRng::seed_from_u64(seed));
+        let (mut world, mut random) =
+            (World::founded(&[PARIS, PARIS, FRANKFURT, WARSAW], seed), StdRng::seed_from_u64(seed));
         (0..4).for_each(|machine| world.start(machine));
         world.run(1);
         (0..4).for_each(|anchor| _ = world.clone_of(anchor, city(ALL[anchor])));

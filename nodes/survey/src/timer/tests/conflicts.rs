@@ -22,7 +22,9 @@ fn a_newcomers_wrong_survey_stops_only_itself_before_it_is_listed() {
         world.start(newcomer);
         for _ in 0..40 {
             world.step();
-            assert!((0..newcomer).all(|old| world.machines[old].running.as_ref().unwrap().1.doubt(world.now).is_none()));
+            assert!(
+                (0..newcomer).all(|old| world.machines[old].running.as_ref().unwrap().1.doubt(world.now).is_none())
+            );
         }
         assert_eq!(world.run(5), [newcomer]);
     }

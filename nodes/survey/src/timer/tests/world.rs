@@ -83,7 +83,8 @@ impl World {
     pub fn founded(cities: &[usize], seed: u64) -> Self {
         let (now, surveys, roster, machines, jitter_us, cut_off, answers) = Default::default();
         let (random, metres_per_us, is_sound) = (StdRng::seed_from_u64(seed), 100.0, true);
-        let mut world = Self { now, surveys, roster, machines, jitter_us, metres_per_us, cut_off, is_sound, answers, random };
+        let mut world =
+            Self { now, surveys, roster, machines, jitter_us, metres_per_us, cut_off, is_sound, answers, random };
         world.enrol(cities.iter().map(|&at| (city(at), city(at))));
         world
     }
@@ -209,12 +210,14 @@ impl World {
         }
         for (address, challenge) in timer.poll(self.now) {
             let (timer, target) = (&self.machines[from], &self.machines[usize::from(address.port())]);
-            let Some(bytes) = target.running.as_ref().and_then(|(keys, _)| answer(keys, &challenge, Load::default)) else {
+            let Some(bytes) = target.running.as_ref().and_then(|(keys, _)| answer(keys, &challenge, Load::default))
+            else {
                 continue;
             };
             let way_us = (timer.truth.approx_distance_m(target.truth) / self.metres_per_us) as u64;
             let rtt_us = 200 + way_us + timer.delay_us + target.delay_us + self.random.random_range(0..=self.jitter_us);
-            let arrival = self.now + Duration::from_micros(if self.random.random_bool(timer.stutter) { 1 } else { rtt_us });
+            let arrival =
+                self.now + Duration::from_micros(if self.random.random_bool(timer.stutter) { 1 } else { rtt_us });
             let answer = Answer::decode(&bytes).unwrap();
             self.answers.insert((arrival, answer.nonce), (from, answer));
         }

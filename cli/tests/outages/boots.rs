@@ -1,0 +1,116 @@
+//! A survey names one boot. A later one is listed with a proved disc, or not at all.
+
+use std::fs;
+
+use alibi_survey::REBOOTS_VARIABLE;
+use serde_json::Value;
+
+use crate::common::{Network, PLACE, echo_service, eventually};
+use crate::switch::start;
+use crate::{await_problem, status};
+
+const ANCHORS: [&str; 3] = ["relay-7300", "endpoint-7400", "endpoint-7401"];
+
+impl Network {
+    /// Starts a node in a new boot of its machine, in which it stays through later starts.
+    pub fn boot(&mut self, name: &str) {
+        let (home, boot) = (self.home_of(name).display().to_string(), rand::random::<u64>().to_string());
+        let before = std::mem::replace(&mut self.environment, Box::new(|_| Vec::new()));
+        self.environment = Box::new(move |arguments| {
+            let own = arguments.contains(&&*home).then(|| (REBOOTS_VARIABLE, boot.clone()));
+            before(arguments).into_iter().chain(own).collect()
+        });
+        self.start_node(name);
+    }
+
+    /// Waits until all is well, and so many anchors have proved discs.
+    #[track_caller]
+    fn await_proved(&self, count: usize) {
+        eventually("the proved discs", || {
+            let status = status(self);
+            let anchors = status["listing"]["anchors"].as_array().into_iter().flatten();
+            let proved = anchors.filter(|anchor| anchor["proved_from"] != Value::Null).count();
+            if status["healthy"] == true && proved == count { Ok(()) } else { Err(status) }
+        });
+    }
+
+    fn add_instance(&mut self) {
+        let (address, echo) = (self.address(7401), echo_service());
+        let site = format!("name = \"paris\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nsteady = true");
+        fs::write(self.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.echo.address = \"{echo}\"")).unwrap();
+        let told = self.run(&["admin", "add", "more.toml"]).ok();
+        self.start_listed(&told);
+        self.await_status("2 endpoints");
+    }
+}
+
+#[test]
+fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
+    let (mut network, _) = start();
+    network.add_instance();
+    for (rebooted, name) in (1..).zip(ANCHORS) {
+        network.kill(name);
+        network.boot(name);
+        network.await_proved(rebooted);
+        network.send("ana", "harbour", name).fails(0, "Proved and saved");
+    }
+    // Nothing is left of the surveyed boots, and restarts within a boot need nothing.
+    ANCHORS.iter().for_each(|name| network.kill(name));
+    ANCHORS.iter().for_each(|name| network.start_node(name));
+    network.await_proved(3);
+    network.add_editor("edna");
+    network.run(&["audit", "--home", "edna"]).ok();
+
+    assert_eq!(network.run(&["admin", "resurvey", "paris"]).ok().matches("in the boot that is running").count(), 2);
+    network.await_proved(1);
+}
+
+#[test]
+fn anchors_that_all_reboot_wait_for_the_operator_even_on_disks_that_were_never_started() {
+    let (mut network, _) = start();
+    for name in &ANCHORS[..2] {
+        network.kill(name);
+        fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
+    network.run(&["admin", "resurvey", "tower"]).fails(1, "start it first");
+    ANCHORS[..2].iter().for_each(|name| network.boot(name));
+    for name in ["tower", "paris"] {
+        let status = await_problem(&network, &["place_unconfirmed"], name);
+        assert!(status["problems"].to_string().contains("resurvey"));
+    }
+    assert_ne!(network.send("ana", "harbour", "to a bureau that may be anywhere").code, Some(0));
+
+    network.run(&["admin", "resurvey", "--all"]).ok();
+    network.await_proved(0);
+    network.send("ana", "harbour", "hello").ok();
+}
+
+#[test]
+fn a_proved_disc_falls_when_its_root_is_no_longer_stated_steady() {
+    let (mut network, _) = start();
+    network.kill("endpoint-7400");
+    network.boot("endpoint-7400");
+    network.await_proved(1);
+    network.run(&["admin", "resurvey", "tower", "--steady", "false"]).ok();
+    await_problem(&network, &["place_unconfirmed"], "paris");
+    network.run(&["admin", "resurvey", "tower", "--steady", "true"]).ok();
+    network.await_proved(1);
+}
+
+#[test]
+fn no_survey_is_recorded_while_two_machines_run_under_one_key() {
+    let (mut network, _) = start();
+    let (home, clone) = (network.home_of("relay-7300"), network.home_of("relay-7301"));
+    fs::create_dir(&clone).unwrap();
+    for file in fs::read_dir(&home).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
+        fs::copy(file.path(), clone.join(file.file_name())).unwrap();
+    }
+    let config = fs::read_to_string(home.join("node.toml")).unwrap();
+    fs::write(clone.join("node.toml"), config.replace(":7300", ":7301")).unwrap();
+    network.boot("relay-7301");
+    eventually("its start", || network.log_of("relay-7301").contains("place is confirmed").then_some(()).ok_or(()));
+    network.run(&["admin", "resurvey", "tower"]).fails(1, "two machines run under the key of tower");
+
+    network.kill("relay-7301");
+    network.await_proved(0);
+}
