@@ -4,9 +4,9 @@ use alibi_operator::{Layout, Session, Surveyed};
 use alibi_proof::Point;
 
 #[derive(clap::Args)]
-#[group(id = "anchors", required = true, multiple = false, args = ["who", "all"])]
 pub struct Resurvey {
     /// Its name or key. A bureau's name means all its instances
+    #[arg(required_unless_present = "all", conflicts_with = "all")]
     who: Option<String>,
     /// Where it stands. Left out, that stays as it was
     #[arg(value_name = "LAT,LON", allow_hyphen_values = true)]

@@ -2,7 +2,6 @@
 
 mod anchors;
 mod boots;
-mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
 mod switch;

@@ -101,7 +101,14 @@ fn nodes_start(network: &mut Network) {
         network.spawn(&name, &["relay", "--home", &name]);
     }
     start_inbox(network);
-    network.await_status("5 volunteer relays");
+    // No survey of an earlier release names a boot.
+    eventually("the anchors", || {
+        network.run(&["status"]).out.find("5 volunteer relays, 0 landmarks, 0 endpoints").ok_or(())
+    });
+    eventually("their surveys", || {
+        Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
+    eventually("their return", || network.run(&["status"]).out.find("1 landmarks, 1 endpoints").ok_or(()));
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     for (name, command) in LISTINGS {
         // Releases up to 0.5.0 did not say where an area lies.
@@ -109,6 +116,8 @@ fn nodes_start(network: &mut Network) {
         let older_lines = listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: "));
         assert_eq!(String::from_iter(older_lines), read(network, name));
     }
+    network.run(&["admin", "resurvey", "--all", "--steady", "true"]).ok();
+    network.await_status("5 volunteer relays");
     assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
     log_holds(network, "all.jsonl");
 }
@@ -172,6 +181,9 @@ fn the_backup_restores(network: &mut Network) {
     }
     network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     replicas.iter().for_each(|name| network.start_node(name));
+    eventually("the surveys", || {
+        Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
     network.await_status("receipts: ");
     fs::remove_file(network.path("edna/data/checkpoints.toml")).unwrap();
     log_holds(network, "backed-up.jsonl");

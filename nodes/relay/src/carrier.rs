@@ -20,7 +20,7 @@ pub struct Carrier<H> {
     pub keys: NodeKeys,
     pub(crate) relay: Relay,
     pub(crate) uplink: Uplink,
-    pub(crate) registrar: Registrar,
+    pub registrar: Registrar,
     /// Whether the network's nodes, and so its surveyors, use IPv4.
     has_ipv4: bool,
     pub hook: H,

@@ -17,7 +17,7 @@ use crate::raft::{self, LogId, Members};
 /// Version 1 ends with the files.
 const VERSION: u32 = 2;
 /// A release raises this if it changes what any machine does with a command that an earlier one could log.
-pub const RULES: u32 = 2;
+pub const RULES: u32 = 3;
 /// The most bytes that a manifest may take on the wire.
 pub const MAX_MANIFEST: usize = 512 << 20;
 

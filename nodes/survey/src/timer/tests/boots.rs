@@ -1,6 +1,6 @@
 //! Restarts, reboots, suspends and clones. The world checks every disc against the truth throughout.
 
-use alibi_onion::survey::{Answer, Challenge, Load, answer};
+use alibi_onion::survey::{Answer, Load, answer};
 use alibi_records::registration::Standing;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -196,10 +196,9 @@ fn nobody_answers_for_a_run_without_its_circuit_key() {
         (world.now + std::time::Duration::from_secs(1), &mut world.machines[0].running.as_mut().unwrap().1);
     timer.follow(now, world.surveys.clone());
     let (_, challenge) = timer.poll(now)[0];
-    let nonce = Challenge::decode(&challenge).unwrap().nonce;
     assert_eq!(answer(&keys[1], &challenge, Load::default), None);
-    let echo = Answer { nonce, circuit_key: keys[0].circuit_key(), load: Load::default() };
     let real = Answer::decode(&answer(&keys[0], &challenge, Load::default).unwrap()).unwrap();
+    let echo = Answer { circuit_key: keys[0].circuit_key(), ..real };
     assert_eq!([echo, real, real].map(|it| timer.answered(now, &it).is_some()), [false, true, false]);
 }
 
