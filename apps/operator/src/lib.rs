@@ -21,6 +21,7 @@ mod status;
 mod strays;
 mod surveys;
 mod unfinished;
+mod witnesses;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};

@@ -156,8 +156,11 @@ fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_t
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
-    let is_suspended = || network.run(&["admin", "relays"]).out.matches("by a restore").count() == witnesses.len();
-    eventually("the suspensions", || is_suspended().then_some(()).ok_or(()));
+    eventually("the suspensions", || {
+        let status = network.run(&["status"]).out;
+        let is_mast_alone = status.contains("1 landmarks, 0 endpoints") && status.matches("by a restore").count() == 3;
+        if is_mast_alone { Ok(()) } else { Err(status) }
+    });
     witnesses.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "true"]).ok()));
     network.await_status("3 landmarks");
     network.send("ana", "harbour", "the bureau is back").ok();
