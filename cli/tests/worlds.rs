@@ -3,7 +3,7 @@
 mod lab_run;
 mod scratch;
 
-use alibi_world::{Action, Client, Event, Node, Place, Which, World};
+use alibi_world::{Action, Client, Event, Node, Place, Which};
 use lab_run::{Run, broken, run_honestly, simulate, small};
 
 /// Every promise must hold in both runs of a world. These counts, which show that its danger really arose, must be above
