@@ -174,7 +174,7 @@ def network(bench: Bench) -> None:
         bench.time("status", "All is well", "status")
         bench.time("admin invite", "alibi1-", "admin", "invite", "guest-{n}")
         invitation = bench.run("admin", "invite", "ana").strip()
-        bench.time("join", "Joined", "join", invitation, "--home", "ana", "--at", PLACE, "--fixed", *POLICY, repeats=1)
+        bench.time("join", "Joined", "join", invitation, "--home", "ana", "--at", PLACE, *POLICY, repeats=1)
         bench.time("doctor", "ready", "doctor", "--home", "ana")
         for size in [1, 65_000]:
             send = ("send", "--home", "ana", "--story", "small", "--", "x" * size)

@@ -28,7 +28,7 @@ def trace(network: Network, command: str, findings: Findings) -> None:
 
 def check(network: Network, findings: Findings) -> None:
     invitation = network.run("admin", "invite", "reporter", check=True).stdout.strip()
-    trace(network, f"join {invitation} --at {PLACE} --fixed --never WS", findings)
+    trace(network, f"join {invitation} --at {PLACE} --never WS", findings)
     findings.require(findings.counts["packets"], "the trace shows her packets", "")
     volunteers = [name for name in network.commands if name.startswith("volunteer")]
     bureau = ["endpoint-7400", "endpoint-7401"]

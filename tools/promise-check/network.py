@@ -90,7 +90,7 @@ class Network:
         self.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor", check=True)
         for name in reporters:
             invitation = self.run("admin", "invite", name, check=True).stdout.strip()
-            self.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
+            self.run("join", invitation, "--home", name, "--at", PLACE, "--never", "WS", check=True)
 
     def kill(self, *names: str) -> None:
         """Freezes them all first, so that none outlives another."""

@@ -41,7 +41,7 @@ def enrol(network: Network, name: str) -> None:
         network.run("admin", "add-editor", name, "--all-stories", "--out", name, check=True)
     else:
         invitation = network.run("admin", "invite", name, check=True).stdout.strip()
-        network.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
+        network.run("join", invitation, "--home", name, "--at", PLACE, "--never", "WS", check=True)
     await_true(f"{name} is let in", lambda: PEOPLE[name](network, name))
 
 

@@ -77,7 +77,7 @@ def keep_connecting(address: tuple[str, int], draw: random.Random, stop: threadi
 def start_proxy(network: Network, number: int) -> subprocess.Popen[bytes]:
     name, log = f"proxy-{number}", network.folder / f"proxy-{number}.log"
     invitation = network.run("admin", "invite", name, check=True).stdout.strip()
-    network.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
+    network.run("join", invitation, "--home", name, "--at", PLACE, "--never", "WS", check=True)
     command = [
         str(network.program),
         "proxy",
