@@ -88,7 +88,7 @@ fn a_first_format_bundle_passes_only_as_an_editors(network: &Network) {
 fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
     let invitation = read(network, "invitation.txt");
     network.run(&["join", &invitation, "--home", "wary"]).fails(1, "--via-landmark");
-    network.run(&["confirm", "--home", "bo", "--fixed"]).ok();
+    network.run(&["confirm", "--home", "bo"]).ok();
     network.run(&["doctor", "--home", "bo"]).fails(1, "--via-landmark");
     network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok();
 }
@@ -104,7 +104,14 @@ fn nodes_start(network: &mut Network) {
         network.spawn(&name, &["relay", "--home", &name]);
     }
     start_inbox(network);
-    network.await_status("5 volunteer relays");
+    // No survey of an earlier release names a boot.
+    eventually("the anchors", || {
+        network.run(&["status"]).out.find("5 volunteer relays, 0 landmarks, 0 endpoints").ok_or(())
+    });
+    eventually("their surveys", || {
+        Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
+    eventually("their return", || network.run(&["status"]).out.find("1 landmarks, 1 endpoints").ok_or(()));
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     for (name, command) in LISTINGS {
         // Releases up to 0.5.0 did not say where an area lies.
@@ -113,6 +120,8 @@ fn nodes_start(network: &mut Network) {
             listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: ") || stored.contains(line));
         assert_eq!(String::from_iter(older_lines), stored);
     }
+    network.run(&["admin", "resurvey", "--all", "--steady", "true"]).ok();
+    network.await_status("5 volunteer relays");
     assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
     log_holds(network, "all.jsonl");
 }
@@ -146,8 +155,8 @@ fn log_holds(network: &Network, old_export: &str) {
 fn people_carry_on(network: &Network) {
     network.run(&["audit", "--home", "ned"]).fails(1, "receipts at all");
     for reporter in ["ana", "bo", "gone"] {
-        let confirmed = network.run(&["confirm", "--home", reporter, "--fixed"]);
-        assert!(confirmed.ok().contains("receipts say within 15 km of 48."));
+        let confirmed = network.run(&["confirm", "--home", reporter]);
+        assert!(confirmed.ok().contains("Position: 48.8566,2.3522"));
     }
     network.run(&["doctor", "--home", "ana", "--via-landmark"]).ok();
     let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];
@@ -176,6 +185,9 @@ fn the_backup_restores(network: &mut Network) {
     }
     network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     replicas.iter().for_each(|name| network.start_node(name));
+    eventually("the surveys", || {
+        Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
     network.await_status("receipts: ");
     fs::remove_file(network.path("edna/data/checkpoints.toml")).unwrap();
     log_holds(network, "backed-up.jsonl");

@@ -103,8 +103,8 @@ impl Reception {
     }
 
     /// See [`Endpoint::stand`].
-    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
-        self.circuits.stand(in_place, rise_us);
+    pub fn stand(&mut self, in_place: bool) {
+        self.circuits.stand(in_place);
     }
 
     /// Takes the wall clock. Call it as the endpoint starts, and often after that.
