@@ -153,7 +153,7 @@ async fn an_audit_rechecks_the_times_sorts_the_misses_and_shows_its_tolerance() 
     let mut lossy = room.reporter("lossy", never(&["CN", "RU"])).await;
     let mut claims = Vec::from_iter((0..96).map(|_| lossy.claim(room.snapshot, true)));
     for (claim, late_us) in claims.iter_mut().zip([Some(800), None, Some(9_000), Some(200_000), None]) {
-        let slow = |late_us| Ok(reporter.late(late_us));
+        let slow = |late_us| Ok(lossy.late(late_us));
         let measured = late_us.map_or(Err(Reason::LostCell), slow);
         *claim = (Claim { measured, ..claim.0 }, Verdict::Unproved(measured.err().unwrap_or(Reason::TooSlow)));
     }
