@@ -33,7 +33,8 @@ impl Relay {
         let (member, identity) = (scenery.cast.member(id), scenery.cast.identity(id));
         let hook = Counting { packets: Packets::default(), mischief: scenery.mischief(index).map(Box::new) };
         let mut carrier = Carrier::new(&config, &identity, &scenery.network, hook, random);
-        let survey = || Box::new(Survey::new(member, carrier.keys.clone(), carrier.registrar.hold(), planners.starts, random));
+        let survey =
+            || Box::new(Survey::new(member, carrier.keys.clone(), carrier.registrar.hold(), planners.starts, random));
         Self {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             survey: config.landmark.then(survey),
