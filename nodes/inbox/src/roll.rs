@@ -133,7 +133,28 @@ pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_garbled_call_is_refused_or_answered_only_with_plain_names_of_its_own() {
+        let (folder, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let (stores, mut answered) = (Stores::open(folder.path(), None).unwrap(), 0);
+        for _ in 0..200 {
+            let mut call = b"files/ab\nmessages/1.txt\n\n".to_vec();
+            for _ in 0..rng.random_range(0..3) {
+                *call.choose_mut(&mut rng).unwrap() = *b"\n/.\0\xff a".choose(&mut rng).unwrap();
+            }
+            let Ok(answer) = answer(stores.clone(), &call[..]).await else { continue };
+            for name in codec::decode::<Attendance>(&answer[MARK.len()..]).unwrap().missing {
+                let name = name.to_string();
+                assert!(String::from_utf8_lossy(&call).contains(&name) && !name.contains("/."), "{name:?}");
+            }
+            answered += 1;
+        }
+        assert!((1..200).contains(&answered));
+    }
 
     #[test]
     fn a_roll_that_is_cut_short_anywhere_keeps_its_whole_lines_and_invents_no_name() {

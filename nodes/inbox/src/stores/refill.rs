@@ -133,11 +133,8 @@ impl Stores {
     fn bring(&self, survey: &Survey, name: &Name, to: &Member) -> io::Result<()> {
         let mut outcome = Err(ErrorKind::NotFound.into());
         for (from, _) in self.0.iter().zip(&survey.0).filter(|(_, it)| it.as_ref().is_ok_and(|it| it.has_copy(name))) {
-            let copy = || {
-                let manifest = from.read_record(name)?;
-                to.put(name, &manifest, from.medium.open(&name.path(&manifest))?)
-            };
-            outcome = copy();
+            let manifest = from.read_record(name);
+            outcome = manifest.and_then(|manifest| to.put(name, &manifest, from.medium.open(&name.path(&manifest))?));
             match &outcome {
                 Ok(()) => break,
                 Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
