@@ -115,6 +115,11 @@ pub(crate) fn stop(for_ms: u16) {
     SKEWED.store(true, Ordering::Release);
 }
 
+/// Has this process's stamps show a suspend. Only the lab calls it.
+pub(crate) fn note_suspend(asleep_ns: u64) {
+    SUSPENDS.asleep_ns.fetch_add(asleep_ns, Ordering::Release);
+}
+
 #[derive(Clone, Copy)]
 struct Skew {
     stepped_ns: i64,

@@ -83,12 +83,16 @@ impl Attachment {
         Frame { kind, from, to: SocketAddrV4::new(ipv4(peer.ip()), peer.port()), stride: 0, tag: 0, sent_ns }
     }
 
-    /// The packet in a datagram from the Earth. A clock frame takes effect here.
+    /// The packet in a datagram from the Earth. A frame for the clocks takes effect here.
     pub fn open<'a>(&self, sender: SocketAddr, datagram: &'a [u8]) -> Option<(Frame, &'a [u8])> {
         let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.earth)?;
         if frame.kind == Kind::Clock {
             crate::clock::adjust(frame.tag as i64, frame.sent_ns as i64);
             crate::clock::stop(frame.stride);
+            return None;
+        }
+        if frame.kind == Kind::Suspend {
+            crate::clock::note_suspend(frame.tag);
             return None;
         }
         Some((frame, bytes))
@@ -112,6 +116,8 @@ pub enum Kind {
     Quic,
     /// No packet, but a call of [`crate::clock::adjust`].
     Clock,
+    /// No packet, but word that the machine has just slept for `tag` nanoseconds.
+    Suspend,
 }
 
 /// The header before each packet. A datagram to the Earth may hold many frames; one from the Earth holds one.
@@ -135,6 +141,10 @@ impl Frame {
         Self { kind: Kind::Clock, from: to, to, stride: stop_ms, tag: step_ms as u64, sent_ns: slew_ppm as u64 }
     }
 
+    pub fn suspend(to: SocketAddrV4, asleep_ns: u64) -> Self {
+        Self { kind: Kind::Suspend, from: to, to, stride: 0, tag: asleep_ns, sent_ns: 0 }
+    }
+
     /// Appends the header and then `bytes`.
     pub fn write(&self, bytes: &[u8], out: &mut Vec<u8>) {
         for address in [self.from, self.to] {
@@ -154,7 +164,7 @@ impl Frame {
         let input = &mut input;
         let mut address = || Some(SocketAddrV4::new(take::<4>(input)?.into(), u16::from_be_bytes(take(input)?)));
         let (from, to) = (address()?, address()?);
-        let kind = *[Kind::Packet, Kind::Quic, Kind::Clock].get(usize::from(take::<1>(input)?[0]))?;
+        let kind = *[Kind::Packet, Kind::Quic, Kind::Clock, Kind::Suspend].get(usize::from(take::<1>(input)?[0]))?;
         let stride = u16::from_be_bytes(take(input)?);
         let (tag, sent_ns) = (u64::from_be_bytes(take(input)?), u64::from_be_bytes(take(input)?));
         let length = u16::from_be_bytes(take(input)?);
