@@ -135,9 +135,12 @@ fn a_refusal_names_a_bureau_that_works() {
     let mut network = Network::start();
     // No distance is simulated here, so this bureau nears a border by the width of its disc.
     let (address, echo) = (network.address(7401), common::echo_service());
-    let site =
-        format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000\nsteady = true");
-    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.echo.address = \"{echo}\"")).unwrap();
+    let site = format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000");
+    fs::write(
+        network.path("more.toml"),
+        format!("[[endpoint]]\nsteady = true\n{site}\nservices.echo.address = \"{echo}\""),
+    )
+    .unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
     network.await_status("2 endpoints");

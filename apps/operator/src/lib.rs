@@ -19,6 +19,7 @@ mod retention;
 mod session;
 mod status;
 mod strays;
+mod surveys;
 mod unfinished;
 mod witnesses;
 
@@ -29,3 +30,4 @@ pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;
 pub use status::Status;
+pub use surveys::{Resurvey, Surveyed, not_steady};

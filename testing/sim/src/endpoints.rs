@@ -67,9 +67,9 @@ impl Endpoint {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
             circuit_key: keys.circuit_key(),
-            reception: Reception::new(member.key, keys, random),
+            reception: Reception::new(member.key, keys.clone(), random),
             registrar: Registrar::new(&scenery.network, identity, descriptor, random),
-            survey: Survey::new(member, point(member.place), planners.starts, random),
+            survey: Survey::new(member, keys, planners.starts, random),
             summary: Summary::default(),
         }
     }

@@ -100,7 +100,6 @@ pub struct Endpoint<T> {
     loose: Loose,
     events: VecDeque<Event<T>>,
     in_place: bool,
-    rise_us: u32,
     /// The first time that it was given.
     started: Option<Stamp>,
     has_slept: bool,
@@ -137,16 +136,15 @@ impl<T> Endpoint<T> {
             loose: Loose::default(),
             events: VecDeque::new(),
             in_place: true,
-            rise_us: 0,
             started: None,
             has_slept: false,
         }
     }
 
-    /// Says whether the endpoint's place is confirmed, and gives its [`Load::rise_us`]. While it is not, it neither
+    /// Says whether the endpoint's place is confirmed. While it is not, it neither
     /// hears nor sends on any circuit that could carry payload, and the others carry on.
-    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
-        (self.in_place, self.rise_us) = (in_place, rise_us);
+    pub fn stand(&mut self, in_place: bool) {
+        self.in_place = in_place;
     }
 
     /// If the machine [has slept](has_slept) since the first call, it forgets every circuit and serves no more. Only a new
@@ -182,8 +180,7 @@ impl<T> Endpoint<T> {
                 }
             }
             (Kind::Challenge, Err(_)) => {
-                let answer =
-                    survey::answer(&self.gate.keys, bytes, || Load { rise_us: self.rise_us, ..Load::default() });
+                let answer = survey::answer(&self.gate.keys, bytes, Load::default);
                 return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
             }
             _ => {}
