@@ -4,6 +4,7 @@ mod anchors;
 mod boots;
 #[path = "../common/mod.rs"]
 mod common;
+mod suspends;
 mod switch;
 
 use std::fs;

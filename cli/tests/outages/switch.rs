@@ -38,7 +38,7 @@ pub fn start_with(service: SocketAddr) -> (Network, Switch) {
 /// Nodes go by their ports.
 #[derive(Clone)]
 pub struct Switch {
-    address: SocketAddrV4,
+    pub address: SocketAddrV4,
     socket: Arc<UdpSocket>,
     cuts: Arc<Mutex<HashSet<(u16, u16)>>>,
     delays: Arc<Mutex<HashMap<u16, Duration>>>,
@@ -87,18 +87,18 @@ impl Switch {
 
     /// Steps a running node's wall clock.
     pub fn step_date(&self, node: u16, days: i64) {
-        self.adjust_clocks(node, days * 86_400_000, 0);
+        self.tell(Frame::clock(SocketAddrV4::new(*self.address.ip(), node), days * 86_400_000, 0, 0));
     }
 
-    /// Has a running node's steady clocks stand still for a while.
-    pub fn stop_clocks(&self, node: u16, ms: u16) {
-        self.adjust_clocks(node, 0, ms);
+    /// Shows a running node that its machine has slept for a second.
+    pub fn suspend(&self, node: u16) {
+        self.tell(Frame::suspend(SocketAddrV4::new(*self.address.ip(), node), 1_000_000_000));
     }
 
-    fn adjust_clocks(&self, node: u16, step_ms: i64, stop_ms: u16) {
-        let (to, mut datagram) = (SocketAddrV4::new(*self.address.ip(), node), Vec::new());
-        Frame::clock(to, step_ms, 0, stop_ms).write(&[], &mut datagram);
-        self.socket.send_to(&datagram, to).unwrap();
+    fn tell(&self, frame: Frame) {
+        let mut datagram = Vec::new();
+        frame.write(&[], &mut datagram);
+        self.socket.send_to(&datagram, frame.to).unwrap();
     }
 
     pub fn heal(&self) {

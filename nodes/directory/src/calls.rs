@@ -58,11 +58,6 @@ pub enum Feed {
     RollCall(Box<Feed>),
 }
 
-/// From an endpoint: the boot of this replica's machine, and its raw clock. It needs no majority.
-#[derive(Serialize, Deserialize)]
-pub struct ReadClock;
-call!(ReadClock, "directory.clock", (String, Duration), 0);
-
 /// An old snapshot's head and anchors; `None` if there is none of that number.
 #[derive(Serialize, Deserialize)]
 pub struct GetSnapshot(pub u64);

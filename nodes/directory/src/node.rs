@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::calls::{
     Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators,
-    GetSnapshot, GetStandings, GetSurveys, HasResumed, ReadClock, Redeem, Register, Report, Resume, Resurvey, Retrace,
-    SetFull, Testify, WriteNothing,
+    GetSnapshot, GetStandings, GetSurveys, HasResumed, Redeem, Register, Report, Resume, Resurvey, Retrace, SetFull,
+    Testify, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -90,7 +90,6 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reads,
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
-            boot: alibi_net::clock::boot_id()?.into(),
             has_resumed,
             roll_called,
             allowances,
@@ -149,7 +148,6 @@ struct Server {
     reminder: Reminder,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
-    boot: Arc<str>,
     /// Whether, since this one started, the roll has been called or found needless. This one has applied that.
     has_resumed: Arc<AtomicBool>,
     roll_called: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -245,9 +243,6 @@ impl Server {
 
     fn serve_all(&self) {
         self.serve(Callers::Followers, Self::follow);
-        self.serve(Callers::Followers, |server, _, ReadClock| async move {
-            Ok((server.boot.to_string(), Duration::from_nanos(alibi_net::clock::raw_ns())))
-        });
         self.serve(Callers::Historians, |server, _, GetSnapshot(number)| async move {
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))

@@ -1,0 +1,71 @@
+//! An anchor whose machine was suspended starts afresh.
+
+use std::io::Write;
+use std::net::{TcpListener, UdpSocket};
+use std::process::Stdio;
+use std::time::Duration;
+
+use alibi_base::Home;
+use alibi_net::seam::{Frame, Kind};
+use alibi_onion::survey::{Answer, Challenge};
+
+use crate::common::{Network, Ran, eventually};
+use crate::switch::{Switch, start, start_with};
+use crate::{ENDPOINT, LANDMARK};
+
+/// As the node itself tells it.
+fn circuit_key(network: &Network, switch: &Switch, name: &str, port: u16) -> [u8; 32] {
+    let (socket, mut datagram) = (UdpSocket::bind((network.ip, 0)).unwrap(), Vec::new());
+    let from = socket.local_addr().unwrap().to_string().parse().unwrap();
+    let frame =
+        Frame { kind: Kind::Packet, from, to: network.address(port).parse().unwrap(), stride: 0, tag: 0, sent_ns: 0 };
+    let node = Home::new(network.home_of(name)).identity().unwrap().public();
+    frame.write(&Challenge { node, nonce: 1 }.encode(), &mut datagram);
+    socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    eventually("its answer", || {
+        socket.send_to(&datagram, switch.address).unwrap();
+        let mut answer = [0; 2048];
+        let length = socket.recv(&mut answer).map_err(drop)?;
+        Frame::read(&answer[..length])
+            .and_then(|(_, bytes, _)| Answer::decode(bytes))
+            .map(|it| it.circuit_key)
+            .ok_or(())
+    })
+}
+
+fn suspend(network: &Network, switch: &Switch, name: &str, port: u16) {
+    let before = circuit_key(network, switch, name, port);
+    switch.suspend(port);
+    eventually("a new circuit key", || (circuit_key(network, switch, name, port) != before).then_some(()).ok_or(()));
+    assert!(network.log_of(name).contains("was suspended"));
+}
+
+#[test]
+fn a_landmark_comes_back_from_a_suspend_with_a_new_circuit_key() {
+    let (network, switch) = start();
+    suspend(&network, &switch, "relay-7300", LANDMARK);
+    network.await_status("All is well");
+}
+
+#[test]
+fn a_round_trip_that_spans_its_bureaus_suspend_is_not_proved_and_a_later_one_is() {
+    let service = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (network, switch) = start_with(service.local_addr().unwrap());
+    let mut send = network.command(&["send", "--home", "ana", "--service", "echo", "hello"]);
+    let send = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut arrived, _) = service.accept().unwrap();
+    let message = std::io::read_to_string(&arrived).unwrap();
+    suspend(&network, &switch, "endpoint-7400", ENDPOINT);
+    let _closed_by_the_bureau = arrived.write_all(message.as_bytes());
+    drop(arrived);
+    std::thread::spawn(move || {
+        for mut arrived in service.incoming().flatten() {
+            _ = std::io::read_to_string(&arrived).map(|message| arrived.write_all(message.as_bytes()));
+        }
+    });
+    let sent = Ran::from(send.wait_with_output().unwrap());
+    assert!(sent.code != Some(0) && sent.err.contains("Unproved"), "{sent:?}");
+
+    let send = || Some(network.send("ana", "harbour", "again")).filter(|ran| ran.code == Some(0)).ok_or(());
+    eventually("a Proved round trip", send);
+}
