@@ -18,6 +18,8 @@ const USUAL_WAIT: Duration = Duration::from_millis(1);
 const MOST_STALE: u8 = 2;
 /// The anchor answers at least this often, long before it would have to forget an arrival.
 const MOST_UNANSWERED: usize = MOST_ARRIVALS / 3;
+/// How many gaps ahead of the pace a question may leave if it rides on a request cell.
+const RIDING_LEAD: u32 = 6;
 /// Each silence doubles the wait for an answer, this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -147,11 +149,15 @@ impl Echo {
         let mut cells = 0;
         while self.ordered + cells < unsent {
             let burst = pacer.burst().min(unsent - self.ordered - cells);
-            let by = now + pacer.gap * burst as u32 * u32::from(rides && cells == 0);
+            let by = now + pacer.gap * RIDING_LEAD.max(burst as u32) * u32::from(rides && cells == 0);
             if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
                 break;
             }
             cells += burst;
+        }
+        // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
+        if cells > 0 && !rides {
+            let _always_ready = pacer.take(pacer.ready_at().max(now));
         }
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);

@@ -260,7 +260,7 @@ impl ClientCircuit {
         self.shared.queries_held = held;
     }
 
-    /// Sets the least time between payload cells, both ways, after a small burst.
+    /// Sets the least time between payload cells, both ways, after a small burst. A question for a cue counts as one.
     pub fn set_pace(&mut self, gap: Duration) {
         self.pacer.gap = gap.min(LONGEST_GAP);
     }

@@ -248,6 +248,8 @@ fn in_a_slow_upload_most_questions_ride_on_request_cells_and_the_pace_is_kept() 
         net.run(ms(1_000));
         let payload = net.log.iter().filter(|packet| packet.from == CLIENT && packet.tag != 0).count();
         assert!((235..=252).contains(&payload), "{payload} cells in a second");
+        let questions_for_replies = payload / 15;
+        assert!(net.sent_by(CLIENT) <= 252 + 6 + questions_for_replies, "{} cells in a second", net.sent_by(CLIENT));
         assert!(net.sent_by(CLIENT) < payload * 4 / 3, "{} cells in all", net.sent_by(CLIENT));
         net.run(ms(2_000));
         (0..32).for_each(|trip| net.check_against_the_log(u64::from(trip) + 1, &piece, net.outcome(trip).unwrap()));
