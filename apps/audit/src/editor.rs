@@ -15,6 +15,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::disowned::Disowned;
 use crate::pages::{Ahead, Pages, Pinned};
 use crate::{Batch, Entry, Memory};
 
@@ -29,6 +30,7 @@ const SESSIONS_A_READ: usize = 50_000;
 pub struct Editor {
     shards: Shards,
     verifier: Arc<Verifier>,
+    disowned: Disowned,
 }
 
 /// One moment of the log, and what of it this key is given.
@@ -76,7 +78,12 @@ pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()>
 impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
-        Ok(Self { shards: Shards::find_all(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
+        let shards = Shards::find_all(&network, &identity).await?;
+        Ok(Self {
+            shards,
+            disowned: Disowned::fetch(&network, &identity).await?,
+            verifier: Arc::new(Verifier::new(network)),
+        })
     }
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.
@@ -203,7 +210,7 @@ impl Editor {
             if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
                 tally.fault(Fault::Pruned, || record.pruned.to_string());
             }
-            count(&batch, tally, show)?;
+            count(&batch, &self.disowned, tally, show)?;
             // Freeing a page takes a good part of the time that counting it does.
             rayon::spawn(|| drop(batch));
         }
@@ -219,13 +226,24 @@ fn eve(filter: &Filter) -> Option<Day> {
     filter.from?.0.checked_sub(1).map(Day)
 }
 
-fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io::Result<()>) -> io::Result<()> {
+fn count(
+    batch: &Batch,
+    disowned: &Disowned,
+    tally: &mut Tally,
+    show: &mut impl FnMut(&[Item]) -> io::Result<()>,
+) -> io::Result<()> {
     let mut items = Vec::new();
     for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
         for (claim, verdict) in record.receipts() {
             if batch.lacks_snapshot(claim, verdict) {
                 tally.fault(Fault::NoSnapshot, || ClaimId { session: circuit.session(), seq: claim.seq }.to_string());
             } else if tally.receipt(circuit, record.day, claim, verdict) {
+                let objection = disowned.objection(circuit.context(), record.day, batch.anchors_of(claim));
+                if let Some(why) = objection.filter(|_| verdict.is_proved()) {
+                    tally.fault(Fault::Disowned, || {
+                        format!("{}: {why}", ClaimId { session: circuit.session(), seq: claim.seq })
+                    });
+                }
                 items.push(Item { batch, position, receipt: Some((claim, verdict)) });
             }
         }

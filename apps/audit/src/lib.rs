@@ -4,6 +4,7 @@
 //! left to `alibi-verify`.
 
 mod batch;
+mod disowned;
 mod editor;
 mod memory;
 mod pages;

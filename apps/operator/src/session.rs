@@ -5,7 +5,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, PublicKey};
 use alibi_directory::surveys::Boot;
 use alibi_directory::{Admin, Follower, Ledger, Order, Seen, View};
-use alibi_records::roster::{Member, Roster};
+use alibi_records::roster::{Member, Role, Roster};
 use alibi_rpc::Node;
 use anyhow::{Context, ensure};
 
@@ -128,7 +128,9 @@ impl Session {
 /// The members with this name, or whose keys start so: at least one.
 pub(crate) fn find(roster: &Roster, who: &str) -> Result<Vec<Member>, BadInput> {
     let named = |member: &&Member| member.name == who || names_key(who, &member.key);
-    let found: Vec<Member> = roster.members().filter(named).cloned().collect();
+    // No other command may undo a disowning.
+    let present = roster.members().filter(|member| !matches!(member.role, Role::Disowned { .. }));
+    let found: Vec<Member> = present.filter(named).cloned().collect();
     if found.is_empty() {
         return Err(BadInput(format!("nobody is called {who:?}; `alibi admin members` lists them")));
     }

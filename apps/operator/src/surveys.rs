@@ -7,11 +7,12 @@ use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use alibi_directory::Order;
 use alibi_directory::surveys::{Boot, Run};
 use alibi_proof::{Disc, Point};
+use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster};
 use anyhow::{Context, ensure};
 
 use crate::Session;
-use crate::session::{UNREAD, find};
+use crate::session::{Change, UNREAD, find, names_key};
 use crate::status::landmarks::circuit_keys;
 
 /// An anchor that has just been started takes a moment to reach the directory.
@@ -31,6 +32,8 @@ pub struct Surveyed {
     pub member: Member,
     /// Where the machine answered whose boot the survey names. `None` if it is not running.
     pub running_at: Option<SocketAddr>,
+    /// Whether its trial stopped it.
+    pub is_stopped: bool,
     /// Its home, if a new place was written there.
     pub moved_home: Option<Home>,
 }
@@ -78,13 +81,64 @@ impl Session {
             tokio::time::sleep(PAUSE.mul_f64(rand::random())).await;
         };
         folder.settle()?;
+        let running = members.iter().zip(&found).filter(|(_, found)| matches!(found, Found::Running(..)));
+        // The order stands, whatever comes of the wait.
+        let tried =
+            tokio::time::timeout(START_TIME, self.await_trials(running.map(|(member, _)| member).collect())).await;
+        let stopped = tried.ok().and_then(Result::ok).unwrap_or_default();
         let surveyed = |(member, found): (Member, Found)| {
             let running_at = if let Found::Running(address, _) = found { Some(address) } else { None };
             let moved = change.place.zip(folder.find_home(&member.key)?);
             let moved_home = moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?;
-            Ok(Surveyed { member, running_at, moved_home })
+            Ok(Surveyed { is_stopped: stopped.contains(&member.key), member, running_at, moved_home })
         };
         members.into_iter().zip(found).map(surveyed).collect()
+    }
+
+    /// Revokes an anchor, and has audits fail what rests on it from a day on.
+    ///
+    /// One that was revoked earlier goes by its whole key. One that was disowned earlier gets the new day.
+    pub async fn disown(&self, who: &str, from: Day) -> anyhow::Result<Member> {
+        let disowned = self.order(|view| {
+            let was_anchor = |it: &&Member| it.role.surveyed().is_some() || matches!(it.role, Role::Disowned { .. });
+            let named = view.roster.members().filter(was_anchor).filter(|it| it.name == who || names_key(who, &it.key));
+            let revoked = who.parse().ok().filter(|key| view.roster.get(key).is_none());
+            let keys = named.map(|it| (it.key, &*it.name)).chain(revoked.map(|key| (key, "a revoked anchor")));
+            let members = Vec::from_iter(keys.map(|(key, name)| Member {
+                key,
+                name: name.into(),
+                role: Role::Disowned { from },
+            }));
+            match members.len() {
+                1 => Ok((Change::enrol(members.clone()), members[0].clone())),
+                0 => {
+                    Err(BadInput(format!("no anchor is called {who:?}; for one that was revoked, give its whole key"))
+                        .into())
+                }
+                _ => Err(BadInput(format!("several anchors are or were called {who:?}: give the key of one")).into()),
+            }
+        });
+        let disowned = disowned.await?;
+        // This retires its home.
+        self.folder.lock()?;
+        Ok(disowned)
+    }
+
+    /// Waits until each is listed as it was surveyed, or cannot be. Returns those that were stopped.
+    async fn await_trials(&self, members: Vec<&Member>) -> anyhow::Result<Vec<PublicKey>> {
+        loop {
+            let (surveys, view) = (self.directory.surveys().await?, self.view().await?);
+            let is_settled = |Member { key, role, .. }: &&Member| {
+                let listed =
+                    view.anchors.get(key).filter(|it| it.root().is_none() && it.is_steady() == role.is_steady());
+                let is_as_surveyed = listed.is_some_and(|entry| entry.surveyed() == role.surveyed());
+                surveys.stated_place(key).map_or(listed.is_none(), |_| is_as_surveyed && surveys.place(key).is_ok())
+            };
+            if members.iter().all(is_settled) {
+                return Ok(surveys.iter().filter(|(_, it)| it.stopped_by.is_some()).map(|(key, _)| *key).collect());
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 
     /// Challenges the last two runs of each. A run that answers with its own circuit key is in the boot that it declared.

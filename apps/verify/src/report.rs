@@ -46,6 +46,7 @@ pub enum Fault {
     Miscounted,
     Pruned,
     Restored,
+    Disowned,
     NewWitnesses,
     OtherCase,
     NoSnapshot,
@@ -66,6 +67,7 @@ impl Fault {
             Self::Pruned => "Pruned parts of the log on these dates, which may have held more",
             Self::Restored => "Shards that were restored, and may have lost receipts of these dates",
             Self::NewWitnesses => "The witnesses of these dates were lost, so the log may have lost receipts unseen",
+            Self::Disowned => "Round trips whose proofs rest on an anchor that the operator has disowned",
             Self::OtherCase => "Labels that differ from one of these stories' only in case, and were not audited",
             Self::NoSnapshot => "Receipts that cannot be rechecked, since a release before 0.4 lost their snapshots",
         }

@@ -1,7 +1,8 @@
-//! `alibi admin resurvey`, and what `init` and `admin add` say of anchors.
+//! `alibi admin resurvey` and `disown`, and what `init` and `admin add` say of anchors.
 
 use alibi_operator::{Layout, Session, Surveyed};
 use alibi_proof::Point;
+use alibi_records::receipts::Day;
 
 #[derive(clap::Args)]
 pub struct Resurvey {
@@ -26,7 +27,8 @@ impl Resurvey {
     pub async fn run(self, session: Session) -> anyhow::Result<()> {
         let Self { who, place, radius_m, steady, .. } = self;
         let change = alibi_operator::Resurvey { place, radius_m, steady };
-        for Surveyed { member, running_at, moved_home } in session.resurvey(who.as_deref(), &change).await? {
+        for Surveyed { member, running_at, is_stopped, moved_home } in session.resurvey(who.as_deref(), &change).await?
+        {
             let (name, Some(disc)) = (format!("{} ({:?})", member.name, member.key), member.role.surveyed()) else {
                 continue;
             };
@@ -36,6 +38,11 @@ impl Resurvey {
                 None if change == Default::default() => println!("Left as it was: {name} is not running."),
                 None => println!("{recorded}. It is not running, so `resurvey` it again once it is."),
             }
+            if is_stopped {
+                println!(
+                    "It has stopped, since an answer came too soon for that place. `alibi status` names the other anchor."
+                );
+            }
             if let Some(written) = moved_home.map(|home| home.config_path()) {
                 println!("In the node.toml on its host, set `position` as in {}, and restart it.", written.display());
             }
@@ -43,6 +50,29 @@ impl Resurvey {
                 println!("{}", alibi_operator::not_steady(&member.name));
             }
         }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Disown {
+    /// Its name or key. One that was revoked needs its whole key
+    who: String,
+    /// The first day, in UTC, on which its place or its steadiness may have been false
+    #[arg(long, value_name = "DAY")]
+    from: Day,
+}
+
+impl Disown {
+    pub async fn run(self, session: Session) -> anyhow::Result<()> {
+        let member = session.disown(&self.who, self.from).await?;
+        println!(
+            "Disowned {} ({:?}): audits now fail the receipts that rest on it from {} on.",
+            member.name, member.key, self.from
+        );
+        println!(
+            "It is never listed again. Editors must audit those days anew, since a bundle keeps the report that it was sealed with."
+        );
         Ok(())
     }
 }

@@ -98,6 +98,8 @@ pub enum Action {
     },
     /// State that a running landmark or endpoint is at its surveyed place, or at a new one
     Resurvey(anchors::Resurvey),
+    /// Revoke a landmark or endpoint that was misplaced or not steady, and have audits fail what rests on it
+    Disown(anchors::Disown),
     /// Take a dead replica out of its group, and add a new one
     ReplaceReplica {
         #[command(flatten)]
@@ -267,6 +269,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             session(folder)?.add(&layout, instead_of, tell).await?
         }
         Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
+        Action::Disown(asked) => asked.run(session(folder)?).await?,
         Action::Resurvey(asked) => asked.run(session(folder)?).await?,
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;
@@ -374,5 +377,6 @@ fn describe(role: &Role) -> String {
             format!("replica of log-{shard}{}", if *full { ", which is full" } else { "" })
         }
         Role::Banned => "banned".to_owned(),
+        Role::Disowned { from } => format!("anchor that is disowned from {from}"),
     }
 }

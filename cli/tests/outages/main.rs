@@ -4,6 +4,7 @@ mod anchors;
 mod boots;
 #[path = "../common/mod.rs"]
 mod common;
+mod disowning;
 mod switch;
 
 use std::fs;

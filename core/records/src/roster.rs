@@ -9,6 +9,8 @@ use alibi_base::{Peer, PublicKey};
 use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::Day;
+
 /// Every enrolled key.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Roster {
@@ -69,6 +71,10 @@ pub enum Role {
     },
     /// A relay's key, or a relay operator's, that may not be listed.
     Banned,
+    /// A former landmark or endpoint whose survey or steadiness was false. Audits fail what rests on it from that day on.
+    Disowned {
+        from: Day,
+    },
 }
 
 impl Role {
@@ -82,6 +88,11 @@ impl Role {
 
     pub fn is_steady(&self) -> bool {
         matches!(self, Self::Landmark { steady: true, .. } | Self::Endpoint { steady: true, .. })
+    }
+
+    /// Whether it stands against its key, and so must outlast a restore from any folder.
+    pub fn is_bar(&self) -> bool {
+        matches!(self, Self::Banned | Self::Disowned { .. })
     }
 
     /// Whether it is the role of one of the cooperative's processes, rather than of a person.

@@ -10,6 +10,7 @@ use alibi_proof::{Disc, Point};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::receipts::Day;
 use crate::registration::Endorsement;
 use crate::snapshot::{CircuitKey, Root, SnapshotId};
 use crate::{registration, roster, snapshot};
@@ -80,6 +81,7 @@ pub enum Role {
     SteadyEndpoint { surveyed: Disc },
     FullLog { shard: u16, address: SocketAddr },
     UnstartedLog { shard: u16, address: SocketAddr },
+    Disowned { from: Day },
 }
 
 impl From<roster::Role> for Role {
@@ -97,6 +99,7 @@ impl From<roster::Role> for Role {
             roster::Role::Log { shard, address, full: false, .. } => Self::Log { shard, address },
             roster::Role::Log { shard, address, full: true, .. } => Self::FullLog { shard, address },
             roster::Role::Banned => Self::Banned,
+            roster::Role::Disowned { from } => Self::Disowned { from },
         }
     }
 }
@@ -116,6 +119,7 @@ impl From<Role> for roster::Role {
             Role::FullLog { shard, address } => Self::Log { shard, address, full: true, started: true },
             Role::UnstartedLog { shard, address } => Self::Log { shard, address, full: false, started: false },
             Role::Banned => Self::Banned,
+            Role::Disowned { from } => Self::Disowned { from },
         }
     }
 }

@@ -10,7 +10,7 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::calls::{GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
+use crate::calls::{GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
@@ -20,6 +20,11 @@ const MEMBERS_A_CALL: usize = 10_000;
 /// The replicas of each log shard, for a client, an editor or the operator.
 pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>, Error> {
     Group::new(node, &network.directory_peers()).call_any(&GetLogShards, TIMEOUT).await
+}
+
+/// The anchors that the operator has disowned, for the same callers.
+pub async fn disowned(node: &Node, network: &Network) -> Result<Vec<Member>, Error> {
+    Group::new(node, &network.directory_peers()).call_any(&GetDisowned, TIMEOUT).await
 }
 
 /// Changes the roster. Its node must hold an operator key.

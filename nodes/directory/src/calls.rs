@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
+use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -77,6 +78,11 @@ call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
 #[derive(Serialize, Deserialize)]
 pub struct GetLogShards;
 call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
+
+/// The anchors that the operator has disowned.
+#[derive(Serialize, Deserialize)]
+pub struct GetDisowned;
+call!(GetDisowned, "directory.disowned", Vec<Member>, 0);
 
 /// From an endpoint: the newest [change of keys](crate::key_changes) after which at least so many pairs were listed.
 #[derive(Serialize, Deserialize)]

@@ -43,7 +43,7 @@ impl Ledger {
             && self.done.insert(order.id);
         if admitted {
             self.turn += u64::from(order.turn.is_some());
-            let changed = order.enrolled.iter().filter(|it| it.role == Role::Banned || roster.get(&it.key).is_some());
+            let changed = order.enrolled.iter().filter(|it| it.role.is_bar() || roster.get(&it.key).is_some());
             self.last_about.extend(changed.map(|it| &it.key).chain(&order.removed).map(|key| (*key, order.id)));
         }
         admitted
@@ -66,8 +66,7 @@ impl Ledger {
         for (key, _) in self.last_about.iter().filter(|(key, id)| part.covers(key) && !self.recalled.contains(id)) {
             // If she lacks the key, she has revoked it herself.
             let is_hers = members.remove(key).is_some();
-            members
-                .extend(roster.get(key).filter(|it| is_hers || it.role == Role::Banned).map(|it| (*key, it.clone())));
+            members.extend(roster.get(key).filter(|it| is_hers || it.role.is_bar()).map(|it| (*key, it.clone())));
         }
         part.members = members.into_values().collect();
         part

@@ -28,7 +28,7 @@ mod tidings;
 mod trail;
 mod view;
 
-pub use admin::{Admin, log_shards};
+pub use admin::{Admin, disowned, log_shards};
 pub use alibi_replica::GroupError as Error;
 pub use checkup::{Checkup, Examine, StoresFound};
 pub use doubts::Testimony;

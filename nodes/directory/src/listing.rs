@@ -348,7 +348,7 @@ impl Record {
         place: impl Fn() -> Result<Place, Standing>,
     ) -> Result<Entry, Standing> {
         let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
-        if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {
+        if [key, &endorsement.operator].iter().any(|key| roster.role(key).is_some_and(Role::is_bar)) {
             return Err(Standing::Banned);
         }
         match self.fault {

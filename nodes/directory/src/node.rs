@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetLedger, GetLogShards, GetOperators,
-    GetSnapshot, GetStandings, GetSurveys, HasResumed, ReadClock, Redeem, Register, Report, Resume, Resurvey, Retrace,
-    SetFull, Testify, WriteNothing,
+    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetKeyChange, GetLedger, GetLogShards,
+    GetOperators, GetSnapshot, GetStandings, GetSurveys, HasResumed, ReadClock, Redeem, Register, Report, Resume,
+    Resurvey, Retrace, SetFull, Testify, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -259,6 +259,10 @@ impl Server {
             server.rounds.need_none_ahead(&server.replica).await?;
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
             server.replica.local(|state| shards(&state.view.roster))
+        });
+        self.serve(Callers::Readers, |server, _, GetDisowned| async move {
+            let is_disowned = |member: &&Member| matches!(member.role, Role::Disowned { .. });
+            server.replica.read(|state| state.view.roster.members().filter(is_disowned).cloned().collect()).await
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {
             server.call_roll_unless_resumed().await?;

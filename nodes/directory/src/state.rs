@@ -286,7 +286,9 @@ impl State {
             .is_some()
     }
 
-    fn change_roster(&mut self, enrolled: Vec<Member>, removed: Vec<PublicKey>) {
+    fn change_roster(&mut self, enrolled: Vec<Member>, mut removed: Vec<PublicKey>) {
+        // Followers that are told only of nodes must see it go.
+        removed.extend(enrolled.iter().filter(|it| matches!(it.role, Role::Disowned { .. })).map(|it| it.key));
         self.survey(&enrolled, &removed);
         removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(*key));
         let new_nodes = enrolled.iter().filter(|it| it.role.is_node() && !self.view.roster.is_node(&it.key));

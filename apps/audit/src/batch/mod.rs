@@ -91,6 +91,10 @@ impl Batch {
         claim.snapshot.hash.is_none() && verdict != SNAPSHOT_LOST && !self.page.snapshots.contains_key(&claim.snapshot)
     }
 
+    pub(crate) fn anchors_of(&self, claim: &Claim) -> Option<&Anchors> {
+        self.page.snapshots.get(&claim.snapshot).map(|(_, anchors)| &**anchors)
+    }
+
     /// Set, with no entries, where a segment was deleted.
     pub fn pruned(&self) -> Option<&SignedPruned> {
         self.page.pruned.as_ref()

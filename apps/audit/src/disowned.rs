@@ -1,0 +1,40 @@
+//! The anchors that the operator has disowned, and the receipts that rest on them.
+
+use alibi_base::{Identity, PublicKey};
+use alibi_records::Network;
+use alibi_records::receipts::{Context, Day, Hop};
+use alibi_records::roster::{Member, Role};
+use alibi_records::snapshot::Anchors;
+use alibi_rpc::Node;
+use anyhow::Context as _;
+
+pub(crate) struct Disowned(Vec<Member>);
+
+impl Disowned {
+    pub async fn fetch(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
+        let toward = network.directory.first().context("network.toml lists no directory")?;
+        let disowned = alibi_directory::disowned(&Node::caller(identity, toward.address)?, network).await;
+        disowned.map(Self).context("cannot ask the directory which anchors are disowned")
+    }
+
+    /// Why a proof of this day is worth nothing, if it rests on one. `listed` are the anchors of its snapshot.
+    pub fn objection(&self, context: &Context, day: Day, listed: Option<&Anchors>) -> Option<String> {
+        let used = || context.hops.iter().filter_map(Hop::landmark).chain([&context.endpoint]).map(|it| it.key);
+        let is_behind = |key: &PublicKey| {
+            used().any(|used| listed.and_then(|all| all.get(&used)?.root()).is_some_and(|root| root.rests_on(key)))
+        };
+        self.0.iter().find_map(|Member { key, name, role }| {
+            let from = if let Role::Disowned { from } = *role {
+                Some(from).filter(|from| *from <= day)?
+            } else {
+                return None;
+            };
+            let how = if used().any(|used| used == *key) {
+                "passed"
+            } else {
+                is_behind(key).then_some("used a disc that was proved from")?
+            };
+            Some(format!("it {how} {name} ({key:?}), which the operator has disowned from {from}"))
+        })
+    }
+}

@@ -1,0 +1,50 @@
+//! Audits fail the receipts that rest on an anchor which the operator has disowned.
+
+use std::time::SystemTime;
+
+use alibi_records::receipts::Day;
+
+use crate::await_problem;
+use crate::common::{DIRECTORY_PORTS, eventually};
+use crate::switch::start;
+
+#[test]
+fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
+    let (mut network, _) = start();
+    let today = Day::of(SystemTime::now());
+    network.add_editor("edna");
+    // The landmark is dead, so only the bureau's disc rests on it.
+    network.kill("endpoint-7400");
+    network.boot("endpoint-7400");
+    network.await_status("has a proved disc");
+    network.kill("relay-7300");
+    network.send("ana", "harbour", "by a proved disc").fails(0, "Proved and saved");
+    network.run(&["admin", "resurvey", "paris"]).ok();
+    eventually("its surveyed disc", || (!network.run(&["status"]).out.contains("proved disc")).then_some(()).ok_or(()));
+    network.send("ana", "quay", "by its own survey").fails(0, "Proved and saved");
+    network.run(&["admin", "backup", "backup"]).ok();
+
+    let audit = |network: &crate::common::Network, story| {
+        network.run(&["audit", "--home", "edna", "--story", story, "--bundle", story])
+    };
+    network.run(&["admin", "disown", "tower", "--from", &Day(today.0 + 2).to_string()]).ok();
+    audit(&network, "harbour").ok();
+    network.run(&["admin", "disown", "tower", "--from", &today.to_string()]).ok();
+    network.run(&["admin", "revoke", "tower"]).fails(2, "nobody is called");
+    audit(&network, "harbour").fails(1, "used a disc that was proved from tower");
+    network.run(&["verify", "harbour", "--network", "edna/network.toml"]).fails(1, "disowned");
+    audit(&network, "quay").ok();
+
+    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    for name in &replicas {
+        network.kill(name);
+        std::fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
+    network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    replicas.iter().for_each(|name| network.start_node(name));
+    eventually("the audit", || audit(&network, "harbour").out.find("which the operator has disowned").ok_or(()));
+
+    network.run(&["admin", "disown", "paris", "--from", &today.to_string()]).ok();
+    await_problem(&network, &["nobody_can_send"], "the network");
+    audit(&network, "quay").fails(1, "it passed paris");
+}
