@@ -32,9 +32,9 @@ def found(network: Network, hosts: Hosts) -> None:
     layout = f'name = "check"\ndirectory = {at("directory", 7000)}\nplanners = {at("bureau", 7200)}\n'
     layout += f"log_shards = {[at('log', 7100), at('directory', 7110)]}\n"
     for number, address in enumerate(at("directory", 7300)):
-        layout += f'[[landmark]]\nname = "tower-{number}"\naddress = "{address}"\nplace = "{PLACE}"\n'
+        layout += f'[[landmark]]\nsteady = true\nname = "tower-{number}"\naddress = "{address}"\nplace = "{PLACE}"\n'
     for address in at("bureau", 7400):
-        layout += f'[[endpoint]]\nname = "paris"\naddress = "{address}"\nplace = "{PLACE}"\n'
+        layout += f'[[endpoint]]\nsteady = true\nname = "paris"\naddress = "{address}"\nplace = "{PLACE}"\n'
         layout += f'services.inbox = {{ address = "{hosts["reporters"][0]}:{SERVICE_PORT}", protocol = "custom" }}\n'
     (network.folder / "layout.toml").write_text(layout)
     network.run("init", "layout.toml", check=True)

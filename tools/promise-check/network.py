@@ -58,14 +58,14 @@ class Network:
     def found(self, service_port: int, instances: int = 1, service: str = "inbox") -> None:
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
         bureau = "".join(
-            f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
+            f'[[endpoint]]\nsteady = true\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
             f'services.{service} = {{ address = "127.0.0.1:{service_port}", protocol = "custom" }}\n'
             for port in range(7400, 7400 + instances)
         )
         (self.folder / "layout.toml").write_text(
             f'name = "check"\ndirectory = {addresses[0]}\nlog_shards = {addresses[1:]}\n'
             f'planners = ["{self.ip}:7200"]\n'
-            f'[[landmark]]\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n{bureau}'
+            f'[[landmark]]\nsteady = true\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n{bureau}'
         )
         self.run("init", "layout.toml", check=True)
         self.learn_homes()

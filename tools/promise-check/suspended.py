@@ -107,7 +107,7 @@ def unmoved_return_s(network: Network, case: tuple[str, str]) -> float:
 
 
 def check(network: Network, _: argparse.Namespace, findings: Findings) -> None:
-    layout = f'[[landmark]]\nname = "mast"\naddress = "{network.ip}:7301"\nplace = "{ROME}"\n'
+    layout = f'[[landmark]]\nsteady = true\nname = "mast"\naddress = "{network.ip}:7301"\nplace = "{ROME}"\n'
     (network.folder / "more.toml").write_text(layout)
     network.run("admin", "add", "more.toml", check=True)
     network.learn_homes()
