@@ -84,7 +84,7 @@ impl Internet {
 
     fn join(&mut self, host: u8, name: &str) -> Ran {
         let invitation = self.on(OPERATOR).invite(name);
-        let options = ["--at", PLACE, "--fixed", "--bureau", BUREAU, "--never", FAR];
+        let options = ["--at", PLACE, "--bureau", BUREAU, "--never", FAR];
         self.on(host).run(&[&["join", &invitation, "--home", name], &options[..]].concat())
     }
 
@@ -114,8 +114,6 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
 
     // Ann has a plan and contacts that she got over IPv4, and travels.
     internet.send(2, "ann");
-    internet.on(IPV6_ONLY).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
-    internet.on(IPV6_ONLY).run(&["confirm", "--home", "ann"]).ok();
     internet.send(IPV6_ONLY, "ann");
 }
 
@@ -179,5 +177,8 @@ fn a_running_proxy_turns_to_ipv6_when_ipv4_is_gone() {
         |words| eventually(words, || Some(internet.network.log_of("proxy")).filter(|it| it.contains(words)).ok_or(()));
     says("Listening");
     internet.shell(2, "ip -4 route del default");
-    says("another network");
+    eventually("a circuit over IPv6", || {
+        let said = internet.network.log_of("proxy");
+        said.split_once("Listening").filter(|(_, later)| later.contains("Circuit: ready")).map(drop).ok_or(said.clone())
+    });
 }

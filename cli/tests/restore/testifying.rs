@@ -84,7 +84,7 @@ fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore()
     switch.heal();
     network.roll_back(&replicas);
     // So the bureau cannot check its place, and be listed anew, before the old disks are noticed.
-    switch.cut(&[7300], &[7400]);
+    switch.cut(&[7400], &[7300]);
     [BUREAU, TOWER].iter().for_each(|name| network.start_and_settle(name));
     network.await_old_disks_noticed(&replicas);
     switch.heal();
@@ -113,13 +113,13 @@ fn new_orders_on_old_disks_hide_no_lost_revocation() {
 }
 
 #[test]
-fn an_anchor_that_cannot_check_its_place_answers_each_roll_call() {
+fn an_anchor_that_has_no_disc_answers_each_roll_call() {
     let (mut network, switch) = switch::start();
     network.await_testimony(TOWER);
     network.kill(TOWER);
     switch.cut(&[7300], &[7400]);
-    network.start_node(TOWER);
-    eventually("the check to fail", || network.log_of(TOWER).find("place cannot be checked").ok_or(()));
+    network.boot(TOWER);
+    eventually("its wait", || network.log_of(TOWER).find("no steady anchor in service has timed it").ok_or(()));
     network.stop("directory").iter().for_each(|name| network.start_node(name));
     network.await_only_the_tower_missed();
 }

@@ -88,7 +88,7 @@ fn a_first_format_bundle_passes_only_as_an_editors(network: &Network) {
 fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
     let invitation = read(network, "invitation.txt");
     network.run(&["join", &invitation, "--home", "wary"]).fails(1, "--via-landmark");
-    network.run(&["confirm", "--home", "bo", "--fixed"]).ok();
+    network.run(&["confirm", "--home", "bo"]).ok();
     network.run(&["doctor", "--home", "bo"]).fails(1, "--via-landmark");
     network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok();
 }
@@ -155,8 +155,8 @@ fn log_holds(network: &Network, old_export: &str) {
 fn people_carry_on(network: &Network) {
     network.run(&["audit", "--home", "ned"]).fails(1, "receipts at all");
     for reporter in ["ana", "bo", "gone"] {
-        let confirmed = network.run(&["confirm", "--home", reporter, "--fixed"]);
-        assert!(confirmed.ok().contains("receipts say within 15 km of 48."));
+        let confirmed = network.run(&["confirm", "--home", reporter]);
+        assert!(confirmed.ok().contains("Position: 48.8566,2.3522"));
     }
     network.run(&["doctor", "--home", "ana", "--via-landmark"]).ok();
     let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];

@@ -1,10 +1,13 @@
 //! All that a relay does with packets and time, with no I/O: its circuits, its uplink and its registration.
 
+use std::time::Duration;
+
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Identity, Stamp};
 use alibi_net::udp::Outbox;
 use alibi_onion::relay::Limits;
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
+use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay, has_slept};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
@@ -23,6 +26,8 @@ pub struct Carrier<H> {
     pub registrar: Registrar,
     /// Whether the network's nodes, and so its surveyors, use IPv4.
     has_ipv4: bool,
+    /// The first time that it was given.
+    started: Option<Stamp>,
     pub hook: H,
 }
 
@@ -51,12 +56,30 @@ impl<H: Hook> Carrier<H> {
             keys,
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
+            started: None,
             hook,
         }
     }
 
+    /// Whether it is a landmark whose machine [has slept](has_slept). It then serves no more, and must be made anew.
+    pub fn has_slept(&self) -> bool {
+        self.registrar.is_anchor() && self.started.is_some_and(|started| has_slept(self.uplink.now, started))
+    }
+
+    /// Returns whether it may go on.
+    pub(crate) fn see_time(&mut self, now: Stamp) -> bool {
+        (self.uplink.now, self.started) = (now, self.started.or(Some(now)));
+        let is_steady = self.registrar.is_anchor().then(|| self.registrar.is_steady());
+        let is_unsaid =
+            std::mem::replace(&mut self.uplink.is_steady, is_steady) == Some(true) && is_steady != Some(true);
+        if self.has_slept() || (is_unsaid && !planted(Fault::UnsteadyCarries)) {
+            self.relay.clear();
+        }
+        !self.has_slept()
+    }
+
     pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
-        self.uplink.now = now;
+        self.see_time(now).then_some(())?;
         self.uplink.count(packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
@@ -83,7 +106,10 @@ impl<H: Hook> Carrier<H> {
 
     /// Does what is due. Returns whether it asked to be registered.
     pub fn tick(&mut self, now: Stamp) -> bool {
-        (self.uplink.now, self.uplink.local) = (now, None);
+        if !self.see_time(now) {
+            return false;
+        }
+        self.uplink.local = None;
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
         let requests = self.registrar.poll(now);
@@ -99,6 +125,9 @@ impl<H: Hook> Carrier<H> {
 
     /// When the next tick is due, if the hook wants none sooner.
     pub fn deadline(&self) -> Stamp {
+        if self.has_slept() {
+            return self.uplink.now + Duration::from_secs(1);
+        }
         let locating = self.uplink.neighbourhood.as_ref().map(Neighbourhood::deadline);
         self.relay.deadline().into_iter().chain(locating).fold(self.registrar.deadline(), Stamp::min)
     }
@@ -111,10 +140,11 @@ impl<H: Hook> Carrier<H> {
 #[cfg(test)]
 mod tests {
     use alibi_base::Peer;
-    use alibi_onion::ClientCircuit;
-    use alibi_onion::client::Route;
-    use alibi_onion::survey::Challenge;
-    use alibi_records::DirectoryReplica;
+    use alibi_onion::client::{Cause, Hop, Route};
+    use alibi_onion::relay::{Application, Host};
+    use alibi_onion::survey::{Challenge, Load};
+    use alibi_onion::{ClientCircuit, Outgoing};
+    use alibi_records::{Confirmation, DirectoryReplica};
 
     use super::*;
     use crate::hook::Honest;
@@ -163,5 +193,78 @@ mod tests {
         };
         assert_ne!((0..limits.circuits).filter(|_| is_admitted(2)).count(), 0);
         assert!(is_admitted(3));
+    }
+
+    /// Whether it takes a circuit as its second relay. `None` if it says nothing.
+    fn admits(carrier: &mut Carrier<Honest>, now: Stamp, carries_payload: bool, stamps: bool) -> Option<bool> {
+        let (random, address) = (&mut rand::rng(), ([127, 0, 0, 1], 7401).into());
+        let identity = Identity::from_seed([1; 32]);
+        let own = Hop { key: identity.public(), address, circuit_key: Some(carrier.keys.circuit_key()) };
+        let last = Hop { circuit_key: own.circuit_key.filter(|_| carries_payload), ..own };
+        let mut route = Route::new([own, own, own, last]);
+        route.stamping[1] = stamps;
+        let mut create = Vec::new();
+        ClientCircuit::new(now, random, &route, |_| Vec::new())
+            .unwrap()
+            .transmit(now, &mut |it| create = it.bytes.into());
+
+        let (mut entry, mut passed) = (Relay::new(carrier.keys.clone(), Limits::default(), random), Passed::default());
+        entry.receive(now, Incoming { from: address, bytes: &mut create, tag: 0 }, &mut passed);
+        let before = carrier.uplink.totals;
+        carrier.receive(now, Incoming { from: address, bytes: &mut passed.0, tag: 0 });
+        let after = carrier.uplink.totals;
+        (after.packets_sent > before.packets_sent).then_some(after.circuits_admitted > before.circuits_admitted)
+    }
+
+    #[derive(Default)]
+    struct Passed(Vec<u8>);
+
+    impl Host for Passed {
+        fn send(&mut self, packet: Outgoing<'_>) {
+            self.0 = packet.bytes.into();
+        }
+
+        fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
+            Ok(())
+        }
+
+        fn load(&mut self, _: Stamp) -> Load {
+            Load::default()
+        }
+    }
+
+    fn landmark() -> (Carrier<Honest>, Confirmation) {
+        let mut carrier = carrier(&Identity::from_seed([1; 32]), Vec::new());
+        let confirmation = carrier.registrar.hold().confirmation;
+        confirmation.set(Stamp::default(), None);
+        (carrier, confirmation)
+    }
+
+    #[test]
+    fn only_a_steady_landmark_stamps_and_an_unsteady_one_carries_no_payload() {
+        let answers = |carrier: &mut Carrier<Honest>| {
+            let asked = [(false, false), (true, false), (true, true)];
+            asked.map(|(payload, stamps)| admits(carrier, Stamp::default(), payload, stamps).unwrap())
+        };
+        assert_eq!(answers(&mut carrier(&Identity::from_seed([1; 32]), Vec::new())), [true, true, false]);
+        let (mut carrier, confirmation) = landmark();
+        assert_eq!(answers(&mut carrier), [true, false, false]);
+        confirmation.set_steady(true);
+        assert_eq!(answers(&mut carrier), [true; 3]);
+        confirmation.set_steady(false);
+        carrier.tick(Stamp::default());
+        assert_eq!(carrier.relay.circuit_count(), 0);
+    }
+
+    #[test]
+    fn a_landmark_serves_nothing_after_a_suspend_and_a_volunteer_carries_on() {
+        let (awake, woken) = (Stamp::default(), Stamp { asleep_ns: 200_000, ..Stamp::default() });
+        let (mut landmark, confirmation) = landmark();
+        confirmation.set_steady(true);
+        assert_eq!([awake, woken].map(|now| admits(&mut landmark, now, true, true)), [Some(true), None]);
+        assert!(landmark.has_slept() && landmark.relay.circuit_count() == 0 && !landmark.tick(woken));
+
+        let mut volunteer = carrier(&Identity::from_seed([1; 32]), Vec::new());
+        assert_eq!([awake, woken].map(|now| admits(&mut volunteer, now, true, false)), [Some(true); 2]);
     }
 }

@@ -1,21 +1,14 @@
 //! Performing a world's events.
 
-use alibi_base::BadInput;
+use std::time::Duration;
+
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, Cue, Part, degrees, point};
-use alibi_world::{Action, Node, Which, World};
+use alibi_world::{Action, Node, Which};
 
 use crate::clients;
 use crate::host::{Input, State};
 use crate::simulation::Simulation;
-
-/// Refuses a world whose point would be lost here.
-pub fn check(world: &World) -> Result<(), BadInput> {
-    match world.events.iter().any(|event| matches!(event.action, Action::Displace { .. })) {
-        true => Err(BadInput::new("the simulator's anchors do not check their places, so `displace` needs `lab run`")),
-        false => Ok(()),
-    }
-}
 
 impl Simulation<'_> {
     pub fn perform(&mut self, cue: Cue) {
@@ -33,10 +26,35 @@ impl Simulation<'_> {
             Action::Travel { client, to } => {
                 let traveller = scenery.earth.node(scenery.cast.client(client));
                 traveller.travel(degrees(to));
-                self.homes[client].place = to;
+                self.hosts[scenery.cast.client(client) as usize].place = to;
                 self.change(client, Change::Travel(traveller.address()));
             }
-            Action::Confirm { client } => self.change(client, Change::Confirm(point(self.homes[client].place))),
+            Action::Hurry { client, ms, for_s } => {
+                let (id, for_ns) = (scenery.cast.client(client), (for_s * 1e9) as u64);
+                self.hosts[id as usize].clock.bend(now_ns, for_ns, for_ns + (ms * 1e6) as u64);
+                // Its deadlines have come nearer.
+                return self.give(id, Input::Wake);
+            }
+            Action::Sleep { node, for_s, to } => {
+                for id in scenery.cast.named(node) {
+                    if cue.ending { self.wake(id) } else { self.sleep(id, for_s, to) }
+                }
+            }
+            Action::Displace { node, to, ms } => {
+                for id in scenery.cast.named(node) {
+                    scenery.earth.node(id).set_added_delay(Duration::from_secs_f64(ms / 1e3));
+                    self.reboot(id, to);
+                }
+            }
+            Action::Clone { node, at, .. } => {
+                for id in scenery.cast.named(node) {
+                    if cue.ending { self.restore_original(id) } else { self.boot_clone(id, at) }
+                }
+            }
+            Action::Confirm { client } => {
+                let place = self.hosts[scenery.cast.client(client) as usize].place;
+                self.change(client, Change::Confirm(point(place)));
+            }
             Action::Freeze { .. } if cue.ending => {
                 std::mem::take(&mut self.frozen).into_iter().for_each(|id| self.resume(id))
             }
@@ -99,7 +117,7 @@ impl Simulation<'_> {
         match *action {
             Action::Clock { slew_ppm, stop_ms, .. } => {
                 self.hosts[id as usize].clock.slew(now_ns, slew_ppm);
-                self.hosts[id as usize].clock.stop(now_ns, (stop_ms * 1e6) as u64);
+                self.hosts[id as usize].clock.bend(now_ns, (stop_ms * 1e6) as u64, 0);
             }
             Action::Backup(_) => home.into_iter().for_each(|home| home.backup = home.disk.clone()),
             Action::Kill(_) | Action::PowerLoss(_) => {
@@ -131,18 +149,18 @@ impl Simulation<'_> {
         }
     }
 
-    fn kill(&mut self, id: NodeId) {
+    pub fn kill(&mut self, id: NodeId) {
         (self.hosts[id as usize].state, self.programs[id as usize]) = (State::Down, None);
     }
 
-    fn pause(&mut self, id: NodeId) {
+    pub fn pause(&mut self, id: NodeId) {
         let host = &mut self.hosts[id as usize];
         if host.is_running() {
             host.state = State::Paused(Vec::new());
         }
     }
 
-    fn resume(&mut self, id: NodeId) {
+    pub fn resume(&mut self, id: NodeId) {
         let host = &mut self.hosts[id as usize];
         if let State::Paused(waiting) = &mut host.state {
             let waiting = std::mem::take(waiting);
@@ -161,11 +179,11 @@ impl Simulation<'_> {
         self.order(client, clients::Input::Change(change));
     }
 
-    fn applied(&mut self, action: Action) {
+    pub fn applied(&mut self, action: Action) {
         self.recorder.judge.applied(self.timeline.micros(self.network.queue.now_ns), &action);
     }
 
-    fn node(&self, id: NodeId) -> Node {
+    pub fn node(&self, id: NodeId) -> Node {
         self.scenery.cast.node(id).expect("no event names a runner")
     }
 

@@ -42,14 +42,14 @@ pub enum Behaviour {
     Tamper,
     /// Drops packets on their way back to the client.
     WithholdReplies,
-    /// Holds back doorbells, to hide time from a never-twice leg.
-    WithholdDoorbells,
+    /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
+    /// Worlds of earlier releases may have the second name.
+    #[strum(to_string = "shift_delay", serialize = "withhold_doorbells")]
+    ShiftDelay,
     /// Delays circuits whose other relays are honest, to drive clients to its friends.
     SelectiveDelay,
     /// As an entry or exit, hands cells straight to a colluding relay at the other end, past the middle.
     SkipLandmark,
-    /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
-    ShiftDelay,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -70,7 +70,9 @@ pub struct Policy {
 #[derive(Debug, Clone, PartialEq)]
 pub struct Client {
     pub name: String,
+    /// The truth.
     pub place: Place,
+    pub town: Town,
     /// An index into the world's endpoints, or `None` for any bureau.
     pub endpoint: Option<usize>,
     pub policy: Policy,
@@ -81,10 +83,39 @@ pub struct Client {
     pub request_bytes: u32,
     pub reply_bytes: u32,
     pub last_mile: LastMile,
-    /// Whether she has marked her position fixed. Otherwise she confirmed it when she started.
-    pub fixed: bool,
+    /// Whether she runs on a virtual machine, and so is timed by `echo`. Any other states that her clock is steady.
+    pub is_virtual: bool,
     /// Whether the report counts it among the breaking story's clients.
     pub story: bool,
+}
+
+/// Where a client's settings say that she is.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Town {
+    /// Her true place at the start.
+    Right,
+    Wrong(Place),
+    /// She has named none.
+    Unset,
+}
+
+impl Town {
+    fn read(row: &Row) -> Result<Self, String> {
+        let Some(text) = row.text("town") else { return Ok(Self::Right) };
+        match text.split_once(' ') {
+            Some((lat, lon)) => Row(vec![("lat", lat), ("lon", lon.trim())]).place().map(Self::Wrong),
+            None if text == "none" => Ok(Self::Unset),
+            None => Err(format!("town is `{text}`, and must be `LAT LON` or `none`")),
+        }
+    }
+
+    fn cell(self) -> String {
+        match self {
+            Self::Right => String::new(),
+            Self::Wrong(place) => format!("{} {}", place.lat, place.lon),
+            Self::Unset => "none".into(),
+        }
+    }
 }
 
 /// What a client's own link does to each packet that it sends or receives.
@@ -203,6 +234,7 @@ impl Client {
         Self {
             name,
             place,
+            town: Town::Right,
             endpoint: Some(endpoint),
             policy,
             max_unproved: None,
@@ -210,8 +242,17 @@ impl Client {
             request_bytes: 400,
             reply_bytes: 400,
             last_mile: LastMile::default(),
-            fixed: true,
+            is_virtual: false,
             story: false,
+        }
+    }
+
+    /// The place that her settings name at the start.
+    pub fn hint(&self) -> Option<Place> {
+        match self.town {
+            Town::Right => Some(self.place),
+            Town::Wrong(town) => Some(town),
+            Town::Unset => None,
         }
     }
 
@@ -224,6 +265,7 @@ impl Client {
         let usual = Self::new(row.name()?, row.place()?, 0, Policy::read(row)?);
         Ok(Self {
             endpoint,
+            town: Town::read(row)?,
             max_unproved: row.value("max_unproved")?,
             per_minute: row.within("per_minute", 0.0..=1e8)?.unwrap_or(usual.per_minute),
             request_bytes: row.within("request_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.request_bytes),
@@ -233,14 +275,14 @@ impl Client {
                 jitter_ms: row.delay_ms("last_mile_jitter_ms")?.unwrap_or(0.0),
                 loss: row.within("last_mile_loss", 0.0..=1.0)?.unwrap_or(0.0),
             },
-            fixed: row.text("fixed").is_none() || flag(row, "fixed")?,
+            is_virtual: flag(row, "virtual")?,
             story: flag(row, "story")?,
             ..usual
         })
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 15] = [
+        let values: [&dyn ToString; 16] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,
@@ -254,8 +296,9 @@ impl Client {
             &self.last_mile.delay_ms,
             &self.last_mile.jitter_ms,
             &self.last_mile.loss,
-            &self.fixed,
+            &self.is_virtual,
             if self.story { &true } else { &"" },
+            &self.town.cell(),
         ];
         values.map(ToString::to_string).into()
     }
@@ -263,7 +306,8 @@ impl Client {
 
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
-                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,fixed,story";
+                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,virtual,story,town";
+    const RETIRED: &[&str] = &["fixed"];
     const REQUIRED: usize = 4;
 }
 

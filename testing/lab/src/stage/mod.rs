@@ -35,6 +35,8 @@ use scenery::{Scenery, earth_nodes};
 pub use split::Split;
 
 const ASK_REPLICA: Duration = Duration::from_millis(500);
+/// The file in a home that names the boot, once an event has rebooted its machine.
+const BOOT: &str = "boot";
 
 /// Where a run keeps things.
 #[derive(Debug, Clone)]
@@ -133,6 +135,11 @@ impl Stage {
         self.home(id).path().join("disk-faults")
     }
 
+    /// Makes a node's next start that of a new boot. It is on disk, so that it lasts when a host resumes.
+    pub fn reboot(&self, id: NodeId) -> std::io::Result<()> {
+        fs::write(self.home(id).path().join(BOOT), rand::random::<u64>().to_string())
+    }
+
     pub fn is_here(&self, id: NodeId) -> bool {
         self.cast.member(id).host == self.host
     }
@@ -156,6 +163,9 @@ impl Stage {
             _ if part.is_replica() => command.arg(part.role()).env("ALIBI_DISK_FAULTS", self.disk_faults(id)),
             _ => command.arg(part.role()),
         };
+        if let Ok(boot) = fs::read_to_string(self.home(id).path().join(BOOT)) {
+            command.env(alibi_survey::REBOOTS_VARIABLE, boot);
+        }
         command.arg("--home").arg(self.home(id).path());
         Ok(command)
     }

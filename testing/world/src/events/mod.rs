@@ -92,11 +92,11 @@ pub enum Action {
         client: usize,
         to: Place,
     },
-    /// The reporter confirms the place where she truly is.
+    /// The reporter names the place where she truly is as her town, and measures afresh.
     Confirm {
         client: usize,
     },
-    /// An endpoint or landmark restarts at a new place, with its old position still listed.
+    /// An endpoint or landmark reboots at a new place, with its old position still listed.
     Displace {
         node: Node,
         to: Place,
@@ -108,8 +108,28 @@ pub enum Action {
         node: Node,
         step_ms: f64,
         slew_ppm: f64,
-        /// For this long a relay's clocks stand still, as in a paused virtual machine.
+        /// For this long its clocks stand still, as in a paused virtual machine.
         stop_ms: f64,
+    },
+    /// A virtual client's clocks gain `ms` over `for_s`, as a virtual machine's do to catch up. In no time, that is a leap.
+    Hurry {
+        client: usize,
+        ms: f64,
+        for_s: f64,
+    },
+    /// The machine of a client, a landmark or an endpoint is suspended, with its raw clock standing still. It may wake at
+    /// another place, with the same address and its old position still configured.
+    Sleep {
+        node: Node,
+        for_s: f64,
+        to: Option<Place>,
+    },
+    /// A copy of a landmark's or an endpoint's disk boots at another place, and has its address for a while. The
+    /// original hears nothing meanwhile, and then carries on.
+    Clone {
+        node: Node,
+        at: Place,
+        for_s: f64,
     },
     /// Every node and client is paused at once.
     Freeze {

@@ -1,0 +1,202 @@
+//! An endpoint that also plays the directory, the planner and the log, each of which a test can make misbehave.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, Stamp, codec};
+use alibi_onion::Endpoint;
+use alibi_onion::endpoint::{Event, Handle};
+use alibi_proof::{Borders, Reason, Verdict};
+use alibi_protocol::advice::{Answer, Plan, Route};
+use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
+use alibi_records::merkle;
+use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
+use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
+use alibi_records::volunteers::Volunteers;
+
+const COMMIT: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Bureau {
+    /// What the snapshot lists, and what plans say, in the order of the simulation's nodes.
+    pub listed: Vec<Entry>,
+    pub planned: Vec<Entry>,
+    /// The entries from which it makes a plan's proof, if it lies.
+    pub claimed: Option<Vec<Entry>>,
+    /// The entries from which it draws contacts, if it lies.
+    pub named: Option<Vec<Entry>>,
+    /// What it answers in place of every plan.
+    pub instead: Option<Answer>,
+    pub routes: Vec<Vec<u8>>,
+    pub snapshot: u64,
+    /// The number of its record of her messages.
+    pub record: u64,
+    /// When it last read the directory, if it no longer can.
+    pub cut_off_since: Option<Stamp>,
+    /// The older snapshot that it gives to a request that does not insist on a new read.
+    pub lags_at: Option<u64>,
+    /// The circuit key of its process.
+    pub process: [u8; 32],
+    /// The first circuit that asks for a lease ends at another instance, whose clock is far ahead.
+    pub has_sibling: bool,
+    pub first_lessee: Option<Handle>,
+    pub forges_heads: bool,
+    pub lease_delay: Duration,
+    pub planner_down: bool,
+    pub plans_asked: usize,
+    /// A relay drops every plan on the first circuit that asks for one.
+    pub loses_plans: bool,
+    pub first_asker: Option<Handle>,
+    pub log_down: bool,
+    pub log_rejects: bool,
+    pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
+    pub runs: usize,
+    /// The number of each session's latest opening.
+    pub openings: BTreeMap<SessionId, u32>,
+    pub counts: BTreeMap<SessionId, u64>,
+    pub contexts: BTreeMap<(Handle, Hash), Context>,
+    /// Answers: when each is ready, and how long it may then wait for a cell.
+    pub answers: Vec<(Stamp, Handle, Down, Stamp)>,
+}
+
+pub fn snapshot_key() -> Identity {
+    Identity::from_seed([200; 32])
+}
+
+impl Bureau {
+    pub fn serve(&mut self, endpoint: &mut Endpoint<()>, now: Stamp) {
+        while let Some(event) = endpoint.next_event() {
+            match event {
+                Event::Request { circuit, trip, request } => {
+                    if let Some((Request::Message { body, .. }, _)) = Request::decode(&request) {
+                        endpoint.reply(circuit, trip, codec::encode(&Reply::Body(body))).ok();
+                    }
+                }
+                Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
+                Event::Closed { .. } => {}
+            }
+        }
+        for (_, circuit, answer, deadline) in self.answers.extract_if(.., |(ready, ..)| *ready <= now) {
+            endpoint.send_control(circuit, codec::encode(&answer), deadline).ok();
+        }
+    }
+
+    fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
+        self.plans_asked += usize::from(matches!(message, Up::Plan { .. }));
+        let (answer, delay, within_ms) = match message {
+            Up::Lease(request) => (self.lease(circuit, &request, now), self.lease_delay, request.answer_within_ms),
+            Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
+            Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
+            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
+            Up::Contacts => (
+                Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
+                Duration::ZERO,
+                0,
+            ),
+            Up::VouchedContacts => {
+                let named = self.named.as_ref().unwrap_or(&self.listed).iter();
+                let listed = Volunteers::new(self.head(self.snapshot).0, named.clone());
+                (
+                    Down::VouchedContacts(VouchedContacts::new(Contacts::sample(named, 0), &listed).into()),
+                    Duration::ZERO,
+                    0,
+                )
+            }
+            _ => return,
+        };
+        self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));
+    }
+
+    fn head(&self, number: u64) -> (SignedHead, Anchors) {
+        let (anchors, mut volunteers): (Vec<_>, Vec<_>) = self.listed.iter().cloned().partition(Entry::is_anchor);
+        volunteers.sort_by_key(|entry| entry.key);
+        let anchors = Anchors::from(anchors);
+        let head = Head {
+            number,
+            previous: Hash::ZERO,
+            anchors_root: anchors.root(),
+            anchor_count: anchors.count(),
+            relays_root: merkle::root(&volunteers.iter().map(Entry::leaf).collect::<Vec<_>>()),
+        };
+        (head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }), anchors)
+    }
+
+    fn lease(&mut self, circuit: Handle, request: &LeaseRequest, now: Stamp) -> Down {
+        if request.fresh && self.cut_off_since.is_some() {
+            return Down::NoLease { nonce: request.nonce };
+        }
+        let snapshot = self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot);
+        let read_begun = match self.has_sibling && *self.first_lessee.get_or_insert(circuit) == circuit {
+            true => Moment::new(&[7; 32], u64::MAX / 2),
+            false => Moment::new(&self.process, self.cut_off_since.unwrap_or(now).raw_ns / 1000),
+        };
+        let (head, anchors) = self.head(snapshot);
+        let paths = request.landmarks.iter().filter_map(|key| anchors.prove(key).cloned()).collect();
+        Down::Lease(Box::new(Lease {
+            nonce: request.nonce,
+            head,
+            read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
+            read_begun,
+            open_shards: vec![0],
+            anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
+            unlisted: request
+                .relays
+                .iter()
+                .filter(|key| self.listed.iter().all(|it| it.key != **key))
+                .copied()
+                .collect(),
+        }))
+    }
+
+    fn plan(&self) -> Option<Box<Vouched>> {
+        let routes = self
+            .routes
+            .iter()
+            .map(|hops| Route {
+                hops: hops.iter().copied().collect(),
+                rtt_us: 24_000,
+                slack_us: 10_000,
+                crowded: false,
+            })
+            .collect();
+        let plan = Plan { relays: self.planned.clone(), routes };
+        let answer = self.instead.clone().unwrap_or(Answer::Plan(plan));
+        let volunteers =
+            Volunteers::new(self.head(self.snapshot).0, self.claimed.as_ref().unwrap_or(&self.listed).iter());
+        (!self.planner_down).then(|| Box::new(Vouched::new(answer, &volunteers)))
+    }
+
+    fn save(&mut self, circuit: Handle, Claims { context, run, .. }: &Claims) -> Down {
+        self.contexts.extend(context.iter().map(|context| ((circuit, context.hash()), (**context).clone())));
+        let Some(context) = self.contexts.get(&(circuit, run.context)) else {
+            return Down::NotSaved(run.id(), NotSaved::NeedContext);
+        };
+        assert_eq!(
+            alibi_records::receipts::check_signatures([alibi_records::receipts::ClientKey::new(
+                context.session.client
+            )
+            .signature(run)]),
+            [true]
+        );
+        let session = context.session.id();
+        match run.body {
+            Body::Open { number } => drop(self.openings.insert(session, number)),
+            Body::Close { count } => drop(self.counts.insert(session, count)),
+            _ => {}
+        }
+        let terms = context.terms(Borders::current(), &context.policy);
+        let judge = |claim: &Claim| {
+            let verdict = match claim.measured {
+                _ if self.log_rejects => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
+                Ok(timings) => terms.as_ref().unwrap().judge(&timings, claim.lease_age_ms),
+                Err(reason) => Verdict::Unproved(reason),
+            };
+            let first = *self.receipts.entry(ClaimId { session, seq: claim.seq }).or_insert((*claim, verdict));
+            assert_eq!(first.0, *claim, "two different claims have one id");
+            first.1
+        };
+        self.runs += usize::from(!run.claims().is_empty());
+        Down::Saved(Saved::committed(run.id(), run.claims().iter().map(judge).collect()))
+    }
+}
