@@ -24,11 +24,8 @@ impl Disowned {
             used().any(|used| listed.and_then(|all| all.get(&used)?.root()).is_some_and(|root| root.rests_on(key)))
         };
         self.0.iter().find_map(|Member { key, name, role }| {
-            let from = if let Role::Disowned { from } = *role {
-                Some(from).filter(|from| *from <= day)?
-            } else {
-                return None;
-            };
+            let &Role::Disowned { from } = role else { return None };
+            (from <= day).then_some(())?;
             let how = if used().any(|used| used == *key) {
                 "passed"
             } else {

@@ -4,11 +4,8 @@ mod anchors;
 mod boots;
 #[path = "../common/mod.rs"]
 mod common;
-<<<<<<< HEAD
 mod disowning;
-=======
 mod suspends;
->>>>>>> trunk
 mod switch;
 
 use std::fs;
