@@ -61,7 +61,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
 
     ana(&network, &["send", "--service", "wire", "hello"]).fails(1, "it has: echo");
     ana(&network, &["send", "--bureau", "rome", "hello"]).fails(2, "there are: paris");
-    ana(&network, &["send", "--never", "France", "hello"]).fails(1, "nothing was sent: you are in FR");
+    ana(&network, &["send", "--never", "France", "hello"]).fails(1, "nothing was sent: the bureau is in FR");
     ana(&network, &["doctor", "--never-twice"]).fails(1, "different countries");
     assert!(ana(&network, &["settings", "--margin", "3"]).ok().contains(&format!("never {FAR}; margin 3%")));
     assert!(ana(&network, &["settings", "--new-policy", "--never", FAR]).ok().contains(&format!("never {FAR}\n")));

@@ -52,7 +52,7 @@ fn each_command_prints_one_object_whatever_happens() {
     let well = tells(&bureau, &["doctor"], 0, &json!({ "network": "test", "problem": null }));
     assert!(well["circuit"]["rtt_us"].as_u64().unwrap() < well["circuit"]["max_rtt_us"].as_u64().unwrap());
     let refused = tells(&bureau, &["doctor", "--never", "FR"], 1, &json!({ "circuit": null }));
-    assert!(refused["problem"].as_str().unwrap().contains("you are in FR"));
+    assert!(refused["problem"].as_str().unwrap().contains("the bureau is in FR"));
 }
 
 /// Starts a command with a pipe that stays open as its input, and asks it to end once it has read its options.
