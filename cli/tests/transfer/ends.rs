@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use crate::bureaus::add_endpoint;
 use crate::common::{LOG_PORTS, Network, echo_service, eventually};
 use crate::files::Bureau;
-use crate::proxy::{SUCCEEDED, by_name, connect, listen, start};
+use crate::proxy::{SUCCEEDED, by_name, connect, listen, start, start_joined};
 use crate::{REPORTER, Running};
 
 const ENDPOINT: &str = "endpoint-7400";
@@ -107,7 +107,10 @@ fn one_connection_too_many_is_refused() {
 #[test]
 fn a_lost_reply_counts_as_full() {
     let (network, desk) = with_desk();
-    let (proxy, address) = start(&network, "lost");
+    // Under echo, nothing would leave for an endpoint that gives no cue.
+    network.join(REPORTER);
+    network.run(&["settings", "--home", REPORTER, "--steady"]).ok();
+    let (proxy, address) = start_joined(&network, "lost");
     let (mut first, _served) = (connect(&address, "desk"), desk.accept().unwrap());
     network.signal(ENDPOINT, Signal::STOP);
     first.write_all(b"GET").unwrap();

@@ -16,6 +16,10 @@ const ADDRESS_NOT_SUPPORTED: u8 = 8;
 /// Starts a proxy for a new reporter, and gives its address.
 pub fn start(network: &Network, story: &str) -> (Running, String) {
     network.join(REPORTER);
+    start_joined(network, story)
+}
+
+pub fn start_joined(network: &Network, story: &str) -> (Running, String) {
     let proxy = Running::start(network, &["proxy", "--home", REPORTER, "--listen", "127.0.0.1:0", "--story", story]);
     let address = proxy.says("socks5h://").split(';').next().unwrap().to_owned();
     (proxy, address)

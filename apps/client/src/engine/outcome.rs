@@ -25,6 +25,7 @@ impl Core {
         }
         let session = self.session.as_mut().expect("a clearance has a session");
         let owed = proving.gate.passed(&proving.course, session);
+        self.streams.leaving(&flight.attempt.offer.request, circuit.endpoint, at);
         let sent = Event::Sent {
             tag: flight.attempt.offer.tag,
             id: owed.id(),

@@ -217,7 +217,6 @@ impl Core {
             return Some((attempt, Refusal::Congested));
         }
         self.traffic.allowance.spend(f32::from(attempt.is_message()));
-        self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);
         let request = attempt.offer.request.encode(message);
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {

@@ -142,6 +142,16 @@ fn the_waiting_bytes_of_a_stream_that_was_closed_go_nowhere_and_bind_her_to_noth
 }
 
 #[test]
+fn an_opening_that_never_got_its_cue_binds_her_to_nothing() {
+    let mut sim = working_with(66, |profile| profile.timing = Timing::Echo);
+    sim.dead.extend(0..RELAYS);
+    let request = Request::Stream { id: 7, step: Step::Open { host: "wiki".into(), port: 80 } };
+    sim.core.offer(Offer { tag: 101, request }, sim.now, &mut sim.shared);
+    sim.run_s(11);
+    assert!(sim.history()[&101].refused.is_some() && sim.core.streams.at(sim.now).is_none());
+}
+
+#[test]
 fn what_still_waits_for_its_cue_never_leaves_once_she_has_withdrawn_it() {
     let mut sim = working_with(64, |profile| profile.timing = Timing::Echo);
     let tag = sim.offer();
