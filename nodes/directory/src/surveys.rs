@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey};
 use alibi_onion::survey::Pass;
 use alibi_proof::{Disc, Point};
@@ -135,7 +136,8 @@ impl Boot {
     }
 
     pub fn is(self, other: Self) -> bool {
-        self.id == other.id && self.asleep.abs_diff(other.asleep) <= ASLEEP_TOLERANCE
+        (self.id == other.id || planted(Fault::SurveyOutlastsBoot))
+            && (self.asleep.abs_diff(other.asleep) <= ASLEEP_TOLERANCE || planted(Fault::SurveyOutlastsSleep))
     }
 }
 
@@ -265,6 +267,7 @@ impl Surveys {
             }
             Err(standing) => standing == Standing::Unconfirmed,
         };
+        let radius_m = if planted(Fault::ProvedDiscUnwidened) { own.disc.radius_m } else { radius_m };
         let disc = Disc { centre: own.disc.centre, radius_m };
         Some(Place { disc, root: own.root.through(timer)?, is_proved: true }).filter(|_| is_wanted)
     }

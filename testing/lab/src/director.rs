@@ -174,7 +174,7 @@ impl<'a> Director<'a> {
         Ok(())
     }
 
-    /// Restarts a node at a new place, which it `announces` or not.
+    /// Reboots a node at a new place, which it `announces` or not.
     fn relocate(&mut self, id: NodeId, to: Place, announces: bool) -> anyhow::Result<()> {
         let stage = self.stage;
         stage.processes.kill(id)?;
@@ -183,6 +183,7 @@ impl<'a> Director<'a> {
         // It may have been dead or paused.
         self.tell(Action::Wipe(self.node(id)));
         if stage.is_here(id) {
+            stage.reboot(id)?;
             if announces {
                 stage.configure(id, to)?;
             }

@@ -32,8 +32,9 @@ impl Relay {
         let (id, config) = (scenery.cast.relay(index), scenery.relay_config(index, claimed[index]));
         let (member, identity) = (scenery.cast.member(id), scenery.cast.identity(id));
         let hook = Counting { packets: Packets::default(), mischief: scenery.mischief(index).map(Box::new) };
-        let carrier = Carrier::new(&config, &identity, &scenery.network, hook, random);
-        let survey = || Box::new(Survey::new(member, carrier.keys.clone(), planners.starts, random));
+        let mut carrier = Carrier::new(&config, &identity, &scenery.network, hook, random);
+        let survey =
+            || Box::new(Survey::new(member, carrier.keys.clone(), carrier.registrar.hold(), planners.starts, random));
         Self {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             survey: config.landmark.then(survey),
