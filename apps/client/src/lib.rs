@@ -7,7 +7,7 @@
 //! | `app` | A reporter's home, a [`Client`] for async code, files and the proxy |
 //! | `driver` | A [`Driver`], which runs any number of clients on one socket and one thread |
 //! | [`engine`] | One client's wiring, with no I/O |
-//! | `routing` | Plans, dialling, leases' renewal, and each circuit's role and health |
+//! | `routing` | Plans, choosing, dialling, leases' renewal, and each circuit's role and health |
 //! | `congestion` | What a client has measured of its path, and how fast it lets cells out |
 //! | `platform` | Clocks, addresses and storage: all that names an operating system |
 //!
@@ -19,7 +19,6 @@
 
 mod app;
 mod attempt;
-pub mod chooser;
 mod congestion;
 mod driver;
 pub mod engine;
@@ -43,3 +42,4 @@ pub use platform::steadiness::timing;
 pub use platform::store::{Kept, Slot};
 pub use profile::{Bureaus, Profile, bureau_names};
 pub use refusal::Refusal;
+pub use routing::chooser;

@@ -38,7 +38,8 @@ mod tests {
         let write = |name: &str, text: &str| std::fs::write(home.path().join(name), text).unwrap();
         ["position.toml", "date.toml", "node.toml"].iter().for_each(|name| write(name, "format = "));
         assert_eq!(town(home.path()), None);
-        let stored = "format = 1\nname = 'Paris'\nfixed = true\n[disc]\nlat = 48.8\nlon = 2.3\nradius_m = 15000\n[link]\n";
+        let stored =
+            "format = 1\nname = 'Paris'\nfixed = true\n[disc]\nlat = 48.8\nlon = 2.3\nradius_m = 15000\n[link]\n";
         write("position.expired.NetworkChanged.toml", stored);
         assert_eq!(town(home.path()), Some(("Paris".to_owned(), "48.8,2.3".parse().unwrap())));
         assert_eq!(position_files(home.path()).unwrap().len(), 3);

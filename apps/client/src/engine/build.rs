@@ -12,8 +12,8 @@ use rand::Rng;
 
 use super::state::{Core, Phase};
 use crate::Refusal;
-use crate::chooser::{Ending, Standpoint, Step};
 use crate::congestion::traffic::SET_UP_CELLS;
+use crate::routing::chooser::{Ending, Standpoint, Step};
 use crate::routing::circuit::{Circuit, Draw, Role};
 use crate::routing::health::TooLate;
 use crate::routing::progress::{Activity, Scouted};

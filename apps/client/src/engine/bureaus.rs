@@ -11,7 +11,7 @@ use alibi_records::snapshot::Entry;
 use super::state::Core;
 use crate::Bureaus;
 use crate::attempt::Attempt;
-use crate::chooser::Choice;
+use crate::routing::chooser::Choice;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::dial;
 use crate::routing::progress::Activity;

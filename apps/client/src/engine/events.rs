@@ -13,8 +13,8 @@ use alibi_records::receipts::NotSaved;
 
 use super::state::Core;
 use crate::Event;
-use crate::chooser::Ending as Left;
 use crate::platform::store::Slot;
+use crate::routing::chooser::Ending as Left;
 use crate::routing::circuit::Role;
 use crate::routing::progress::Activity;
 use crate::routing::{dial, standby};

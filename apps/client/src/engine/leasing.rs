@@ -9,7 +9,7 @@ use alibi_protocol::{Lease, Up};
 
 use super::state::Core;
 use crate::Refusal;
-use crate::chooser::Ending;
+use crate::routing::chooser::Ending;
 use crate::routing::circuit::Circuit;
 use crate::routing::progress::Activity;
 use crate::routing::renewal::Needs;

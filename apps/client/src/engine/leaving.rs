@@ -3,7 +3,7 @@
 use alibi_onion::LinkId;
 
 use super::state::Core;
-use crate::chooser::Ending;
+use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Proving, Role};
 use crate::routing::progress::Activity;
 use crate::routing::standby;

@@ -10,7 +10,7 @@ use super::outbox::Mark;
 use super::state::Core;
 use crate::Event;
 use crate::attempt::{Flight, Left};
-use crate::chooser::Ending;
+use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::standby;
 use crate::turn::{Action, Turn};

@@ -14,11 +14,11 @@ use foldhash::HashMap;
 use super::health::Health;
 use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
-use crate::chooser::Choice;
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
 use crate::congestion::slack::Slack;
 use crate::congestion::slowness::Slowness;
+use crate::routing::chooser::Choice;
 use crate::turn::{Action, Turn, time};
 
 /// The first probes of a new circuit, beside which its hops may be pinged.

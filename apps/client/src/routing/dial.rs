@@ -15,7 +15,7 @@ use rand::Rng;
 
 use super::roll_call::RollCall;
 use crate::Refusal;
-use crate::chooser::Suspects;
+use crate::routing::chooser::Suspects;
 use crate::turn::Turn;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.

@@ -3,8 +3,8 @@
 use alibi_base::{Hash, codec};
 use alibi_protocol::advice::Goal;
 
-use crate::chooser::Memory;
 use crate::platform::store::{Kept, Slot};
+use crate::routing::chooser::Memory;
 
 const GOALS_REMEMBERED: usize = 4;
 /// Names the guards that an earlier release kept, which go to the first goal that has none.

@@ -1,5 +1,6 @@
 //! Getting, keeping and leaving circuits. Nothing here can make a proof false.
 
+pub mod chooser;
 pub mod circuit;
 pub mod circuits;
 pub mod dial;

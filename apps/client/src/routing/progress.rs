@@ -9,8 +9,8 @@ use rand::CryptoRng;
 
 use super::memories::Memories;
 use crate::Refusal;
-use crate::chooser::{Choice, Chooser};
 use crate::platform::store::Slot;
+use crate::routing::chooser::{Choice, Chooser};
 use crate::turn::{Action, Turn, micros};
 
 #[derive(Default)]

@@ -7,7 +7,7 @@ use alibi_protocol::advice::{Hops, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 
 #[cfg(doc)]
-use crate::chooser::Chooser;
+use crate::routing::chooser::Chooser;
 
 /// With this much slack on top of the queues that its plan expects, a circuit can afford fuller relays.
 const TOLERANT_SLACK_US: u32 = 8_000;
