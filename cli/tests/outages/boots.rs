@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use alibi_survey::REBOOTS_VARIABLE;
 use serde_json::Value;
 
 use crate::common::{Network, PLACE, echo_service, eventually};
@@ -12,17 +11,6 @@ use crate::{await_problem, status};
 const ANCHORS: [&str; 3] = ["relay-7300", "endpoint-7400", "endpoint-7401"];
 
 impl Network {
-    /// Starts a node in a new boot of its machine, in which it stays through later starts.
-    pub fn boot(&mut self, name: &str) {
-        let (home, boot) = (self.home_of(name).display().to_string(), rand::random::<u64>().to_string());
-        let before = std::mem::replace(&mut self.environment, Box::new(|_| Vec::new()));
-        self.environment = Box::new(move |arguments| {
-            let own = arguments.contains(&&*home).then(|| (REBOOTS_VARIABLE, boot.clone()));
-            before(arguments).into_iter().chain(own).collect()
-        });
-        self.start_node(name);
-    }
-
     /// Waits until all is well, and so many anchors have proved discs.
     #[track_caller]
     fn await_proved(&self, count: usize) {
