@@ -38,6 +38,19 @@ The first version had no riding. I had guessed that sharing a question among a m
 and that is where the uplink is dearest. Riding costs more answers at the faster paces: she received 381 and 1,136 cells in place of 267 and 628.
 Each transfer took 19 to 29 ms longer than under `own`, and the worst first stage was at most 1.0 ms longer.
 
+## On real processes
+
+Madrid to Paris with 10 ms to spare, dev builds, one run each on a busy machine. On an uplink of 50 Mbit/s, 8 MB took 4.9 s under `own` and 5.0 s under `echo`, and a cold `send` 0.38 s and 0.53 s.
+On 8 Mbit/s, `echo` at first proved 175 bytes of 1.3 MB, and did not deliver 4 MB in 25 s.
+
+| Change | Result |
+|---|---|
+| A question in a cell of its own counts against the pace | No gain there: I had blamed the questions, wrongly. In the simulator it cut a pace of 250 cells a second to 154, since each such question broke a chain of riding ones. |
+| A riding question may be 6 gaps ahead of the pace, not 1 | The simulator: 237 to 245 request cells a second, and 247 to 267 cells in all. The table above is from before these two changes. |
+| The client's pace heeds a late round trip that began before its circuit changed | 4 MB stored in 15 s with 28% Unproved, beside 13.5 s and 21% under `own`, which had taken 19 to 37 s. The pace had fallen only once: each fall needed a round trip begun on the present circuit, and its own queue stopped each circuit first. |
+
+The rest of that quarter comes of starting at 20 Mbit/s.
+
 A slow download is still dear: each reply cell needs its own question, unless the stage has slack for a longer wait. Shorter cells for questions would mend that, and would end the rule that all cells look alike.
 
 ## What is not covered

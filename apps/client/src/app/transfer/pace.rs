@@ -53,6 +53,8 @@ pub struct Pace {
     wait: Duration,
     /// How many of the latest bulk round trips met no queue.
     calm: u32,
+    /// When it last answered a late round trip. Those that began before show nothing new, whatever circuit they left by.
+    answered: Instant,
     epoch: Epoch,
 }
 
@@ -82,6 +84,7 @@ impl Pace {
             unqueued,
             wait: LONGEST_WAIT,
             calm: 0,
+            answered: now,
             epoch: Epoch::new(now),
         }
     }
@@ -155,12 +158,10 @@ impl Pace {
     /// Slowing down for a stall would only keep each piece in flight for longer, for the next stall to spoil. If the
     /// cause was a queue after all, the next round trip is late too.
     pub fn late(&mut self, began: Instant, now: Instant) {
-        if self.calm >= CALM {
-            self.set(self.rate, now);
-        }
-        self.calm = 0;
-        if began >= self.epoch.began {
-            self.set(self.rate * FALL_AT_LATE, now);
+        let is_stall = std::mem::take(&mut self.calm) >= CALM;
+        if is_stall || began >= self.answered {
+            self.answered = now;
+            self.set(self.rate * if is_stall { 1.0 } else { FALL_AT_LATE }, now);
         }
     }
 
@@ -345,5 +346,17 @@ mod tests {
         let mut pace = Pace::new(start);
         (0..20).for_each(|_| pace.late(start, start + Duration::from_secs(1)));
         assert_eq!(pace.rate, FIRST_RATE * FALL_AT_LATE);
+    }
+
+    #[test]
+    fn it_keeps_falling_while_its_own_queue_stops_one_circuit_after_another() {
+        let (mut now, step) = (Instant::now(), Duration::from_millis(100));
+        let mut pace = Pace::new(now);
+        for _ in 0..5 {
+            pace.change_circuit(&Outlook { cells_per_s: 10_000, ..plain() }, now + step);
+            pace.late(now, now + 2 * step);
+            now += 3 * step;
+        }
+        assert_eq!(pace.rate, pace.floor());
     }
 }
