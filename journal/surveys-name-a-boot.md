@@ -44,9 +44,7 @@ most eight, and a disc falls with any of them. That costs up to 107 bytes in an 
 
 **Whom a conflict stops.** "Always the newer survey" is one sentence, but then an old anchor that has moved stops everyone who sees it
 and stays listed. "Always both" lets a mistyped newcomer stop a bureau. A trial before listing is not enough either: an error that
-jitter hides in 19 answers of 20 passes it. So a survey is a newcomer for ten minutes, and after that both stop. Once one side is
-stopped the conflict is settled, so a wrong survey takes one other anchor with it at most. The price is that a second misplaced anchor
-whose only witness is stopped works on until that witness is back.
+jitter hides in 19 answers of 20 passes it. So a survey is a newcomer for ten minutes, and after that both stop.
 
 **Clones.** Two boots under one key take turns in the listing, each with its own true disc. The danger is the operator naming the wrong
 one, so `resurvey` challenges the last two runs, and refuses if both answer.
@@ -55,6 +53,11 @@ one, so `resurvey` challenges the last two runs, and refuses if both answer.
 and never one that catches up. A stop during a timing still shows as an answer that is too soon.
 
 ## What went wrong on the way
+
+At first a conflict was settled once one side was stopped, so that a wrong survey took one other anchor with it at most. Reading
+[an old bug](bug-two-instances-outvote-their-witness.md) again showed the flaw: a misplaced bureau's first instance stops its only witness,
+and the second works on. A stopped anchor now goes on timing, and counts against every survey that is no later than its stop.
+The price is that one wrong place among equals stops every anchor that is too near to it.
 
 `resurvey --steady true` returned while the snapshot still listed the old entry, so `status` said that all was well half a second
 before the bureau dropped out for its trial. The upgrade test caught it. The command now waits for the trial, and says if it failed.

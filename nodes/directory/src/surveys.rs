@@ -48,6 +48,8 @@ pub struct Anchor {
     is_seasoned: bool,
     /// The anchor from which it was less far than their discs allow.
     pub stopped_by: Option<PublicKey>,
+    /// The count at that stop. A later survey of another anchor outweighs this one's.
+    stopped_at: u64,
     /// The one that registered last, and the one before. If both answer, two machines hold its key.
     pub run: Option<Run>,
     pub earlier_run: Option<Run>,
@@ -160,12 +162,15 @@ impl Surveys {
         anchor.proved_place().ok_or(Standing::Unchecked)
     }
 
-    /// The same, but a survey counts before its trial. It is what an answer can contradict.
+    /// The same, but a survey counts before its trial.
     pub fn stated_place(&self, key: &PublicKey) -> Result<Place, Standing> {
+        let is_stopped = self.anchors.get(key).is_some_and(|anchor| anchor.stopped_by.is_some());
+        if is_stopped { Err(Standing::Contradicted) } else { self.contested_place(key) }
+    }
+
+    /// The same, but a survey counts after a stop too, since it may be the true one. It is what an answer can contradict.
+    pub fn contested_place(&self, key: &PublicKey) -> Result<Place, Standing> {
         let anchor = self.anchors.get(key).ok_or(Standing::Unchecked)?;
-        if anchor.stopped_by.is_some() {
-            return Err(Standing::Contradicted);
-        }
         let (run, boot) = anchor.run.zip(anchor.boot()).ok_or(Standing::Unchecked)?;
         if anchor.surveyed.centre.distance(run.claimed).metres() > anchor.surveyed.radius_m.into() {
             return Err(Standing::NeedsSurvey);
@@ -240,7 +245,7 @@ impl Surveys {
         if anchor.named == Named::FirstBoot {
             anchor.named = if dispatch.is_first_boot { Named::Boot(boot) } else { Named::Nothing };
         }
-        if dispatch.number != anchor.number {
+        if dispatch.number != anchor.number || anchor.stopped_by.is_some() {
             return;
         }
         if dispatch.progress >= Progress::Tried && anchor.tried_at.is_none() && anchor.names(boot) {
@@ -272,16 +277,18 @@ impl Surveys {
         Some(Place { disc, root: own.root.through(timer)?, is_proved: true }).filter(|_| is_wanted)
     }
 
-    /// Stops one side of a conflict, or both. Returns false if a stop or a survey has already settled it.
+    /// Stops one side of a conflict, or both. Returns whether that is news.
     ///
     /// An anchor that is not steady may have moved, or lost time, so it takes the blame. Between steady ones, a survey at
     /// the root of one of the two discs is wrong. That is taken to be a newcomer's, if one is.
     pub fn contradict(&mut self, timer: &PublicKey, &Conflict { target, roots }: &Conflict) -> bool {
-        let running = |key| self.anchors.get(key).filter(|anchor| anchor.stopped_by.is_none());
-        let standing = |side: usize| running(&roots[side].0).filter(|anchor| anchor.since <= roots[side].1);
+        let standing = |side: usize| {
+            let is_heard = |anchor: &Anchor| anchor.stopped_by.is_none() || roots[1 - side].1 <= anchor.stopped_at;
+            self.anchors.get(&roots[side].0).filter(|anchor| anchor.since <= roots[side].1 && is_heard(anchor))
+        };
         let holders = [*timer, target];
         let [Some(own), Some(other), Some(own_root), Some(other_root)] =
-            [running(&holders[0]), running(&holders[1]), standing(0), standing(1)]
+            [self.anchors.get(timer), self.anchors.get(&target), standing(0), standing(1)]
         else {
             return false;
         };
@@ -296,11 +303,15 @@ impl Surveys {
         } else {
             (holders, [!own.steady, !other.steady])
         };
+        let mut is_news = false;
         for side in (0..2).filter(|&side| blamed[side]) {
-            self.drop_discs_on(&keys[side]);
-            self.anchors.entry(keys[side]).and_modify(|it| (it.stopped_by, it.proved) = (Some(keys[1 - side]), None));
+            if let Some(anchor) = self.anchors.get_mut(&keys[side]).filter(|anchor| anchor.stopped_by.is_none()) {
+                (anchor.stopped_by, anchor.stopped_at, anchor.proved) = (Some(keys[1 - side]), self.count, None);
+                self.drop_discs_on(&keys[side]);
+                is_news = true;
+            }
         }
-        true
+        is_news
     }
 
     /// Voids an anchor's surveys and its proved disc, and all that rests on them.
@@ -317,6 +328,7 @@ impl Surveys {
             tried_at: None,
             is_seasoned: false,
             stopped_by: None,
+            stopped_at: 0,
             run,
             earlier_run,
             proved: None,

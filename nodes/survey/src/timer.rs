@@ -41,7 +41,7 @@ pub struct Timer {
     /// The directory's, with the conflicts that it has yet to hear of.
     surveys: Surveys,
     conflicts: Vec<Conflict>,
-    /// The number of its own survey and its stated place, and since when it has had them.
+    /// The number of its own survey and its contested place, and since when it has had them.
     own: (u64, Option<Place>),
     own_since: Stamp,
     /// The volleys that are left of its trial, and when the last one left.
@@ -168,14 +168,15 @@ impl Timer {
         due.into_iter().map(challenge).collect()
     }
 
-    /// Takes an answer that arrived no later than `now`.
+    /// Takes an answer that arrived no later than `now`. `None` if it answers no challenge of this timer's.
     pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
         let &(key, sent) = self.waiting.get(&answer.nonce).filter(|_| !now.slept_since(self.started))?;
         let target = self.targets.get_mut(&key).filter(|target| target.bond.is_answered_by(answer))?;
         self.waiting.remove(&answer.nonce);
         let rtt_us = rtt_us(sent, now);
         target.timing.rtt_us = target.timing.rtt_us.min(rtt_us);
-        let places = [self.own.1.as_ref()?, target.place.as_ref()?];
+        let (Some(own), Some(other)) = (&self.own.1, &target.place) else { return Some(()) };
+        let places = [own, other];
         let conflict = Conflict { target: key, roots: places.map(|place| (place.root.anchor, place.root.survey)) };
         if beats_light(places[0].disc.distance(places[1].disc), rtt_us) && self.surveys.contradict(&self.key, &conflict)
         {
@@ -192,7 +193,7 @@ impl Timer {
 
     /// Silent neighbours hold up no trial: it only looks for an error in the survey, which is trusted.
     fn progress(&self, now: Stamp) -> Progress {
-        let is_surveyed = self.own.1.as_ref().is_some_and(|place| !place.is_proved);
+        let is_surveyed = self.own.1.is_some() && self.surveys.stated_place(&self.key).is_ok_and(|it| !it.is_proved);
         if !is_surveyed || self.trial.0 > 0 || now < self.trial.1 + LAST_ANSWER {
             Progress::Untried
         } else if now < self.own_since + SEASONED_AFTER {
@@ -205,7 +206,7 @@ impl Timer {
     /// Times every anchor while it has a place itself. It forgets what it measured under an earlier survey of either.
     fn aim(&mut self, now: Stamp) {
         let number = self.surveys.get(&self.key).map_or(0, |own| own.number);
-        let own = (number, self.surveys.stated_place(&self.key).ok().filter(|_| self.is_declared()));
+        let own = (number, self.surveys.contested_place(&self.key).ok().filter(|_| self.is_declared()));
         let mut old = std::mem::take(&mut self.targets);
         if own != self.own {
             (self.own, self.own_since, self.trial) = (own, now, (VOLLEYS, now));
@@ -215,7 +216,7 @@ impl Timer {
         for (&key, anchor) in self.surveys.iter().filter(|(key, _)| **key != self.key && self.own.1.is_some()) {
             let Some((run, (_, pass))) = anchor.run.and_then(|run| Some((run, run.declared?))) else { continue };
             let timing = Timing { target: key, number: anchor.number, run: run.circuit_key, rtt_us: u32::MAX };
-            let (address, place) = (run.address, self.surveys.stated_place(&key).ok());
+            let (address, place) = (run.address, self.surveys.contested_place(&key).ok());
             if let Some(was) = old.remove(&key).filter(|was| Timing { rtt_us: u32::MAX, ..was.timing } == timing) {
                 let volleys = if (was.address, &was.place) == (address, &place) { was.volleys } else { VOLLEYS };
                 self.targets.insert(key, Target { address, place, volleys, ..was });

@@ -76,6 +76,22 @@ fn a_move_of_any_length_in_a_reboot_or_a_suspend_is_inside_the_disc_whatever_the
 }
 
 #[test]
+fn neither_earlier_delay_nor_a_neighbours_survey_or_reboot_gives_a_moved_anchor_its_old_disc() {
+    let mut world = World::of(&[PARIS, FRANKFURT, WARSAW]);
+    world.machines[0].delay_us = 25_000;
+    world.run(5);
+    world.machines[0].delay_us = 0;
+    world.reboot(0, city(MADRID));
+    world.run(2);
+    world.machines[1].claimed = "50.101,8.7".parse().unwrap();
+    world.start(1);
+    world.resurvey(&[1, 2], true);
+    world.reboot(2, city(WARSAW));
+    assert_eq!(world.run(3), [0; 0]);
+    assert!(world.radius_km(0) > 1400);
+}
+
+#[test]
 fn anchors_that_all_reboot_vouch_for_nobody_until_one_is_surveyed() {
     let mut world = World::of(&[PARIS, PARIS, FRANKFURT]);
     (0..3).for_each(|machine| world.reboot(machine, city(WARSAW)));

@@ -77,12 +77,39 @@ fn between_equals_both_stop_and_only_its_own_survey_frees_each() {
 }
 
 #[test]
-fn a_machine_that_moves_while_it_runs_stops_within_seconds_and_takes_one_other_with_it() {
+fn a_machine_that_moves_while_it_runs_stops_within_seconds_with_those_that_it_is_too_near_to() {
     let mut world = seasoned(&[PARIS, FRANKFURT, WARSAW, MADRID, STOCKHOLM]);
     world.machines[3].truth = city(FRANKFURT);
-    let stopped = world.run(3);
-    assert!(stopped.contains(&3) && stopped.len() == 2, "{stopped:?}");
-    assert_eq!(world.run(30), stopped);
+    assert!(world.run(3).contains(&3));
+    assert_eq!(world.run(30), [0, 1, 2, 3, 4]);
+    // A later survey outweighs a stopped one.
+    world.resurvey(&[0, 1, 2, 4], true);
+    assert_eq!(world.run(10), [3]);
+}
+
+#[test]
+fn misplaced_instances_do_not_outvote_their_only_witness_whoever_starts_first() {
+    for order in [[0, 1, 2], [2, 0, 1], [0, 2, 1]] {
+        let mut world = World::founded(&[MADRID, MADRID, FRANKFURT], 1);
+        world.is_sound = false;
+        world.machines[..2].iter_mut().for_each(|instance| instance.truth = city(PARIS));
+        for machine in order {
+            world.start(machine);
+            world.run(2);
+        }
+        assert_eq!(world.run(2), [0, 1, 2], "{order:?}");
+    }
+}
+
+#[test]
+fn two_sites_that_move_at_once_do_not_outvote_their_only_witness() {
+    let mut world = seasoned(&[MADRID, STOCKHOLM, FRANKFURT]);
+    (world.machines[0].truth, world.machines[1].truth) = ("43.0,0.0".parse().unwrap(), "62.0,21.0".parse().unwrap());
+    world.machines[1].delay_us = 30_000;
+    assert_eq!(world.run(3), [0, 2]);
+    (world.machines[1].truth, world.machines[1].delay_us) = (city(FRANKFURT), 0);
+    world.kill(0);
+    assert_eq!(world.run(3), [0, 1, 2]);
 }
 
 #[test]
