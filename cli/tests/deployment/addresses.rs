@@ -56,7 +56,7 @@ fn every_node_says_that_its_address_is_not_this_hosts() {
         internet.on(if program == "directory" { 1 } else { IPV4_ONLY }).spawn(name, &[program, "--home", home]);
     }
     let network = &internet.network;
-    assert_eq!(network.names().len(), 5);
+    assert_eq!(network.names().len(), 6);
     for name in network.names() {
         eventually(&name, || match network.log_of(&name) {
             log if log.contains("198.51.100.1 is not this host's") && log.contains("wrong host") => Ok(()),

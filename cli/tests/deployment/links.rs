@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use crate::common::{Ran, eventually};
-use crate::{IPV4_ONLY, Internet, OPERATOR};
+use crate::{BOTH, IPV4_ONLY, Internet, OPERATOR};
 
 const LAPTOP: u8 = 2;
 
@@ -63,13 +63,15 @@ fn no_change_of_her_links_or_routers_keeps_her_from_sending() {
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn an_upload_carries_on_by_itself_when_she_changes_network() {
     let mut internet = Internet::with_laptop_under_vpn();
+    // No node runs on this host, so only she changes network.
     let film = Vec::from_iter((0..12_000_000u32).map(|byte| (byte % 251) as u8));
     fs::write(internet.network.path("film"), &film).unwrap();
-    let mut upload = internet.on(LAPTOP).command(&["send-file", "--home", "ann", "--json", "film"]);
+    let mut upload = internet.on(BOTH).command(&["send-file", "--home", "ann", "--json", "film"]);
     let upload = upload.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let partial = internet.network.path("inbox/partial");
     eventually("the upload has begun", || fs::read_dir(&partial).ok().and_then(|mut it| it.next()).ok_or(()).map(drop));
-    internet.at_router("ip -n 2 address flush dev eth0");
+    internet.at_router("ip address add 192.168.5.1/24 dev to5; ip -n 5 -4 address flush dev eth0
+         ip -n 5 address add 192.168.5.2/24 dev eth0; ip -n 5 route add default via 192.168.5.1");
 
     let ran = Ran::from(upload.wait_with_output().unwrap());
     let told: serde_json::Value = serde_json::from_str(&ran.out).unwrap();

@@ -185,22 +185,23 @@ impl Prospects {
 
     /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
     pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
-        let is_unlisted = refusal.cause == Cause::UnknownEndpoint;
+        // These say nothing of another instance, even in the same place.
+        let is_its_own = matches!(refusal.cause, Cause::UnknownEndpoint | Cause::UnsteadyEndpoint);
         let is_general =
             matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner | Cause::OverShare);
         let current = errand.current.and_then(|key| self.get(key)).map(|it| it.bureau.clone());
-        let Some(current) = current.filter(|_| is_unlisted || !is_general && !errand.has_streams) else {
+        let Some(current) = current.filter(|_| is_its_own || !is_general && !errand.has_streams) else {
             return Some(refusal);
         };
         // A planner names the other bureaus that would work, so unless its list is full, the rest would not.
         let is_whole_list =
-            refusal.bureaus.len() < Refusal::MOST_BUREAUS && !is_unlisted && refusal.cause != Cause::Busy;
+            refusal.bureaus.len() < Refusal::MOST_BUREAUS && !is_its_own && refusal.cause != Cause::Busy;
         for it in &mut self.all {
             let is_named = refusal.bureaus.contains(&it.bureau.name);
-            if it.bureau == current || it.bureau.place == current.place && !is_unlisted {
+            if it.bureau == current || it.bureau.place == current.place && !is_its_own {
                 (it.passed_until, it.refusal) = (errand.now + PASSED_FOR, Some(refusal.clone()));
                 it.slack_us =
-                    if is_unlisted || refusal.cause == Cause::Busy { it.slack_us } else { it.slack_us.min(0.0) };
+                    if is_its_own || refusal.cause == Cause::Busy { it.slack_us } else { it.slack_us.min(0.0) };
             } else if is_named && !it.planned {
                 it.slack_us = it.slack_us.max(AMPLE_US / 2.0);
             } else if is_whole_list && !it.planned {
@@ -344,6 +345,14 @@ mod tests {
         assert_eq!(prospects.refused(there, Cause::UnknownEndpoint.into()), None);
         assert_eq!(prospects.ranked(there)[0].peer.key, keys[0]);
         assert_eq!(prospects.ranked(Errand { now: there.now + PASSED_FOR, ..there })[0].peer.key, keys[1]);
+    }
+
+    #[test]
+    fn an_unsteady_bureau_does_not_keep_her_from_another_in_the_same_place() {
+        let (mut prospects, keys, _) = at_the_first(&["paris", "paris-2"]);
+        let request = Request::Message { service: "wiki".into(), body: Vec::new() };
+        assert_eq!(prospects.refused(errand(keys[0], &request), Cause::UnsteadyEndpoint.into()), None);
+        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1]);
     }
 
     #[test]
