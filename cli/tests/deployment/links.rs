@@ -70,8 +70,10 @@ fn an_upload_carries_on_by_itself_when_she_changes_network() {
     let upload = upload.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let partial = internet.network.path("inbox/partial");
     eventually("the upload has begun", || fs::read_dir(&partial).ok().and_then(|mut it| it.next()).ok_or(()).map(drop));
-    internet.at_router("ip address add 192.168.5.1/24 dev to5; ip -n 5 -4 address flush dev eth0
-         ip -n 5 address add 192.168.5.2/24 dev eth0; ip -n 5 route add default via 192.168.5.1");
+    internet.at_router(
+        "ip address add 192.168.5.1/24 dev to5; ip -n 5 -4 address flush dev eth0
+         ip -n 5 address add 192.168.5.2/24 dev eth0; ip -n 5 route add default via 192.168.5.1",
+    );
 
     let ran = Ran::from(upload.wait_with_output().unwrap());
     let told: serde_json::Value = serde_json::from_str(&ran.out).unwrap();

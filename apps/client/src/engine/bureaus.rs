@@ -197,6 +197,8 @@ impl Core {
         let passed: Vec<_> =
             self.renewal.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
         if passed.iter().any(|(key, _)| *key == current) {
+            // It was the one that is cut off that asked her to wait.
+            self.progress.ask_at = Stamp::default();
             let way = self.way_that_served(turn.now);
             self.leave_instance(current, way, turn);
         } else if errand.has_streams {

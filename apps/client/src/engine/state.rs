@@ -162,7 +162,8 @@ impl Core {
     }
 
     pub(super) fn control(&self) -> Option<LinkId> {
-        self.circuits.control(|endpoint| self.renewal.gives_none(endpoint))
+        self.circuits
+            .control(self.progress.goal().map(|goal| goal.endpoint), |endpoint| self.renewal.gives_none(endpoint))
     }
 
     /// Why no payload may leave on any circuit.

@@ -55,10 +55,12 @@ impl Circuits {
             .filter_map(|circuit| Some((circuit, circuit.proving.as_deref()?)))
     }
 
-    /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
-    pub fn control(&self, gives_no_lease: impl Fn(PublicKey) -> bool) -> Option<LinkId> {
+    /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail. Of two
+    /// alike, it is one to the `wanted` instance.
+    pub fn control(&self, wanted: Option<PublicKey>, gives_no_lease: impl Fn(PublicKey) -> bool) -> Option<LinkId> {
         let open = self.iter().filter(|circuit| circuit.is_open());
-        open.min_by_key(|it| (it.health.is_silent(), gives_no_lease(it.endpoint), it.role)).map(Circuit::id)
+        open.min_by_key(|it| (it.health.is_silent(), gives_no_lease(it.endpoint), it.role, Some(it.endpoint) != wanted))
+            .map(Circuit::id)
     }
 
     pub fn have_flights(&self) -> bool {
