@@ -13,6 +13,7 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::barring::Bar;
 use crate::changing::{Change, Changed, Edit};
 use crate::member::Member;
 use crate::store::disk::Disk;
@@ -38,17 +39,8 @@ pub enum AdminError {
 struct GetStatus;
 
 impl Call for GetStatus {
-    const NAME: &'static str = "replica.state.2";
+    const NAME: &'static str = "replica.state.3";
     type Reply = Status;
-}
-
-/// Stops a replica waiting for a peer's report, until its next start.
-#[derive(Serialize, Deserialize)]
-struct Excuse(PublicKey);
-
-impl Call for Excuse {
-    const NAME: &'static str = "replica.excuse";
-    type Reply = ();
 }
 
 /// Saves everything that was confirmed before this call, and says which replica has the files.
@@ -118,7 +110,8 @@ impl Admin {
 
     /// Brings up a group whose replicas are waiting for a peer that is gone for good, and removes that peer.
     ///
-    /// The peer's disk counts as lost. If another disk is old as well, what only those two held is lost with them.
+    /// The peer's disk counts as lost. If another disk is old as well, what only those two held is lost with them, and
+    /// the group stays down if the witnesses hold any of that.
     pub async fn force_without(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
         self.stop_waiting_for(dead).await?;
         for &key in dead {
@@ -127,17 +120,20 @@ impl Admin {
         Ok(())
     }
 
-    /// The first half of that, which leaves the members as they are.
+    /// The first half of that. The group removes them by itself, once it has a leader.
     pub async fn stop_waiting_for(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
         let live: Vec<_> = self.status().await.into_iter().filter(|(_, status)| status.is_ok()).collect();
         if let Some((alive, _)) = live.iter().find(|(peer, _)| dead.contains(&peer.key)) {
             return Err(AdminError::Refused(format!("{} is not dead: it answers", alive.address)));
         }
+        let mut barred = Err("no replica answers".to_owned());
         for &(peer, _) in &live {
-            for &key in dead {
-                self.node.call(peer, &Excuse(key), ANSWER_TIMEOUT).await.map_err(GroupError::from)?;
+            if barred.is_err() {
+                let answer = self.node.call(peer, &Bar(dead.into()), 2 * ANSWER_TIMEOUT).await;
+                barred = answer.unwrap_or_else(|why| Err(why.to_string()));
             }
         }
+        barred.map_err(AdminError::Refused)?;
         let waiting = live.iter().filter_map(|(_, status)| match &status.as_ref().ok()?.phase {
             Phase::Recovering { waiting_for } => Some(waiting_for),
             _ => None,
@@ -213,7 +209,7 @@ impl Member {
     pub fn serve_operator(self: &Arc<Self>) {
         let operator = |member: &Self, key: &PublicKey| *key == member.operator;
         self.serve(operator, async |member, _, GetStatus| member.status());
-        self.serve(operator, async |member, _, Excuse(dead)| member.roll.excuse(dead));
+        self.serve(operator, async |member, _, bar| member.bar(bar).await);
         self.serve(operator, async |member, _, SaveNow| member.save_now().await);
         self.serve(operator, async |member, _, change| member.change(change).await);
     }

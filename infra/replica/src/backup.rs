@@ -18,7 +18,7 @@ use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
-use crate::{Files, History, Machine, blocking};
+use crate::{Epoch, Files, Machine, blocking};
 
 /// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
 pub(crate) const LEAP: u64 = 1 << 20;
@@ -32,8 +32,8 @@ pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
 
 /// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
 ///
-/// Its terms and entries count on from `start`, which should be above any that the group has used, and which no other
-/// restore may share: it names the new [`History`]. That takes effect only once a majority of the group starts on it.
+/// `epoch` is the one that the operator has [moved](crate::Witnesses::move_on) the group to, with these members. Its terms
+/// and entries count on from `start`, which should be above any that the group has used.
 /// The group applies the commands `then` before it answers anyone.
 ///
 /// Every member must be restored with the same arguments. What the source lacks is lost.
@@ -41,6 +41,7 @@ pub async fn restore(
     source: &Path,
     data: &Path,
     members: &[Peer],
+    epoch: Epoch,
     start: u64,
     then: &[impl Serialize],
 ) -> io::Result<()> {
@@ -59,8 +60,9 @@ pub async fn restore(
         disk::sync(&disk.files())?;
 
         let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
-        save.removed.extend(save.files.iter().map(|(name, extent)| (save.history.end_of(name), *extent)));
-        (save.applied, save.history) = (Some(raft::log_id(start, start)), History::restored_at(start));
+        let ends = Vec::from_iter(save.files.iter().map(|(name, extent)| (save.end_of(name), *extent)));
+        save.removed.extend(ends);
+        (save.applied, save.epoch) = (Some(raft::log_id(start, start)), epoch);
         let before = std::mem::replace(&mut save.members, founders(save.applied, &members)?);
         raft::note_departures(&mut save.departed, &before, &save.members);
         save.rules = RULES;
@@ -83,7 +85,7 @@ pub async fn restore(
 #[derive(Debug, Clone)]
 pub struct Examined {
     pub members: Vec<Peer>,
-    pub history: History,
+    pub epoch: Epoch,
     pub term: u64,
     pub entries: u64,
     /// Whether entries may be missing after a torn or damaged one.
@@ -100,7 +102,7 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     let tail = Wal::peek(disk.clone(), save.applied)?;
     Ok(Examined {
         members: raft::nodes(&save.members).collect(),
-        history: save.history,
+        epoch: save.epoch,
         term: tail.term(),
         entries: tail.last().next_index(),
         is_damaged: tail.is_damaged,
@@ -109,6 +111,12 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
         stored_bytes: save.files.values().map(|extent| blocks::stored_len(extent.len)).sum(),
         free_bytes: disk.free_bytes(),
     })
+}
+
+/// Reads all that a restore from this source would, so that a damaged one is refused before the group is fenced.
+pub fn verify_source(source: &Path) -> io::Result<()> {
+    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
+    verify(disk.clone(), &save).and_then(|()| Wal::peek(disk, save.applied).map(drop))
 }
 
 /// Whether the source is a copy of another group than that of these replicas, present or past.
@@ -145,7 +153,7 @@ fn verify(disk: Arc<Disk>, save: &Manifest) -> io::Result<()> {
     Ok(())
 }
 
-fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Members> {
+pub(crate) fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Members> {
     let nodes: BTreeMap<_, _> = members.iter().map(|peer| (peer.key, peer.address)).collect();
     if nodes.is_empty() || nodes.len() < members.len() {
         return Err(io::Error::new(

@@ -1,4 +1,7 @@
 //! Changing a group's members, as its leader.
+//!
+//! The intent is committed first: an entry that the next voters are seen to hold, after the one that names a new node.
+//! The register then names both sets, and only then is the change made. So no voter counts that a survey would not ask.
 
 use std::time::Duration;
 
@@ -60,7 +63,7 @@ impl Member {
             return Ok(Changed::Unexpected(*members.log_id()));
         }
         let voters: Vec<_> = raft::voters(&members).map(|voter| voter.key).collect();
-        let change = match edit {
+        let (change, next) = match edit {
             Edit::Remove(old) if voters == [old] => {
                 return Ok(Changed::Refused("a group's last replica cannot be removed".into()));
             }
@@ -72,9 +75,12 @@ impl Member {
                     let why = "too few of the remaining replicas are up and can write: mend or remove those first";
                     return Ok(Changed::Refused(why.into()));
                 }
-                ChangeMembers::RemoveVoters([old].into())
+                (ChangeMembers::RemoveVoters([old].into()), Some(remaining))
             }
-            Edit::Remove(old) => ChangeMembers::RemoveNodes([old].into()),
+            Edit::Remove(old) => (ChangeMembers::RemoveNodes([old].into()), None),
+            Edit::Add(new) if self.roll.epoch().is_some_and(|epoch| self.roll.is_barred(epoch, &new.key)) => {
+                return Ok(Changed::Refused("the group has gone on without that replica: add a new one".into()));
+            }
             Edit::Add(new) => {
                 if let Some(other) =
                     raft::nodes(&members).find(|peer| (peer.key == new.key) != (peer.address == new.address))
@@ -91,11 +97,25 @@ impl Member {
                 if !self.is_held_by_most(&[new.key], entries, FILLING_WAIT).await {
                     return Ok(Changed::StillFilling);
                 }
-                ChangeMembers::AddVoterIds([new.key].into())
+                (ChangeMembers::AddVoterIds([new.key].into()), Some([voters, vec![new.key]].concat()))
             }
         };
-        let entry = raft.change_membership(change, false).await.map_err(|_| self.redirect())?.log_id;
-        // Until it is saved, a restarted group would wait for a removed replica. A slow disk does not undo the change.
+        let (term, nodes) = (self.own_term()?, raft.metrics().borrow_watched().membership_config.clone());
+        let peers = |keys: Vec<PublicKey>| raft::nodes(&nodes).filter(|peer| keys.contains(&peer.key)).collect();
+        self.rounds.intend(next.map(|keys| (term, peers(keys))));
+        let made = async {
+            self.witnessed().await?;
+            // Only this term's rounds name the intent.
+            (self.own_term()? == term).then_some(()).ok_or(Unavailable::NoQuorum)?;
+            raft.change_membership(change, false).await.map_err(|_| self.redirect())
+        };
+        let entry = made.await;
+        self.rounds.intend(None);
+        let entry = entry?.log_id;
+        // Until it is witnessed, a restarted group would wait for a removed replica. A leader that has removed itself
+        // may be too late for that, and its successor then answers the caller's next try.
+        self.witnessed().await?;
+        // A stopped replica's folder names the members of its last save. A slow disk does not undo the change.
         let _ = timeout(WRITING_WAIT, self.saved_by_most(entry)).await;
         Ok(Changed::Done)
     }

@@ -52,8 +52,9 @@ impl Member {
         loop {
             sleep(LOOK_EVERY).await;
             if self.leads(raft)
-                && let Some(why) = self.fitness.flaw()
-                && let Some(heir) = self.heir().await
+                && let (flaw, is_cut_off) = (self.fitness.flaw(), !self.roll.reaches_witnesses())
+                && let Some(why) = flaw.or(is_cut_off.then_some("it cannot reach the witnesses"))
+                && let Some(heir) = self.heir(flaw.is_none()).await
             {
                 tracing::warn!(to = %heir.address, "this replica hands over the lead, since {why}");
                 let _ = raft.trigger().transfer_leader(heir.key).await;
@@ -86,13 +87,17 @@ impl Member {
         (voters.len(), join_all(others.map(ask)).await.into_iter().flatten().collect())
     }
 
-    /// The fit voter with the longest log, if a majority's disks take commands.
-    async fn heir(&self) -> Option<Peer> {
+    /// The fit voter with the longest log, if a majority's disks take commands. One that reaches the witnesses comes first.
+    async fn heir(&self, must_reach_witnesses: bool) -> Option<Peer> {
         let (voters, reports) = self.ask_voters().await;
-        let reports: Vec<_> = reports.into_iter().filter(|(report, _)| report.history == self.roll.history()).collect();
+        let reports: Vec<_> = reports.into_iter().filter(|(report, _)| report.epoch == self.roll.epoch()).collect();
         let writing = reports.iter().filter(|(report, _)| report.takes_commands).count();
         let has_majority = 2 * (writing + usize::from(self.disk.takes_commands())) > voters;
-        let fit = reports.iter().filter(|(report, _)| report.is_fit).map(|(report, peer)| (report.last, *peer));
-        fit.max().map(|(_, peer)| peer).filter(|_| has_majority)
+        let fit =
+            reports.iter().filter(|(report, _)| report.is_fit && (report.reaches_witnesses || !must_reach_witnesses));
+        fit.map(|(report, peer)| (report.reaches_witnesses, report.last, *peer))
+            .max()
+            .map(|(.., peer)| peer)
+            .filter(|_| has_majority)
     }
 }

@@ -2,28 +2,29 @@
 //!
 //! A service implements [`Machine`] and runs a [`Replica`] on each of its hosts. Callers reach it through a [`Group`],
 //! and the operator through [`Admin`]. openraft elects and replicates; this crate adds storage, transport, and the
-//! recovery rule that Raft lacks. Who may call the service, and making its commands idempotent, is left to the service.
+//! recovery rule that Raft lacks, and keeps the group's register at the [`Witnesses`]. Who may call the service, and making
+//! its commands idempotent, is left to the service.
 
 mod admin;
 mod backing;
 mod backup;
+mod barring;
 mod changing;
+mod epoch;
 mod fitness;
 mod group;
-mod history;
 mod leadership;
 mod machine;
 mod member;
 mod options;
-mod outgrowing;
 mod peers;
 mod process;
 mod raft;
-mod recalling;
 mod recovery;
 mod rejoining;
 mod replica;
-mod seats;
+mod roll;
+mod rounds;
 mod settling;
 mod skipping;
 mod state;
@@ -31,22 +32,22 @@ mod status;
 mod store;
 mod transfer;
 mod upkeep;
-mod vouching;
+mod watching;
 mod way;
 
 use alibi_base::Peer;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, answer_while_waiting, status};
-pub use backup::{Examined, create, examine, is_foreign, replay, restore};
+pub use alibi_records::witness::{Epoch, GroupName};
+pub use alibi_witness::Witnesses;
+pub use backup::{Examined, create, examine, is_foreign, replay, restore, verify_source};
 pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};
-pub use history::History;
 pub use machine::Machine;
 pub use options::{Options, Tuning};
 pub use process::runtime;
 pub use replica::Replica;
-pub use seats::Seats;
 pub use status::{Phase, Status};
 pub use store::files::Files;
 
@@ -70,6 +71,10 @@ pub enum Unavailable {
     TooLarge,
     #[error("no majority of the replicas agrees on the date: set their clocks")]
     NoDate,
+    #[error(
+        "too few of the witnesses answer, or they hold what this group has lost: the operator's `alibi status` says which"
+    )]
+    NoWitnesses,
     #[error(
         "a bureau has yet to say how far this shard had come: have the operator mend or revoke the one that `alibi status` names"
     )]

@@ -8,25 +8,29 @@ use std::time::{Duration, Instant};
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Peer, PublicKey};
 use alibi_rpc::Node;
-use openraft::ReadPolicy;
+use alibi_witness::Writer;
+use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::Epoch;
 use crate::backing::Backing;
+use crate::epoch::Within;
 use crate::fitness::Fitness;
-use crate::history::{History, Within};
 use crate::leadership::Leadership;
 use crate::peers::{Network, ReadIndex};
-use crate::raft::{self, LogId, Members, Raft};
-use crate::recovery::{Report, Roll, Survey};
+use crate::raft::{self, LogId, Raft};
+use crate::recovery::{ASK_AGAIN, Report, Survey};
+use crate::roll::Roll;
+use crate::rounds::Rounds;
 use crate::state::{Opener, State};
 use crate::store::disk::Disk;
 use crate::store::manifest::Manifest;
 use crate::store::record;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
-use crate::{Files, Options, Tuning, Unavailable, blocking, transfer};
+use crate::{Files, Options, Phase, Tuning, Unavailable, blocking, transfer};
 
 /// How long a read waits for the leader's word, and then for this replica to apply that far.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,17 +47,17 @@ pub(crate) struct Member {
     pub files: Files,
     pub state: State,
     pub roll: Arc<Roll>,
+    pub register: Writer,
+    pub rounds: Rounds,
     pub leadership: watch::Sender<Leadership>,
     pub backing: Arc<Backing>,
     pub fitness: Arc<Fitness>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
-    /// Changes when this replica is [told](crate::recalling) of a member that it did not know.
+    /// Changes when this replica must stop, since [the register](crate::watching) shows it to be out of its group.
     pub recalled: watch::Sender<()>,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
-    /// The members when this process first recovered, since its disk was last emptied.
-    pub first_members: Mutex<Option<Members>>,
     /// Unset until the recovery rule has been followed.
     raft: RwLock<Option<Raft>>,
     /// No log behind this gets a vote. It is dropped once this replica's own log has reached it.
@@ -64,7 +68,8 @@ pub(crate) struct Member {
 impl Member {
     /// Reads the folder. From here on the replica can answer the others' questions.
     pub async fn load(node: &Node, options: Options, tuning: Tuning, opener: Opener) -> io::Result<Self> {
-        let (Options { data, mut members, oldest_first, operator }, own) = (options, node.peer().key);
+        let Options { data, mut members, operator, group, witnesses, signer } = options;
+        let own = node.peer().key;
         let (disk, saved, wal, members) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
             disk.finish_setting_aside()?;
@@ -88,7 +93,7 @@ impl Member {
             Ok((disk, saved, wal, members))
         })
         .await?;
-        let roll = Arc::new(Roll::new(node.peer().key, saved.history(), members, oldest_first));
+        let roll = Arc::new(Roll::new(node.peer().key, saved.epoch(), members));
         let files = Files::new(disk.clone(), transfer::donor(node.clone(), roll.clone()));
         let state = State::new(disk.clone(), wal.clone(), files.clone(), opener, saved);
         let member = Self {
@@ -101,21 +106,18 @@ impl Member {
             wal,
             files,
             roll,
+            register: Writer::new(witnesses, group, &signer),
+            rounds: Rounds::new(),
             leadership: watch::Sender::default(),
             backing: Arc::default(),
             heard: Instant::now().into(),
             recalled: watch::Sender::default(),
             changing: ().into(),
-            first_members: None.into(),
             raft: None.into(),
             floor: None.into(),
             caught_up: false.into(),
         };
-        let report = member.report();
-        member.roll.hear(&report);
-        if report.history.is_some() {
-            member.roll.raise_base(&report.newest);
-        }
+        member.roll.hear(&member.report());
         Ok(member)
     }
 
@@ -124,7 +126,7 @@ impl Member {
     /// The disk then counts as an empty one, but only once a majority is known to be sound: it may be the best copy left.
     pub async fn open_machine(&self) -> io::Result<()> {
         let mut sound = None;
-        let history = loop {
+        let epoch = loop {
             let (state, failed_before) = (self.state.clone(), self.files.damaged_reads().1);
             match blocking(move || state.open()).await {
                 Err(error) if self.files.damaged_reads().1 > failed_before && !self.roll.others().is_empty() => {
@@ -132,31 +134,27 @@ impl Member {
                 }
                 other => return other,
             }
-            if let Some(history) = sound {
-                break history;
+            if let Some(epoch) = sound {
+                break epoch;
             }
             tokio::time::sleep(READ_TIMEOUT).await;
-            let survey = self.roll.survey(&self.node).await;
-            sound = (2 * survey.sound > self.roll.others().len() + 1).then_some(survey.history);
+            let survey = self.survey().await;
+            sound = (2 * survey.sound > self.roll.others().len() + 1).then_some(survey.epoch);
         };
         tracing::warn!("no replica can repair the files; starting empty, and copying the group's state");
-        self.start_empty(self.roll.history().is_some_and(|own| own != history)).await
+        self.start_empty(self.holds_other_than(epoch)).await
     }
 
     /// A disk that has parted from the group's log is set aside, since it may hold the only copy of something.
     async fn start_empty(&self, set_aside: bool) -> io::Result<()> {
         let (state, wal, _receiving) = (self.state.clone(), self.wal.clone(), self.state.receiving().await);
-        let set_aside = set_aside && state.saved().history().is_some();
+        let set_aside = set_aside && state.saved().epoch().is_some();
         self.wal.write(Vec::new()).await?;
-        *self.first_members.lock() = None;
-        self.roll.set_history(None);
+        self.roll.set_epoch(None);
         blocking(move || {
             if set_aside {
                 let folder = state.set_aside()?;
-                tracing::warn!(
-                    ?folder,
-                    "this disk is of another restore than most of the group, or from before it grew, and is set aside"
-                );
+                tracing::warn!(?folder, "this disk holds what is not the group's, and is set aside");
             }
             wal.clear();
             state.adopt(Arc::default()).and_then(|()| state.open())
@@ -164,54 +162,62 @@ impl Member {
         .await
     }
 
-    /// Rejoins through the leader, asks all the others or finds a witness, whichever ends first. Only then may Raft start.
-    pub async fn recover(&self) -> io::Result<History> {
-        self.caught_up.store(false, Relaxed);
-        let mut only_lags = false;
-        let (history, mut term, floor) = if planted(Fault::EmptyVote) {
-            // Even this replica must know whom to listen to.
-            let _ = timeout(READ_TIMEOUT, self.roll.survey(&self.node)).await;
-            (History::default(), 0, None)
-        } else {
-            tokio::select! {
-                survey = self.roll.survey(&self.node) => {
-                    tracing::info!(term = survey.term, "all the other replicas have answered");
-                    (survey.history, survey.term, survey.last)
-                }
-                (history, entry) = self.rejoin() => {
-                    tracing::info!(%entry, "a majority has committed a new entry without this replica");
-                    (history, raft::term_of(entry), Some(entry))
-                }
-                history = self.prove_lagging() => {
-                    tracing::info!("this replica was only behind a change of members");
-                    only_lags = true;
-                    (history, 0, *self.floor.lock())
-                }
-            }
-        };
-        let present = self.roll.committed(history);
-        match self.roll.history() {
-            Some(own)
-                if own == history && (only_lags || !self.is_disk_outgrown(own) || self.has_witness(own).await) =>
-            {
-                term = term.max(self.wal.suffix().term())
-            }
-            Some(_) => self.start_empty(true).await?,
-            None => {}
-        }
-        self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
-        *self.floor.lock() = floor;
-        self.roll.set_history(Some(history));
-        self.roll.raise_base(&present);
-        self.first_members.lock().get_or_insert(present);
-        self.settle(history).await;
-        Ok(history)
+    /// Whether the disk is of another epoch, or has parted from the group in this one.
+    fn holds_other_than(&self, epoch: Epoch) -> bool {
+        self.roll.epoch_of_disk().is_some() && self.roll.epoch() != Some(epoch)
     }
 
-    pub async fn start_raft(&self, history: History) -> io::Result<Raft> {
+    pub async fn survey(&self) -> Survey {
+        self.roll.survey(&self.node, || self.report()).await
+    }
+
+    /// Rejoins through the leader or asks all the others, whichever ends first. Only then may Raft start.
+    pub async fn recover(&self) -> io::Result<Epoch> {
+        self.caught_up.store(false, Relaxed);
+        self.roll.set_phase(Phase::Recovering { waiting_for: Vec::new() });
+        let (epoch, term, floor, is_ahead) = loop {
+            if planted(Fault::EmptyVote) {
+                // Even this replica must know whom to listen to.
+                let _ = timeout(READ_TIMEOUT, self.survey()).await;
+                break (Epoch::default(), 0, None, false);
+            }
+            tokio::select! {
+                survey = self.survey() => {
+                    tracing::info!(term = survey.term, "the witnesses and all the other replicas have answered");
+                    break (survey.epoch, survey.term, survey.last, false);
+                }
+                (epoch, entry) = self.rejoin() => {
+                    tracing::info!(%entry, "a majority has committed a new entry without this replica");
+                    // Only a disk of a fork can have got as far as an entry that was made after its start.
+                    let is_ahead = self.state.position().next_index() > entry.index || self.wal.suffix().last() >= Some(entry);
+                    break (epoch, raft::term_of(entry), Some(entry), is_ahead);
+                }
+                () = self.await_barred_with_data() => self.start_empty(true).await?,
+            }
+        };
+        if self.holds_other_than(epoch) || is_ahead && self.roll.epoch().is_some() {
+            self.start_empty(true).await?;
+        }
+        let term = term.max(self.roll.epoch().map_or(0, |_| self.wal.suffix().term()));
+        self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
+        *self.floor.lock() = floor;
+        self.roll.set_epoch(Some(epoch));
+        self.settle(epoch).await;
+        Ok(epoch)
+    }
+
+    async fn await_barred_with_data(&self) {
+        let is_barred =
+            |epoch| self.roll.is_barred(epoch, &self.roll.own) && self.roll.registered_epoch() == Some(epoch);
+        while !self.roll.epoch_of_disk().is_some_and(is_barred) {
+            tokio::time::sleep(ASK_AGAIN).await;
+        }
+    }
+
+    pub async fn start_raft(&self, epoch: Epoch) -> io::Result<Raft> {
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
         let (node, backing, fitness) = (self.node.clone(), self.backing.clone(), self.fitness.clone());
-        let network = Network { node, history, roll: self.roll.clone(), backing, fitness };
+        let network = Network { node, epoch, roll: self.roll.clone(), backing, fitness };
         let raft = Raft::new(own, config, network, self.wal.clone(), self.state.for_raft()).await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.write().insert(raft).clone())
@@ -233,21 +239,24 @@ impl Member {
     }
 
     pub fn report(&self) -> Report {
+        let epoch = self.roll.epoch();
+        let barred = epoch.map(|epoch| self.roll.barred(epoch)).unwrap_or_default();
         let (committed, is_sound) = (self.state.members(), *self.state.applied().borrow() > 0);
         let (saved, suffix) = (self.state.saved(), self.wal.suffix());
         let newest = suffix.range(..).rev().find_map(raft::members_of).unwrap_or_else(|| committed.clone());
         Report {
-            history: self.roll.history(),
+            epoch,
             term: suffix.term(),
             last: suffix.last(),
             saved: saved.applied,
             rules: saved.rules,
             committed,
             newest,
-            departed: self.state.departed(),
+            barred,
             is_sound,
             takes_commands: self.disk.takes_commands(),
             is_fit: self.fitness.is_fit() && self.is_caught_up(),
+            reaches_witnesses: self.roll.reaches_witnesses(),
             reads_promptly: self.disk.reads().is_prompt(),
         }
     }
@@ -285,6 +294,14 @@ impl Member {
         self.leadership.borrow().leader
     }
 
+    pub fn own_term(&self) -> Result<u64, Unavailable> {
+        let leadership = self.leadership.borrow();
+        match leadership.leader {
+            Some(leader) if leader.key == self.node.peer().key => Ok(leadership.term),
+            other => Err(Unavailable::NotLeader(other)),
+        }
+    }
+
     /// What to tell a caller that Raft turned away.
     pub fn redirect(&self) -> Unavailable {
         match self.leader() {
@@ -309,11 +326,11 @@ impl Member {
     /// Returns once the machine holds every command that was confirmed before this call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         self.raft()?;
-        let history = self.roll.history().ok_or(Unavailable::CatchingUp)?;
+        let epoch = self.roll.epoch().ok_or(Unavailable::CatchingUp)?;
         let needed = match self.leader().ok_or(Unavailable::NoQuorum)? {
             leader if leader.key == self.node.peer().key => self.read_index().await?,
             leader => {
-                let asked = self.node.call(leader, &Within(history, ReadIndex), READ_TIMEOUT).await;
+                let asked = self.node.call(leader, &Within(epoch, ReadIndex), READ_TIMEOUT).await;
                 asked.map_err(|_| Unavailable::NoQuorum)??
             }
         };

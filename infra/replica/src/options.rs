@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Identity, Peer, PublicKey};
+
+use crate::{GroupName, Witnesses};
 
 /// Where a replica lives, and with whom.
 pub struct Options {
@@ -11,13 +13,15 @@ pub struct Options {
     pub data: PathBuf,
     /// Whom to ask first. The group's own record of its members overrides this list.
     pub members: Vec<Peer>,
-    /// Whether they are in the order in which they were added.
-    pub oldest_first: bool,
     /// The key that may change the members, read the status and take backups.
     pub operator: PublicKey,
+    pub group: GroupName,
+    pub witnesses: Witnesses,
+    /// The key with which the group signs. It lets a replica write a register that does not name it yet.
+    pub signer: Identity,
 }
 
-/// Sizes that trade memory and disk traffic against the time to restart or catch up. None affects safety.
+/// Sizes and times that trade memory and disk traffic against the time to restart or catch up. None affects safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
     /// The machine is saved after this many bytes of commands, or `save_after` if it applied any.
@@ -28,6 +32,8 @@ pub struct Tuning {
     pub keep_most_bytes: u64,
     /// The rest between two checks of every stored block.
     pub scrub_pause: Duration,
+    /// How long four replicas wait for a silent fifth before they go on without it.
+    pub bar_after: Duration,
 }
 
 impl Default for Tuning {
@@ -38,6 +44,7 @@ impl Default for Tuning {
             keep_least_bytes: 8 << 20,
             keep_most_bytes: 256 << 20,
             scrub_pause: Duration::from_secs(60),
+            bar_after: Duration::from_secs(60),
         }
     }
 }

@@ -17,20 +17,21 @@ use openraft::raft::{
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
+use crate::Epoch;
 use crate::backing::Backing;
+use crate::barring::Reaches;
+use crate::epoch::Within;
 use crate::fitness::Fitness;
-use crate::history::{History, Within};
 use crate::leadership::Watch;
 use crate::member::Member;
-use crate::outgrowing::Stamped;
 use crate::raft::{self, Types, Vote};
-use crate::recovery::{Ask, Inquire, Roll};
+use crate::recovery::Ask;
 use crate::rejoining::Rejoin;
+use crate::roll::Roll;
 use crate::skipping::LastSave;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
-use crate::vouching::Testify;
 use crate::{MAX_COMMAND, Unavailable, state};
 
 /// For heartbeats and pre-votes. When one of these meets silence, the connection is dialled afresh.
@@ -45,7 +46,7 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 struct Append(AppendEntriesRequest<Types>);
 
 impl Call for Append {
-    const NAME: &'static str = "replica.append.2";
+    const NAME: &'static str = "replica.append.3";
     const MAX_REQUEST: usize = MAX_COMMAND + 2 * BATCH_BYTES as usize;
     type Reply = Result<StreamAppendResult<Types>, Unavailable>;
 }
@@ -59,7 +60,7 @@ struct Canvass {
 }
 
 impl Call for Canvass {
-    const NAME: &'static str = "replica.canvass.2";
+    const NAME: &'static str = "replica.canvass.3";
     type Reply = Result<VoteResponse<Types>, Unavailable>;
 }
 
@@ -68,7 +69,7 @@ impl Call for Canvass {
 struct Install(Vote, Arc<Manifest>);
 
 impl Call for Install {
-    const NAME: &'static str = "replica.install.2";
+    const NAME: &'static str = "replica.install.3";
     const MAX_REQUEST: usize = MAX_MANIFEST;
     type Reply = Result<SnapshotResponse<Types>, Unavailable>;
 }
@@ -77,7 +78,7 @@ impl Call for Install {
 struct HandOver(TransferLeaderRequest<Types>);
 
 impl Call for HandOver {
-    const NAME: &'static str = "replica.hand-over.2";
+    const NAME: &'static str = "replica.hand-over.3";
     type Reply = Result<TransferLeaderResponse<Types>, Unavailable>;
 }
 
@@ -105,17 +106,14 @@ impl Member {
         let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
         let named = |member: &Self, key: &PublicKey| member.roll.may_ask(key);
         self.serve(named, async |member, _, Ask| member.report());
-        self.serve(named, async |member, caller, Inquire(run)| {
-            member.roll.note_run(caller, run);
-            member.report()
-        });
-        self.serve_stamped(async |member, _, Append(request)| member.append(request).await);
-        self.serve_stamped(async |member, _, canvass| member.vote(canvass).await);
-        self.serve_stamped(async |member, caller, install| member.install(caller, install).await);
-        self.serve_stamped(async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve(named, async |member, _, Reaches(peer)| member.reaches(peer).await);
+        self.serve_within(members, async |member, _, Append(request)| member.append(request).await);
+        self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);
+        self.serve_within(members, async |member, caller, install| member.install(caller, install).await);
+        self.serve_within(members, async |member, _, HandOver(request)| member.take_over(request).await);
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
-        self.serve_within(members, async |member, _, Testify| member.testify());
+        self.serve_within(members, async |member, _, cover| member.cover(cover).await);
         self.serve_within(members, async |member, _, LastSave| member.state.saved());
         self.serve_within(
             |member, key| member.roll.member(key).is_some() || *key == member.operator,
@@ -162,7 +160,7 @@ impl Member {
     /// A save holds only committed state, so its files are right even if the sender has been deposed.
     async fn install(self: Arc<Self>, caller: PublicKey, Install(vote, save): Install) -> <Install as Call>::Reply {
         let (receiving, raft) = (self.state.receiving().await, self.raft()?);
-        let from = self.roll.member(&caller).filter(|_| self.roll.history() == save.history());
+        let from = self.roll.member(&caller).filter(|_| self.roll.epoch() == save.epoch());
         let from = from.ok_or(Unavailable::CatchingUp)?;
         if save.applied.next_index() > *self.state.applied().borrow() {
             tracing::info!(entries = save.applied.next_index(), "copying the leader's save");
@@ -189,7 +187,7 @@ fn stopping<E>(_: E) -> Unavailable {
 #[derive(Clone)]
 pub(crate) struct Network {
     pub node: Node,
-    pub history: History,
+    pub epoch: Epoch,
     pub roll: Arc<Roll>,
     pub backing: Arc<Backing>,
     pub fitness: Arc<Fitness>,
@@ -214,13 +212,14 @@ impl Link {
         call: impl Call<Reply = Result<T, Unavailable>>,
         timeout: Duration,
     ) -> Result<T, Unreachable<Types>> {
-        let stamp = self.network.roll.stamp().ok_or_else(|| Unreachable::new(&Unavailable::CatchingUp))?;
-        let call = Within(self.network.history, Stamped(stamp, call));
-        let reply = self.network.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
-        let reply = reply.unwrap_or_else(|present| {
-            self.network.roll.learn(self.network.history, &present, &present);
-            Err(Unavailable::CatchingUp)
-        });
+        let Network { node, epoch, roll, .. } = &self.network;
+        let unless_barred = || match roll.is_barred(*epoch, &self.peer.key) {
+            true => Err(Unreachable::new(&alibi_rpc::Error::Denied)),
+            false => Ok(()),
+        };
+        unless_barred()?;
+        let reply = node.call(self.peer, &Within(*epoch, call), timeout).await.map_err(|why| Unreachable::new(&why))?;
+        unless_barred()?;
         reply.map_err(|why| Unreachable::new(&why))
     }
 }

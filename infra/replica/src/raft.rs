@@ -6,7 +6,9 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
+use alibi_records::witness::EntryId;
 use bytes::Bytes;
+use openraft::async_runtime::watch::WatchReceiver;
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{Config, EntryPayload, SnapshotPolicy, alias};
@@ -57,7 +59,7 @@ impl fmt::Debug for Command {
 }
 
 pub(crate) fn config() -> Config {
-    Config {
+    let config = Config {
         // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 0.85 to 1.1 s of
         // silence, or eight missed heartbeats. That leaves time for one split vote within 2 s.
         heartbeat_interval: 100,
@@ -76,11 +78,34 @@ pub(crate) fn config() -> Config {
         max_payload_entries: 4096,
         backoff: Some("50ms".into()),
         ..Config::default()
+    };
+    config.validate().expect("these settings are fixed, and every test starts with them")
+}
+
+/// Returns once Raft has stopped by itself, for a panic or an error of storage.
+pub(crate) async fn fatal_error(raft: &Raft) -> String {
+    let mut metrics = raft.metrics();
+    loop {
+        if let Err(fatal) = &metrics.borrow_watched().running_state {
+            return fatal.to_string();
+        }
+        if metrics.changed().await.is_err() {
+            // A panic leaves no word in the metrics, but any call then gives it.
+            return raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into());
+        }
     }
 }
 
 pub(crate) fn log_id(term: u64, index: u64) -> LogId {
     LogId::new(term.into(), index)
+}
+
+pub(crate) fn log_id_of(entry: EntryId) -> LogId {
+    log_id(entry.term, entry.index)
+}
+
+pub(crate) fn entry_id(id: LogId) -> EntryId {
+    EntryId { term: term_of(id), index: id.index }
 }
 
 pub(crate) fn term_of(id: LogId) -> u64 {
@@ -117,4 +142,10 @@ pub(crate) fn nodes(members: &Members) -> impl Iterator<Item = Peer> {
 
 pub(crate) fn voters(members: &Members) -> impl Iterator<Item = Peer> {
     nodes(members).filter(|peer| members.voter_ids().any(|voter| voter == peer.key))
+}
+
+/// The voters, and during a change the next voters too.
+pub(crate) fn sets(members: &Members) -> Vec<Vec<Peer>> {
+    let peers = |set: &BTreeSet<PublicKey>| nodes(members).filter(|peer| set.contains(&peer.key)).collect();
+    members.membership().get_joint_config().iter().map(peers).collect()
 }

@@ -11,6 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use alibi_base::Peer;
 use alibi_rpc::Call;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -18,36 +19,30 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::member::{COMMIT_TIMEOUT, Member};
-use crate::outgrowing::outgrows;
 use crate::raft::{self, LogId};
 use crate::recovery::Report;
-use crate::{History, Unavailable};
+use crate::{Epoch, Unavailable};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
-/// Asks a leader for the id of an entry that it made after this call arrived, and committed in the same term. The
-/// caller may be of any history: the entry shows that a majority is of the leader's.
+/// Asks a leader for the id of an entry that it made after this call arrived, and committed in the same term.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Rejoin;
 
 impl Call for Rejoin {
-    const NAME: &'static str = "replica.rejoin.2";
+    const NAME: &'static str = "replica.rejoin.3";
     type Reply = Result<(LogId, Report), Unavailable>;
 }
 
 impl Member {
     /// Asks each member that is known by then, since any may lead. Raft must not have started here.
-    pub async fn rejoin(&self) -> (History, LogId) {
+    pub async fn rejoin(&self) -> (Epoch, LogId) {
         let ask = async |peer| loop {
             if let Ok(Ok((entry, report))) = self.node.call(peer, &Rejoin, COMMIT_TIMEOUT).await
-                && let Some(history) = report.history
-                && !outgrows(&self.roll.committed(history), &report.newest)
+                && let Some(epoch) = report.epoch.filter(|epoch| self.may_follow(peer, *epoch))
             {
                 self.roll.hear(&report);
-                // A leader that knows nothing of them has an old disk too.
-                if !self.roll.awaits_strangers(history) {
-                    return (history, entry);
-                }
+                return (epoch, entry);
             }
             sleep(ASK_AGAIN).await;
         };
@@ -59,6 +54,12 @@ impl Member {
                 () = sleep(ASK_AGAIN) => {}
             }
         }
+    }
+
+    /// A leader that a restore has fenced may not know that yet, so only the register moves a disk to another epoch.
+    fn may_follow(&self, leader: Peer, epoch: Epoch) -> bool {
+        self.roll.registered_epoch().or(self.roll.epoch_of_disk()).is_none_or(|own| own == epoch)
+            && [leader.key, self.roll.own].iter().all(|key| !self.roll.is_barred(epoch, key))
     }
 
     /// The caller adopts the entry's term, so that must be the term in which the majority took it.

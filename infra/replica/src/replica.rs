@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use alibi_base::{Peer, codec};
+use alibi_base::codec;
 use alibi_rpc::Node;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::Command;
 use crate::state::Opener;
-use crate::{History, MAX_COMMAND, Machine, Options, Seats, Status, Tuning, Unavailable};
+use crate::{Epoch, MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
 
 /// One replica of a group. Clones share it, and it runs until [`Replica::stop`] or the end of its runtime.
 pub struct Replica<M> {
@@ -40,9 +40,11 @@ impl<M: Machine> Replica<M> {
         let opener: Opener = Box::new(move |saved, files| Ok(Box::new(M::open(&config, saved, files)?)));
         let member = Arc::new(Member::load(node, options, tuning, opener).await?);
         member.serve_peers();
-        member.serve_tickets();
         member.serve_operator();
-        member.open_machine().await?;
+        tokio::select! {
+            opened = member.open_machine() => opened?,
+            () = member.watch_register() => {}
+        }
         let running = member.clone();
         let upkeep = tokio::spawn(async move { running.run().await }).abort_handle();
         Ok(Self { member, upkeep, machine: PhantomData })
@@ -61,7 +63,7 @@ impl<M: Machine> Replica<M> {
         &self,
         command: &M::Command,
     ) -> impl Future<Output = Result<M::Outcome, Unavailable>> + Send + use<M> {
-        self.commit(self.own_term(), command)
+        self.commit(self.member.own_term(), command)
     }
 
     /// Leader only. Shows that a proposal would go through, by one that the machine never sees.
@@ -93,6 +95,20 @@ impl<M: Machine> Replica<M> {
     pub async fn read<T>(&self, view: impl FnOnce(&M) -> T) -> Result<T, Unavailable> {
         self.member.barrier().await?;
         self.local(view)
+    }
+
+    /// On any replica: returns after a round of the witnesses that began after this call, and that covers all that was
+    /// applied here before it. No old disks can then lose that unnoticed, and no restore had fenced this replica.
+    ///
+    /// Callers share rounds.
+    pub async fn witnessed(&self) -> Result<(), Unavailable> {
+        self.member.witnessed().await
+    }
+
+    /// [`Replica::read`], of a state that is then [witnessed](Replica::witnessed).
+    pub async fn read_witnessed<T>(&self, view: impl FnOnce(&M) -> T) -> Result<T, Unavailable> {
+        let seen = self.read(view).await?;
+        self.witnessed().await.map(|()| seen)
     }
 
     /// Committed state only, but perhaps behind. Refused until this replica holds all that was confirmed before its start.
@@ -130,27 +146,9 @@ impl<M: Machine> Replica<M> {
         self.member.roll.fillings()
     }
 
-    /// Rises before a majority that has restarted can commit or read anything, since it must first ask this replica.
-    pub fn peer_starts(&self) -> u64 {
-        self.member.roll.peer_starts()
-    }
-
-    pub fn history(&self) -> Option<History> {
-        self.member.roll.history()
-    }
-
-    pub fn seats(&self) -> Seats {
-        self.member.seats()
-    }
-
-    /// Fails if these show that the group has outgrown this disk. Unless the replica follows, it then waits for the others.
-    pub fn heed(&self, shown: &Seats) -> Result<(), Unavailable> {
-        self.member.heed(shown)
-    }
-
-    /// Says who the service knows to be of the group. Those that [`Replica::heed`] has it wait for are then asked.
-    pub fn vouch_for(&self, peers: &[Peer]) {
-        self.member.roll.vouch_for(peers);
+    /// `None` while the disk is empty.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.member.roll.epoch()
     }
 
     pub fn status(&self) -> Status {
@@ -166,15 +164,7 @@ impl<M: Machine> Replica<M> {
     }
 
     fn may_propose(&self) -> Result<u64, Unavailable> {
-        let term = self.own_term()?;
+        let term = self.member.own_term()?;
         self.member.disk.takes_commands().then_some(term).ok_or(Unavailable::DiskFull)
-    }
-
-    fn own_term(&self) -> Result<u64, Unavailable> {
-        let leadership = self.member.leadership.borrow();
-        match leadership.leader {
-            Some(leader) if leader.key == self.member.node.peer().key => Ok(leadership.term),
-            other => Err(Unavailable::NotLeader(other)),
-        }
     }
 }

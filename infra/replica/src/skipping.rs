@@ -13,8 +13,9 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::Epoch;
 use crate::blocking;
-use crate::history::{History, Within};
+use crate::epoch::Within;
 use crate::member::Member;
 use crate::state::Receiving;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
@@ -35,8 +36,8 @@ impl Call for LastSave {
 
 impl Member {
     /// Waits until the machine is stuck, and another replica has saved a later state.
-    pub async fn way_past(&self, history: History) -> (Peer, Arc<Manifest>) {
-        let ask = async |peer| Some((peer, self.node.call(peer, &Within(history, LastSave), ASK_TIMEOUT).await.ok()?));
+    pub async fn way_past(&self, epoch: Epoch) -> (Peer, Arc<Manifest>) {
+        let ask = async |peer| Some((peer, self.node.call(peer, &Within(epoch, LastSave), ASK_TIMEOUT).await.ok()?));
         loop {
             sleep(LOOK_EVERY).await;
             if self.state.is_stuck() {

@@ -13,7 +13,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
 use crate::raft::{self, Command, Entry, LogId, Members, Outcome, Types};
@@ -30,6 +30,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 pub(crate) trait AnyMachine: Any + Send + Sync {
     fn apply_encoded(&mut self, command: &[u8]) -> io::Result<Outcome>;
     fn blob(&self) -> Vec<u8>;
+    fn account(&self) -> Vec<u8>;
+    fn extends(&self, head: &[u8]) -> io::Result<bool>;
 }
 
 impl<M: Machine> AnyMachine for M {
@@ -41,6 +43,14 @@ impl<M: Machine> AnyMachine for M {
 
     fn blob(&self) -> Vec<u8> {
         self.save()
+    }
+
+    fn account(&self) -> Vec<u8> {
+        self.head()
+    }
+
+    fn extends(&self, head: &[u8]) -> io::Result<bool> {
+        self.descends_from(head)
     }
 }
 
@@ -129,12 +139,22 @@ impl State {
 
     /// `None` while the machine is not open, or is held up. The threads that call this also carry all the replica's calls.
     pub fn view<M: Machine, T>(&self, view: impl FnOnce(&M) -> T) -> Option<T> {
+        (self.unless_held_up()?.as_deref()? as &dyn Any).downcast_ref().map(view)
+    }
+
+    /// The same for any machine, with the last entry that it has applied and the members by then.
+    pub fn inspect<T>(&self, look: impl FnOnce(&dyn AnyMachine, Option<LogId>, &Members) -> T) -> Option<T> {
+        let machine = self.unless_held_up()?;
+        let (applied, members) = self.0.position.lock().clone();
+        Some(look(machine.as_deref()?, applied, &members))
+    }
+
+    fn unless_held_up(&self) -> Option<RwLockReadGuard<'_, Option<Box<dyn AnyMachine>>>> {
         let mut machine = self.0.machine.try_read();
         while machine.is_none() && !self.is_held_up() {
             machine = self.0.machine.try_read_for(LOOK_EVERY);
         }
-        let machine = machine?;
-        (machine.as_deref()? as &dyn Any).downcast_ref().map(view)
+        machine
     }
 
     /// How many entries the machine has applied.
@@ -145,19 +165,6 @@ impl State {
     /// The newest membership known here to be committed.
     pub fn members(&self) -> Members {
         self.0.position.lock().1.clone()
-    }
-
-    pub fn departed(&self) -> BTreeSet<PublicKey> {
-        self.0.departed.lock().clone()
-    }
-
-    pub fn has_departed(&self, key: &PublicKey) -> bool {
-        self.0.departed.lock().contains(key)
-    }
-
-    /// Whether it is a member, or has been one.
-    pub fn has_had(&self, key: &PublicKey) -> bool {
-        self.members().get_node(key).is_some() || self.has_departed(key)
     }
 
     pub fn saved(&self) -> Arc<Manifest> {
@@ -218,13 +225,13 @@ impl State {
         let guard = self.0.machine.read();
         let Some(machine) = guard.as_ref() else { return Ok(self.saved()) };
         let (applied, members) = self.0.position.lock().clone();
-        let departed = self.departed();
+        let departed = self.0.departed.lock().clone();
         let (blob, capture) = (Some(machine.blob().into()), self.0.files.capture());
         self.0.unsaved_bytes.store(0, Relaxed);
         drop(guard);
 
-        let ((files, removed), history) = (self.0.files.flush(capture)?, self.saved().history);
-        let save = Arc::new(Manifest { applied, members, blob, files, history, removed, rules: RULES, departed });
+        let ((files, removed), epoch) = (self.0.files.flush(capture)?, self.saved().epoch);
+        let save = Arc::new(Manifest { applied, members, blob, files, epoch, removed, rules: RULES, departed });
         save.write(&self.0.disk)?;
         *self.0.saved.lock() = save.clone();
         self.0.wal.saved(applied);
@@ -391,7 +398,7 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
-    use crate::{Options, Replica, Tuning, Unavailable};
+    use crate::{GroupName, Options, Replica, Tuning, Unavailable, Witnesses};
 
     /// Each command appends a byte, and reads the first.
     struct Rereader(Files);
@@ -416,14 +423,17 @@ mod tests {
     }
 
     /// A group of one that has saved one command.
-    async fn start(scrub_pause: Duration) -> (Replica<Rereader>, tempfile::TempDir) {
+    async fn start(scrub_pause: Duration) -> (Replica<Rereader>, tempfile::TempDir, alibi_witness::Server) {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
         let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
+        let (witness, network) = alibi_witness::trial(&folder.path().join("witness"), &identity).await.unwrap();
         let options = Options {
             data: folder.path().into(),
             members: vec![node.peer()],
-            oldest_first: true,
             operator: identity.public(),
+            group: GroupName::Directory,
+            witnesses: Witnesses::new(&node, &network).unwrap(),
+            signer: identity,
         };
         crate::create(&options.data, &options.members).unwrap();
         let tuning = Tuning { save_after_bytes: 1, scrub_pause, ..Tuning::default() };
@@ -432,7 +442,7 @@ mod tests {
             sleep(LOOK_EVERY).await;
         }
         save_one(&replica).await;
-        (replica, folder)
+        (replica, folder, witness)
     }
 
     async fn save_one(replica: &Replica<Rereader>) {
@@ -444,7 +454,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn no_save_waits_for_a_scrub_of_the_manifest_that_hangs() {
-        let (replica, folder) = start(LOOK_EVERY).await;
+        let (replica, folder, _witness) = start(LOOK_EVERY).await;
         let [pipe, link, manifest] = ["pipe", "link", "manifest"].map(|name| folder.path().join(name));
         mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
         let writer = File::options().read(true).write(true).open(&pipe).unwrap();
@@ -459,7 +469,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn nobody_waits_for_a_machine_whose_command_hangs_on_a_read() {
-        let (replica, folder) = start(Tuning::default().scrub_pause).await;
+        let (replica, folder, _witness) = start(Tuning::default().scrub_pause).await;
         // Opening a pipe hangs until it has a writer.
         let path = folder.path().join("files/bytes");
         fs::remove_file(&path).unwrap();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
 use crate::raft::Raft;
-use crate::{Examined, History, raft};
+use crate::{Epoch, Examined, raft};
 
 /// A group counts as having its majority if it showed one this recently.
 const RECENTLY: Duration = Duration::from_secs(1);
@@ -38,12 +38,14 @@ pub struct Status {
     pub reads: bool,
     /// Whether its service cannot reach something that it needs to lead.
     pub cut_off: bool,
+    /// Whether a quorum of the witnesses answered when it last asked.
+    pub reaches_witnesses: bool,
     /// Reads since the start that met damage which another replica then repaired.
     pub repaired_reads: u64,
     /// Reads since the start that met damage which no replica could repair.
     pub failed_reads: u64,
     /// Terms and positions compare only within one. `None` for an empty disk.
-    pub history: Option<History>,
+    pub epoch: Option<Epoch>,
     /// Its wall clock.
     pub clock: Duration,
 }
@@ -59,8 +61,16 @@ pub enum Phase {
     CatchingUp,
     Following,
     Leading,
-    /// All have answered, but no majority of them holds one history: too many disks are empty, or of other restores.
+    /// All have answered, but most disks are empty, of another epoch, or of a fork that the group has left.
     Divided,
+    /// All have answered, and no disk holds as much as the register.
+    Behind,
+    /// It takes no part until a quorum of the witnesses has answered, or a leader has committed an entry without it.
+    AwaitingWitnesses,
+    /// The others have gone on without it, for good.
+    Removed,
+    /// It has stopped for this error, until it is restarted.
+    Failed(String),
     /// Its service has yet to start it.
     Waiting,
 }
@@ -82,9 +92,10 @@ impl Status {
             takes_commands: true,
             reads: true,
             cut_off: false,
+            reaches_witnesses: true,
             repaired_reads: 0,
             failed_reads: 0,
-            history: Some(disk.history),
+            epoch: Some(disk.epoch),
             clock: alibi_net::clock::wall(),
         }
     }
@@ -107,6 +118,7 @@ impl Member {
                 ("alibi_replica_takes_commands", flag(status.takes_commands)),
                 ("alibi_replica_reads", flag(status.reads)),
                 ("alibi_replica_cut_off", flag(status.cut_off)),
+                ("alibi_replica_witnesses", flag(status.reaches_witnesses)),
                 ("alibi_replica_repaired_reads", status.repaired_reads),
                 ("alibi_replica_failed_reads", status.failed_reads),
             ] {
@@ -152,9 +164,10 @@ impl Member {
             takes_commands: report.takes_commands,
             reads: self.disk.is_reading() && !self.state.is_stuck(),
             cut_off: self.fitness.cut_off.load(Relaxed),
+            reaches_witnesses: report.reaches_witnesses,
             repaired_reads,
             failed_reads,
-            history: report.history,
+            epoch: report.epoch,
             clock: alibi_net::clock::wall(),
         }
     }

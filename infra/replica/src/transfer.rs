@@ -14,8 +14,8 @@ use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Within;
-use crate::recovery::Roll;
+use crate::epoch::Within;
+use crate::roll::Roll;
 use crate::store::blocks::{self, CHUNK, Extent, Piece};
 use crate::store::disk::{self, Disk};
 use crate::store::files::Donor;
@@ -63,7 +63,7 @@ impl Fetch {
 pub(crate) fn donor(node: Node, roll: Arc<Roll>) -> Donor {
     let runtime = tokio::runtime::Handle::current();
     Box::new(move |name, blocks| {
-        let fetch = Within(roll.history()?, Fetch { name: name.into(), blocks, repair: false });
+        let fetch = Within(roll.epoch()?, Fetch { name: name.into(), blocks, repair: false });
         let (node, others) = (node.clone(), roll.others());
         let (found, piece) = mpsc::channel();
         runtime.spawn(async move {
@@ -88,7 +88,7 @@ pub(crate) struct Copy<'a> {
 }
 
 impl Copy<'_> {
-    /// Makes the save's files durable here. Those of `held`, an earlier save of its history, are not looked at again.
+    /// Makes the save's files durable here. Those of `held`, an earlier save of its epoch, are not looked at again.
     pub async fn files(&self, held: &Manifest) -> io::Result<()> {
         let wanted = self.save;
         if let Some(name) = wanted.files.keys().find(|name| !blocks::is_name(name)) {
@@ -97,7 +97,7 @@ impl Copy<'_> {
         let start = |name| held.files.get(name).map_or(0, |held| held.len);
         let ends = wanted.files.iter().map(|(name, &extent)| End { name, extent, start: start(name) });
         let ends: Vec<_> = ends.filter(|end| end.start < end.extent.len).collect();
-        // The disk may hold sound blocks of some other history.
+        // The disk may hold sound blocks of some other epoch.
         let again: Vec<_> = self.ends(&ends, true).await?.into_iter().map(|end| End { start: 0, ..end }).collect();
         if let Some(End { name, .. }) = self.ends(&again, false).await?.first() {
             return Err(io::Error::other(format!("the chunks of file {name} do not join up")));
@@ -113,8 +113,8 @@ impl Copy<'_> {
         let wanted = self.save;
         for (name, old) in held.files.iter().filter(|(_, old)| old.len > 0) {
             let Some(new) = wanted.files.get(name) else {
-                // Old disks fork a file within one history, so a greater length shows nothing. Only the checksum does.
-                let at_restore = wanted.removed.get(&held.history.end_of(name));
+                // Old disks fork a file within one epoch, so a greater length shows nothing. Only the checksum does.
+                let at_restore = wanted.removed.get(&held.end_of(name));
                 if wanted.removed.get(name).is_some_and(|last| last == old || at_restore == Some(old)) {
                     continue;
                 }
@@ -137,7 +137,7 @@ impl Copy<'_> {
     }
 
     async fn fetch(&self, name: &str, blocks: Range<u64>) -> io::Result<Piece> {
-        let fetch = Within(self.save.history, Fetch { name: name.into(), blocks, repair: true });
+        let fetch = Within(self.save.epoch, Fetch { name: name.into(), blocks, repair: true });
         self.node.call(self.from, &fetch, COPY_TIMEOUT).await.map_err(io::Error::other)?.map_err(io::Error::other)
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::watch::WatchReceiver;
@@ -13,10 +14,10 @@ use crate::leadership::Leadership;
 use crate::member::Member;
 use crate::raft::{self, Raft};
 use crate::store::blocks;
-use crate::{History, blocking};
+use crate::{Epoch, Phase, blocking};
 
 const TICK: Duration = Duration::from_millis(100);
-/// After this long with no leader, a replica asks around: the group may have changed without it.
+/// After this long with no leader, a replica that is behind its floor asks again: the entry there may be lost.
 const LONELY: Duration = Duration::from_secs(2);
 /// Old entries stay in memory through at least, and at most, this many later saves, unless their bytes run over first.
 /// By bytes alone, a quiet group would grow for hours.
@@ -31,35 +32,46 @@ const SCRUB_AGAIN: Duration = Duration::from_secs(10);
 
 impl Member {
     /// Runs until it is dropped.
-    pub async fn run(&self) {
+    pub async fn run(self: &Arc<Self>) {
         let take_part = async {
             let Err(error) = self.take_part().await;
             tracing::error!(%error, "the replica cannot go on");
+            let _ = self.stop_raft().await;
+            self.recall();
+            self.roll.set_phase(Phase::Failed(error.to_string()));
         };
-        tokio::join!(take_part, self.recall_the_silent(), self.publish_metrics());
+        tokio::join!(
+            take_part,
+            self.watch_register(),
+            self.make_rounds(),
+            self.bar_the_silent(),
+            self.publish_metrics()
+        );
     }
 
-    async fn take_part(&self) -> io::Result<Infallible> {
-        self.listen_if_alone().await;
-        let mut recalled = self.recalled.subscribe();
-        let mut history = self.recover().await?;
+    async fn take_part(self: &Arc<Self>) -> io::Result<Infallible> {
+        let mut epoch = self.recover().await?;
         loop {
-            let raft = &self.start_raft(history).await?;
+            let mut recalled = self.recalled.subscribe();
+            let raft = &self.start_raft(epoch).await?;
             let work = async {
                 tokio::join!(
-                    self.publish_leadership(raft, history),
+                    self.publish_leadership(raft, epoch),
                     self.tick(raft),
                     self.measure_disk(),
                     self.catch_up(),
                     self.hand_over_when_unfit(raft),
+                    self.witness_unasked(),
+                    self.remove_the_barred(),
+                    self.ask_when_lonely(epoch),
                     self.scrub(),
                 )
             };
             let later_save = tokio::select! {
                 _ = work => None,
-                () = self.ask_when_lonely(history) => None,
                 _ = recalled.changed() => None,
-                found = self.way_past(history) => Some(found),
+                found = self.way_past(epoch) => Some(found),
+                fatal = raft::fatal_error(raft) => return Err(io::Error::other(format!("Raft has stopped: {fatal}"))),
             };
             self.stop_raft().await?;
             match later_save {
@@ -69,17 +81,16 @@ impl Member {
                         tracing::warn!(%error, "the copy failed, and will be tried again");
                     }
                 }
-                None => history = self.recover().await?,
+                None => epoch = self.recover().await?,
             }
         }
     }
 
-    async fn publish_leadership(&self, raft: &Raft, history: History) {
+    async fn publish_leadership(&self, raft: &Raft, epoch: Epoch) {
         let mut metrics = raft.server_metrics();
         loop {
             let now = metrics.borrow_watched().clone();
-            self.roll.raise_base(&now.membership_config);
-            self.roll.learn(history, &now.committed_membership_config, &now.membership_config);
+            self.roll.learn(epoch, &now.committed_membership_config, &now.membership_config);
             let current = Leadership {
                 term: now.vote.leader_id.term,
                 leader: now.current_leader.and_then(|key| self.roll.member(&key)),
@@ -153,25 +164,13 @@ impl Member {
         newest.filter(|&index| Some(index) > suffix.base().map(|id| id.index))
     }
 
-    /// Returns once most of the group is found to be on another history, or to have outgrown this disk.
-    async fn ask_when_lonely(&self, history: History) {
+    async fn ask_when_lonely(&self, epoch: Epoch) {
         loop {
             sleep(LONELY / 2).await;
-            if self.roll.is_outgrown() {
-                return;
-            }
-            let leads = self.raft().is_ok_and(|raft| self.leads(&raft));
-            if self.heard.lock().elapsed() <= LONELY || leads && self.status().has_quorum {
-                continue;
-            }
-            let (voters, reports) = self.ask_voters().await;
-            let elsewhere = reports.iter().filter(|(report, _)| report.history.is_some_and(|other| other != history));
-            if 2 * elsewhere.count() > voters {
-                return;
-            }
-            if !leads
-                && let Ok(survey) = timeout(LONELY, self.roll.survey(&self.node)).await
-                && survey.history == history
+            if !self.may_stand()
+                && self.heard.lock().elapsed() > LONELY
+                && let Ok(survey) = timeout(LONELY, self.survey()).await
+                && survey.epoch == epoch
             {
                 self.lower_floor(&survey);
             }

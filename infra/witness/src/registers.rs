@@ -89,7 +89,8 @@ impl Slot {
             return Outcome::Denied;
         }
         let own_turn = self.turn.filter(|held| held.series == turn.series);
-        if own_turn.is_some_and(|held| held.number >= turn.number) {
+        // A round that brings nothing new needs no sync.
+        if own_turn.is_some_and(|held| held.number >= turn.number || self.held.now.first() == Some(&value)) {
             return Outcome::Done;
         }
         if own_turn.is_none() && !self.held.now.iter().all(|held| checked.contains(held)) {

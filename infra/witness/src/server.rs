@@ -1,6 +1,7 @@
 //! A witness's process.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,13 +71,18 @@ pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Net
 
 impl Server {
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
-        let (identity, network) = (home.identity()?, Network::of(home)?);
-        let set = set_of(&network)?;
-        let own = set.members.iter().chain(&set.previous).find(|peer| peer.key == identity.public());
+        let (key, set) = (home.identity()?.public(), set_of(&Network::of(home)?)?);
+        let own = set.members.iter().chain(&set.previous).find(|peer| peer.key == key);
         let own = own.ok_or(BadInput::new("network.toml does not list this witness's key under `witnesses`"))?;
+        Self::start_at(home, own.address).await
+    }
+
+    /// The same on another address, to which something forwards the one in the set.
+    pub async fn start_at(home: &Home, address: SocketAddr) -> anyhow::Result<Self> {
+        let (identity, network) = (home.identity()?, Network::of(home)?);
         let store = Arc::new(Store::open(&home.data())?);
-        let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
-        tracing::info!(address = %own.address, "witness started");
+        let node = Node::bind_for(&identity, address, CALLS_PER_CALLER)?;
+        tracing::info!(%address, "witness started");
         Ok(Self::serve(node, home.clone(), Witness { identity, network: network.into(), store }))
     }
 

@@ -117,10 +117,6 @@ impl Disk {
         self.folder.join("files")
     }
 
-    pub fn tickets(&self) -> PathBuf {
-        self.folder.join("tickets")
-    }
-
     pub fn wal(&self) -> PathBuf {
         self.folder.join("wal")
     }

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::disk::Disk;
 use super::files::Extents;
 use super::record;
-use crate::History;
+use crate::Epoch;
+use crate::backup::LEAP;
 use crate::raft::{self, LogId, Members};
 
 /// Version 1 ends with the files.
@@ -28,7 +29,7 @@ pub struct Manifest {
     pub members: Members,
     pub blob: Option<Bytes>,
     pub files: Extents,
-    pub history: History,
+    pub epoch: Epoch,
     /// How the files that the machine has removed ended, and how each stood at each restore. A backup drops no others.
     pub removed: Extents,
     /// The [`RULES`] by which all replicas apply the commands that follow.
@@ -42,8 +43,9 @@ impl Manifest {
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
         let decode = |version, bytes: &[u8]| match version {
             1 => codec::decode(bytes).map(|(applied, members, blob, files): (Option<LogId>, _, _, _)| {
-                let history = History::of_term(applied.map_or(0, raft::term_of));
-                Self { applied, members, blob, files, history, ..Self::default() }
+                // Those releases' restores show only as leaps in the term.
+                let epoch = Epoch(applied.map_or(0, raft::term_of) / LEAP);
+                Self { applied, members, blob, files, epoch, ..Self::default() }
             }),
             _ => codec::decode(bytes),
         };
@@ -55,8 +57,13 @@ impl Manifest {
     }
 
     /// `None` for an empty disk.
-    pub fn history(&self) -> Option<History> {
-        self.applied.map(|_| self.history)
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.applied.map(|_| self.epoch)
+    }
+
+    /// The name under which [`Manifest::removed`] keeps how a file stood when this save's epoch ended. No file can have it.
+    pub fn end_of(&self, file: &str) -> String {
+        format!("{file}@{}", self.epoch.0)
     }
 
     /// Whether this is another group's than that of these replicas. No key is ever in two groups.

@@ -1,4 +1,4 @@
-//! Replica processes, and what can be done to them.
+//! Replica processes and their witnesses, and what can be done to them.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -7,9 +7,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use alibi_base::{Identity, Peer};
-use alibi_replica::{Admin, Group, Phase, Status};
+use alibi_base::{Home, Identity, Peer, files};
+use alibi_records::Network;
+use alibi_records::witness::{Held, WitnessSet};
+use alibi_replica::{Admin, Epoch, Group, Phase, Status, Tuning, Witnesses};
 use alibi_rpc::Node;
+use alibi_witness::Server;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -24,6 +27,9 @@ pub struct Cluster {
     pub peers: Vec<Peer>,
     /// The members that a replica is told of when it starts.
     pub hints: Vec<Peer>,
+    pub bar_after: Duration,
+    /// Where each witness listens, and the server unless it is down.
+    witnesses: Vec<(SocketAddr, Option<Server>)>,
     eager: bool,
     listens: Vec<SocketAddr>,
     processes: Vec<Option<Child>>,
@@ -58,17 +64,103 @@ impl Cluster {
             hints: peers[..size].into(),
             processes: peers.iter().map(|_| None).collect(),
             folder: TempDir::new().unwrap(),
+            bar_after: Tuning::default().bar_after,
+            witnesses: Vec::new(),
             peers,
             eager,
             listens,
             links,
         };
+        cluster.found_witnesses(delay.is_some()).await;
         for host in 0..size {
             alibi_replica::create(&cluster.data(host), &cluster.hints).unwrap();
             cluster.start(host);
         }
         cluster.settle(0..size).await;
         cluster
+    }
+
+    /// Starts four new witnesses, in place of any others, and hands out a `network.toml` that names them.
+    pub async fn found_witnesses(&mut self, behind_links: bool) {
+        let (first, mut members) = (self.witnesses.len(), Vec::new());
+        (0..first).for_each(|witness| self.stop_witness(witness));
+        for witness in first..first + 4 {
+            let (identity, listen) =
+                (Identity::generate(), SocketAddr::new(self.listens[0].ip(), 7100 + witness as u16));
+            fs::create_dir(self.witness_home(witness).path()).unwrap();
+            identity.write(&self.witness_home(witness).identity_path()).unwrap();
+            let address = if behind_links { self.links.forward(listen).await } else { listen };
+            members.push(Peer { key: identity.public(), address });
+            self.witnesses.push((listen, None));
+        }
+        let operator = table::operator();
+        let set = match first {
+            0 => WitnessSet::first(&operator, members),
+            _ => WitnessSet::found(&operator, members, first as u64),
+        };
+        let network = Network {
+            format: Network::FORMAT,
+            name: "table".into(),
+            operator_keys: vec![operator.public()],
+            snapshot_keys: Vec::new(),
+            log_keys: vec![table::signer().public()],
+            directory: Vec::new(),
+            witnesses: Some(set),
+        };
+        for witness in first..first + 4 {
+            files::write_toml(&self.witness_home(witness).network_path(), &network).unwrap();
+            alibi_witness::create(&self.witness_home(witness)).unwrap();
+            self.start_witness(witness).await;
+        }
+        files::write_toml(&self.path("network.toml"), &network).unwrap();
+    }
+
+    fn witness_home(&self, witness: usize) -> Home {
+        Home::new(self.path(&format!("witness-{witness}")))
+    }
+
+    /// Waits for the port, which a closed node gives up a moment later.
+    pub async fn start_witness(&mut self, witness: usize) {
+        while self.witnesses[witness].1.is_none() {
+            match Server::start_at(&self.witness_home(witness), self.witnesses[witness].0).await {
+                Err(why) if why.to_string().contains("cannot listen") => {
+                    tokio::time::sleep(Duration::from_millis(20)).await
+                }
+                started => self.witnesses[witness].1 = Some(started.unwrap()),
+            }
+        }
+    }
+
+    pub fn stop_witness(&mut self, witness: usize) {
+        self.witnesses[witness].1 = None;
+    }
+
+    pub fn witness_image(&self, witness: usize) -> Vec<u8> {
+        fs::read(self.witness_home(witness).data().join("registers")).unwrap()
+    }
+
+    pub async fn roll_back_witness(&mut self, witness: usize, image: &[u8]) {
+        self.stop_witness(witness);
+        files::write_durably(&self.witness_home(witness).data().join("registers"), image).unwrap();
+        self.start_witness(witness).await;
+    }
+
+    pub fn cut_from_witnesses(&self, host: usize) {
+        self.witnesses.iter().for_each(|(listen, _)| self.links.cut_link(self.listens[host], *listen));
+    }
+
+    fn witnesses(&self) -> Witnesses {
+        Witnesses::new(&self.node, &Network::read(&self.path("network.toml")).unwrap()).unwrap()
+    }
+
+    pub async fn register(&self) -> Held {
+        self.witnesses().read_all(PATIENCE).await.unwrap().groups().remove(&table::GROUP).unwrap_or_default()
+    }
+
+    /// The first step of a restore.
+    pub async fn move_on(&self, voters: &[Peer]) -> Epoch {
+        let (witnesses, operator) = (self.witnesses(), table::operator());
+        witnesses.move_on(&operator, table::GROUP, voters.into(), Epoch::default(), PATIENCE).await.unwrap().epoch
     }
 
     pub fn group(&self) -> Group {
@@ -89,7 +181,8 @@ impl Cluster {
 
     pub fn start(&mut self, host: usize) {
         let (listen, members) = (self.listens[host], self.hints.clone());
-        let setup = Setup { seed: host as u8, listen, data: self.data(host), members, eager: self.eager };
+        let (data, home, bar_after) = (self.data(host), self.path(""), self.bar_after);
+        let setup = Setup { seed: host as u8, listen, data, members, home, bar_after, eager: self.eager };
         let log = File::options().create(true).append(true).open(self.path(&format!("log-{host}"))).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["table::process", "--exact", "--ignored", "--nocapture"]);
@@ -146,7 +239,11 @@ impl Cluster {
 
     /// Copies a replica's folder as a crash would leave it.
     pub fn back_up(&self, host: usize) {
-        let copy = self.path(&format!("copy-{host}"));
+        self.back_up_as(host, "copy");
+    }
+
+    pub fn back_up_as(&self, host: usize, name: &str) {
+        let copy = self.path(&format!("{name}-{host}"));
         let _ = fs::remove_dir_all(&copy);
         self.signal(host, Signal::STOP);
         copy_folder(&self.data(host), &copy);
@@ -155,8 +252,13 @@ impl Cluster {
 
     pub fn roll_back(&mut self, host: usize) {
         self.kill(host);
+        self.start_on(host, "copy");
+    }
+
+    /// Starts a stopped replica on a copy of its folder.
+    pub fn start_on(&mut self, host: usize, name: &str) {
         fs::remove_dir_all(self.data(host)).unwrap();
-        copy_folder(&self.path(&format!("copy-{host}")), &self.data(host));
+        copy_folder(&self.path(&format!("{name}-{host}")), &self.data(host));
         self.start(host);
     }
 

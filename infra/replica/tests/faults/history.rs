@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, PATIENCE};
-use crate::table::{Count, ROW_BYTES, ROWS_PER_FILE, ReadFile, Write, row};
+use crate::table::{Count, ROW_BYTES, ROWS_PER_FILE, ReadFile, Witnessed, WitnessedCount, Write, row};
 
 #[derive(Clone, Default)]
 pub struct History(Arc<Told>);
 
 #[derive(Default)]
 struct Told {
+    /// Whether its writes and reads wait for the witnesses.
+    is_witnessed: bool,
     next_id: AtomicU64,
     /// For the first place of each confirmed write, its first id and its number of rows.
     confirmed: Mutex<BTreeMap<u64, (u64, u64)>>,
@@ -29,10 +31,19 @@ struct Told {
 }
 
 impl History {
+    /// Its ids are its own, so that no row of another history passes for one of them.
+    pub fn witnessed() -> Self {
+        Self(Arc::new(Told { is_witnessed: true, next_id: (1 << 40).into(), ..Told::default() }))
+    }
+
     pub async fn write(&self, group: &Group, rows: u64, timeout: Duration) -> Result<(), GroupError> {
         let (id, seen) = (self.0.next_id.fetch_add(rows, SeqCst), self.0.seen.load(SeqCst));
         let bytes = (id..id + rows).map(row).collect::<Vec<_>>().concat();
-        let place = group.call(&Write::Append(bytes.into()), timeout).await?;
+        let write = Write::Append(bytes.into());
+        let place = match self.0.is_witnessed {
+            true => group.call(&Witnessed(write), timeout).await?,
+            false => group.call(&write, timeout).await?,
+        };
         self.expect(place >= seen, || format!("a write got place {place} after {seen} rows were seen"));
         let earlier = self.0.confirmed.lock().insert(place, (id, rows));
         self.expect(earlier.is_none(), || format!("place {place} was confirmed twice"));
@@ -73,7 +84,11 @@ impl History {
     /// A confirmed read must see all that anyone was told before it began.
     async fn read(&self, node: &Node, peer: Peer) {
         let seen = self.seen();
-        if let Ok(Ok(count)) = node.call(peer, &Count { confirmed: true }, Duration::from_secs(3)).await {
+        let count = match self.0.is_witnessed {
+            true => node.call(peer, &WitnessedCount, Duration::from_secs(3)).await,
+            false => node.call(peer, &Count { confirmed: true }, Duration::from_secs(3)).await,
+        };
+        if let Ok(Ok(count)) = count {
             self.expect(count >= seen, || format!("{} counted {count} rows after {seen} were seen", peer.address));
             self.0.seen.fetch_max(count, SeqCst);
             self.0.reads.fetch_add(1, SeqCst);

@@ -64,13 +64,13 @@ async fn a_replica_that_was_down_keeps_its_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_replica_that_was_paused_makes_a_majority_although_all_that_it_knew_have_left() {
+async fn a_replica_that_was_paused_makes_a_majority_although_all_that_it_knew_have_left() {
     let (mut cluster, history, away, stays) = changed_without(false).await;
     cluster.admin().remove(cluster.peers[stays].key).await.unwrap();
     cluster.kill(stays);
     history.fill(&cluster.group(), 3, 1).await;
     cluster.kill(4);
     cluster.signal(away, Signal::CONT);
-    assert!(history.write(&cluster.group(), 1, std::time::Duration::from_secs(5)).await.is_ok(), "a known issue");
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, [away, 3]).await;
 }

@@ -2,10 +2,9 @@
 
 mod cluster;
 mod disks;
+mod epochs;
 mod failing;
-mod histories;
 mod history;
-mod known_issues;
 mod lagging;
 mod late;
 mod measure;
@@ -16,3 +15,4 @@ mod restarts;
 mod seeded;
 mod table;
 mod upgraded;
+mod witnessed;

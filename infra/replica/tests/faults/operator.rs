@@ -1,7 +1,7 @@
 //! Changing members, forcing a group up, and backups.
 
 use alibi_base::Identity;
-use alibi_replica::{AdminError, Phase, create, restore, status};
+use alibi_replica::{AdminError, Epoch, Phase, create, restore, status};
 use alibi_rpc::{Error, Node};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
@@ -110,7 +110,8 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
     let (admin, backup) = (cluster.admin(), cluster.path("backup"));
     let first = admin.backup(&backup).await.unwrap();
     corrupt(&backup.join("files/rows-0"), 0.5);
-    let refused = restore(&backup, &cluster.data(3), &cluster.peers[3..], 0, &[(); 0]).await.unwrap_err();
+    let refused =
+        restore(&backup, &cluster.data(3), &cluster.peers[3..], Epoch::default(), 0, &[(); 0]).await.unwrap_err();
     assert!(refused.to_string().contains("damaged"), "{refused}");
     history.fill(&cluster.group(), 3, 7).await;
     assert!(admin.backup(&backup).await.unwrap() > first);
@@ -129,8 +130,9 @@ async fn a_lone_survivor_founds_a_new_group_with_its_unsaved_entries() {
 
 async fn restore_on_spares(cluster: &mut Cluster, source: &std::path::Path, history: &History) {
     cluster.hints = cluster.peers[3..].into();
+    let epoch = cluster.move_on(&cluster.hints).await;
     for host in 3..6 {
-        restore(source, &cluster.data(host), &cluster.hints, 0, &[(); 0]).await.unwrap();
+        restore(source, &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0]).await.unwrap();
         cluster.start(host);
     }
     history.fill(&cluster.group(), 3, 1).await;

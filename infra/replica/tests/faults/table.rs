@@ -5,13 +5,15 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use alibi_base::{Identity, Peer, codec};
-use alibi_replica::{Files, Machine, Options, Replica, Tuning, Unavailable};
+use alibi_base::{Home, Identity, Peer, codec};
+use alibi_records::Network;
+use alibi_replica::{Files, GroupName, Machine, Options, Replica, Tuning, Unavailable, Witnesses};
 use alibi_rpc::{Call, Node};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub const SETUP_VARIABLE: &str = "TABLE_SETUP";
+pub const GROUP: GroupName = GroupName::Shard(0);
 pub const ROW_BYTES: usize = 200;
 pub const ROWS_PER_FILE: u64 = 20_000;
 /// A count that only a save by an earlier release's rules has. It stands for no stored row.
@@ -26,12 +28,19 @@ pub fn operator() -> Identity {
     Identity::from_seed([200; 32])
 }
 
+pub fn signer() -> Identity {
+    Identity::from_seed([201; 32])
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
     pub seed: u8,
     pub listen: SocketAddr,
     pub data: PathBuf,
     pub members: Vec<Peer>,
+    /// The folder of `network.toml`.
+    pub home: PathBuf,
+    pub bar_after: Duration,
     /// Saves, purges and scrubs so often that a short test meets every one of them.
     pub eager: bool,
 }
@@ -48,6 +57,24 @@ pub enum Write {
 impl Call for Write {
     const NAME: &'static str = "table.write";
     const MAX_REQUEST: usize = 32 << 20;
+    type Reply = Result<u64, Unavailable>;
+}
+
+/// A write that is confirmed only after a round of the witnesses.
+#[derive(Serialize, Deserialize)]
+pub struct Witnessed(pub Write);
+
+impl Call for Witnessed {
+    const NAME: &'static str = "table.witnessed";
+    type Reply = Result<u64, Unavailable>;
+}
+
+/// Asks for the number of rows, by a read that is witnessed.
+#[derive(Serialize, Deserialize)]
+pub struct WitnessedCount;
+
+impl Call for WitnessedCount {
+    const NAME: &'static str = "table.witnessed-count";
     type Reply = Result<u64, Unavailable>;
 }
 
@@ -75,6 +102,8 @@ impl Call for ReadFile {
 struct Table {
     files: Files,
     rows: u64,
+    /// After each append, a checksum of the first id of all so far.
+    trail: Vec<u32>,
 }
 
 impl Table {
@@ -95,7 +124,8 @@ impl Machine for Table {
     type Outcome = u64;
 
     fn open(_: &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let table = Self { files, rows: saved.map_or(0, |blob| codec::decode(blob).unwrap()) };
+        let (rows, trail) = saved.map_or((0, &[][..]), |blob| codec::decode_prefix(blob).unwrap());
+        let table = Self { files, rows, trail: trail.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect() };
         table.touch().map(|()| table)
     }
 
@@ -109,6 +139,8 @@ impl Machine for Table {
                 self.rows = place + 1;
             }
             Write::Append(rows) => {
+                let before = self.trail.last().copied().unwrap_or(0).to_le_bytes();
+                self.trail.push(crc32fast::hash(&[&before, &rows[..rows.len().min(8)]].concat()));
                 for row in rows.chunks(ROW_BYTES) {
                     self.files.append(&file_name(self.rows / ROWS_PER_FILE), row);
                     self.rows += 1;
@@ -119,7 +151,16 @@ impl Machine for Table {
     }
 
     fn save(&self) -> Vec<u8> {
-        codec::encode(&self.rows)
+        codec::encode(&self.rows).into_iter().chain(self.trail.iter().flat_map(|link| link.to_le_bytes())).collect()
+    }
+
+    fn head(&self) -> Vec<u8> {
+        codec::encode(&(self.trail.len(), self.trail.last()))
+    }
+
+    fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
+        let (links, last): (usize, Option<u32>) = codec::decode(head).unwrap();
+        Ok(self.trail.get(..links).is_some_and(|then| then.last().copied() == last))
     }
 }
 
@@ -143,11 +184,14 @@ async fn process() {
         keep_least_bytes: 100 << 10,
         keep_most_bytes: 1 << 20,
         scrub_pause: Duration::from_secs(1),
+        ..Tuning::default()
     };
-    let tuning = if setup.eager { eager } else { Tuning::default() };
+    let tuning = Tuning { bar_after: setup.bar_after, ..if setup.eager { eager } else { Tuning::default() } };
     let node = Node::bind(&Identity::from_seed([setup.seed; 32]), setup.listen).unwrap();
-    let options =
-        Options { data: setup.data, members: setup.members, oldest_first: false, operator: operator().public() };
+    let home = Home::new(setup.home);
+    let witnesses = Witnesses::new(&node, &Network::of(&home).unwrap()).unwrap().following(&home);
+    let (data, members, operator) = (setup.data, setup.members, operator().public());
+    let options = Options { data, members, operator, group: GROUP, witnesses, signer: signer() };
     serve(&node, Replica::start_tuned(&node, options, tuning, ()).await.unwrap());
     std::future::pending().await
 }
@@ -155,6 +199,18 @@ async fn process() {
 fn serve(node: &Node, replica: Replica<Table>) {
     let (writer, counter) = (replica.clone(), replica.clone());
     node.serve(|_| true, move |_, write: Write| writer.propose(&write));
+    let (careful_writer, careful_counter) = (replica.clone(), replica.clone());
+    node.serve_admitted(move |_, Witnessed(write)| {
+        let replica = careful_writer.clone();
+        async move {
+            let place = replica.propose(&write).await?;
+            replica.witnessed().await.map(|()| place)
+        }
+    });
+    node.serve_admitted(move |_, WitnessedCount| {
+        let replica = careful_counter.clone();
+        async move { replica.read_witnessed(|table| table.rows).await }
+    });
     node.serve_admitted(move |_, Count { confirmed }| {
         let replica = counter.clone();
         async move { if confirmed { replica.read(|table| table.rows).await } else { replica.local(|table| table.rows) } }

@@ -3,6 +3,7 @@
 //! The deep ones: `cargo test --release -p alibi-replica --test recovery_model -- --ignored --nocapture`
 
 mod model;
+mod witnessed;
 
 use std::collections::BTreeSet;
 

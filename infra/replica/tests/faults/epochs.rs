@@ -1,42 +1,47 @@
-//! No one disk replaces its group's history, and a backup drops nothing that the group has only lost.
+//! No old or restored disk replaces its group's log unasked, and a backup drops nothing that the group has only lost.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use alibi_replica::{AdminError, Phase, create, examine, restore};
+use alibi_replica::{AdminError, Epoch, Phase, create, examine, restore};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::disks::filled;
 use crate::history::{History, read_file};
+use crate::restarts::A_WHILE;
 use crate::table::{ROW_BYTES, ROWS_PER_FILE, Write};
 
 /// Far above any term that a test's group reaches.
 const HIGH: u64 = 1 << 40;
 
 impl Cluster {
-    async fn await_ticket(&self, holder: usize, from: usize) {
-        let key = self.peers[from].key.0;
-        let has_it = |file: Vec<u8>| file.windows(key.len()).any(|bytes| bytes == key);
-        self.wait_for(holder, "given a ticket", |_| fs::read(self.data(holder).join("tickets")).is_ok_and(has_it))
-            .await;
+    /// Restores the group: stops these replicas, and then starts each on a restored disk.
+    pub async fn put_on(&mut self, source: &Path, start: u64, hosts: &[usize]) -> Epoch {
+        let epoch = self.move_on(&self.hints).await;
+        self.put_in(epoch, source, start, hosts).await;
+        epoch
     }
 
-    /// Stops these replicas, and then starts each on a restored disk.
-    async fn put_on(&mut self, source: &Path, start: u64, hosts: &[usize]) {
+    async fn put_in(&mut self, epoch: Epoch, source: &Path, start: u64, hosts: &[usize]) {
         hosts.iter().for_each(|&host| self.kill(host));
         for &host in hosts {
             fs::remove_dir_all(self.data(host)).unwrap();
-            restore(source, &self.data(host), &self.hints, start, &[(); 0]).await.unwrap();
+            restore(source, &self.data(host), &self.hints, epoch, start, &[(); 0]).await.unwrap();
             self.start(host);
         }
+    }
+
+    async fn await_waiting_for(&self, host: usize, peers: usize) {
+        let waits = |phase: &Phase| matches!(phase, Phase::Recovering { waiting_for } if waiting_for.len() == peers);
+        self.wait_for(host, "waiting for the others", |status| waits(&status.phase)).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_takes_effect_only_on_a_majority_whatever_its_term() {
+async fn a_restore_takes_effect_only_by_the_operators_move_whatever_its_term() {
     let (mut cluster, history) = (Cluster::new(3).await, History::default());
     let backup = cluster.path("backup");
     history.fill(&cluster.group(), 2, 1).await;
@@ -45,10 +50,10 @@ async fn a_restore_takes_effect_only_on_a_majority_whatever_its_term() {
     history.fill(&cluster.group(), 3, 1).await;
 
     // One restored disk meets a running group, and then one that starts with it.
-    cluster.put_on(&backup, HIGH, &[0]).await;
+    cluster.put_in(Epoch::after(Epoch::default()), &backup, HIGH, &[0]).await;
     cluster.settle(0..3).await;
     (1..3).for_each(|host| cluster.kill(host));
-    cluster.put_on(&backup, 2 * HIGH, &[0]).await;
+    cluster.put_in(Epoch::after(Epoch::default()), &backup, 2 * HIGH, &[0]).await;
     (1..3).for_each(|host| cluster.start(host));
     cluster.settle(0..3).await;
     drop(load);
@@ -58,7 +63,7 @@ async fn a_restore_takes_effect_only_on_a_majority_whatever_its_term() {
     for (start, aside) in [(4 * HIGH, "aside-1"), (3 * HIGH, "aside-2")] {
         let held = cluster.status(2).await.unwrap();
         cluster.put_on(&backup, start, &[0, 1]).await;
-        cluster.wait_for(2, "taken along", |status| status.history != held.history).await;
+        cluster.wait_for(2, "taken along", |status| status.epoch != held.epoch).await;
         assert!(read_file(&cluster, 2, 0).await.unwrap().len() < ROW_BYTES * history.seen() as usize);
         assert!(examine(&cluster.data(2).join(aside)).unwrap().entries >= held.applied);
     }
@@ -76,12 +81,11 @@ async fn one_disk_among_empty_ones_is_no_group() {
 }
 
 /// A stopped group that grew from one replica to three, with that one on its first disk again.
-pub async fn grown_with_first_disk() -> (Cluster, History) {
+async fn grown_with_first_disk() -> (Cluster, History) {
     grown_with_first_disks(1, 3).await
 }
 
-/// The first replica to have joined has every founder's ticket.
-pub async fn grown_with_first_disks(founders: usize, size: usize) -> (Cluster, History) {
+async fn grown_with_first_disks(founders: usize, size: usize) -> (Cluster, History) {
     let (mut cluster, history) = (Cluster::new(founders).await, History::default());
     cluster.hints = cluster.peers[..size].into();
     for host in founders..size {
@@ -89,9 +93,6 @@ pub async fn grown_with_first_disks(founders: usize, size: usize) -> (Cluster, H
         cluster.admin().add(cluster.peers[host], PATIENCE).await.unwrap();
     }
     history.fill(&cluster.group(), 3, 1).await;
-    for host in 0..founders {
-        cluster.await_ticket(founders, host).await;
-    }
     (0..size).for_each(|host| cluster.kill(host));
     for host in 0..founders {
         fs::remove_dir_all(cluster.data(host)).unwrap();
@@ -100,51 +101,52 @@ pub async fn grown_with_first_disks(founders: usize, size: usize) -> (Cluster, H
     (cluster, history)
 }
 
-/// Two founders of five lead on their first disks and hints, and have confirmed more than the group, which is down.
-async fn two_founders_leading_alone() -> (Cluster, History) {
-    let (mut cluster, history) = grown_with_first_disks(2, 5).await;
-    cluster.hints = cluster.peers[..2].into();
-    (0..2).for_each(|host| cluster.start(host));
-    History::default().fill(&cluster.group(), 40, 1).await;
-    cluster.hints = cluster.peers[..5].into();
+/// Founders start on their first disks and with their first hints, while the rest of the group is down.
+async fn founders_that_try_to_lead_alone(founders: usize, size: usize) -> (Cluster, History) {
+    let (mut cluster, history) = grown_with_first_disks(founders, size).await;
+    cluster.hints = cluster.peers[..founders].into();
+    (0..founders).for_each(|host| cluster.start(host));
+    for host in 0..founders {
+        cluster.await_waiting_for(host, size - founders).await;
+    }
+    assert!(History::default().write(&cluster.group(), 1, A_WHILE).await.is_err());
+    cluster.hints = cluster.peers[..size].into();
     (cluster, history)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_founders_that_lead_alone_stop_once_a_member_reaches_them() {
-    let (mut cluster, history) = two_founders_leading_alone().await;
-    (2..5).for_each(|host| cluster.start(host));
-    cluster.wait_for(0, "called back", |status| status.voters.len() == 5).await;
-    cluster.settle(0..5).await;
+/// Starts the others, and checks that the group goes on whole.
+async fn founders_are_joined(founders: usize, size: usize, restarting: &[usize]) {
+    let (mut cluster, history) = founders_that_try_to_lead_alone(founders, size).await;
+    restarting.iter().for_each(|&host| cluster.kill(host));
+    (founders..size).chain(restarting.iter().copied()).for_each(|host| cluster.start(host));
+    cluster.wait_for(0, "called back", |status| status.voters.len() == size).await;
     history.fill(&cluster.group(), 3, 1).await;
-    history.check(&cluster, 0..5).await;
-    assert!((0..2).all(|host| examine(&cluster.data(host).join("aside-1")).unwrap().entries > 30));
+    history.check(&cluster, 0..size).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_others() {
-    let (mut cluster, history) = two_founders_leading_alone().await;
-    cluster.kill(0);
-    for host in 2..5 {
-        let _ = fs::remove_file(cluster.data(host).join("tickets"));
-        cluster.start(host);
-    }
-    cluster.start(0);
-    // No ticket reaches the other founder. It learns of the group from being refused.
-    cluster.wait_for(1, "called back", |status| status.voters.len() == 5).await;
-    cluster.settle(0..5).await;
-    history.fill(&cluster.group(), 3, 1).await;
-    history.check(&cluster, 0..5).await;
-    assert!((0..2).all(|host| examine(&cluster.data(host).join("aside-1")).unwrap().entries > 30));
-    assert!(!cluster.data(0).join("aside-2").exists());
+async fn two_founders_of_five_with_their_first_disks_and_hints_do_not_lead_alone() {
+    founders_are_joined(2, 5, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_founders_that_have_led_alone_are_set_aside_once_they_hear_of_the_others() {
-    let (mut cluster, history) = two_founders_leading_alone().await;
-    (0..2).for_each(|host| cluster.kill(host));
-    (0..5).for_each(|host| cluster.start(host));
-    history.check(&cluster, 0..5).await;
+async fn a_founder_that_restarts_follows_none_that_has_not_heard_of_the_others() {
+    founders_are_joined(2, 5, &[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_founders_that_have_tried_to_lead_alone_restart_with_the_others() {
+    founders_are_joined(2, 5, &[0, 1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone() {
+    founders_are_joined(1, 3, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_that_has_tried_to_lead_alone_restarts_with_the_others() {
+    founders_are_joined(1, 3, &[0]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -157,24 +159,7 @@ async fn a_founder_with_its_first_disk_and_its_first_hints_is_called_back_before
     // This caller knows of no other replica either.
     history.fill(&cluster.group(), 3, 1).await;
     history.check(&cluster, 0..3).await;
-    assert_eq!(examine(&cluster.data(0).join("aside-1")).unwrap().term, 0, "it has led alone");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_founder_that_leads_alone_stops_once_a_member_reaches_it() {
-    let (mut cluster, history) = grown_with_first_disk().await;
-    cluster.hints = cluster.peers[..1].into();
-    let started = Instant::now();
-    cluster.start(0);
-    cluster.settle(0..1).await;
-    assert!(started.elapsed() > Duration::from_secs(1), "a far member had no time to reach it");
-    History::default().fill(&cluster.group(), 40, 1).await;
-    cluster.hints = cluster.peers[..3].into();
-    (1..3).for_each(|host| cluster.start(host));
-    cluster.wait_for(0, "called back", |status| status.voters.len() == 3).await;
-    history.check(&cluster, 0..3).await;
-    assert!(examine(&cluster.data(0).join("aside-1")).unwrap().entries > 40);
-    assert!(fs::read_to_string(cluster.path("log-0")).unwrap().contains("called back"));
+    assert!(!cluster.data(0).join("aside-1").exists(), "it has led alone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -185,7 +170,6 @@ async fn a_removed_replica_calls_nobody_back_even_after_a_restore_from_before_it
     cluster.hints = cluster.peers[..2].into();
     cluster.start(1);
     cluster.admin().add(cluster.peers[1], PATIENCE).await.unwrap();
-    cluster.await_ticket(1, 0).await;
     cluster.back_up(1);
     cluster.admin().remove(cluster.peers[1].key).await.unwrap();
     cluster.roll_back(1);
@@ -199,35 +183,41 @@ async fn a_removed_replica_calls_nobody_back_even_after_a_restore_from_before_it
     cluster.settle(0..1).await;
     cluster.kill(1);
     History::default().fill(&cluster.group(), 1, 1).await;
-    assert!(!fs::read_to_string(cluster.path("log-0")).unwrap().contains("called back"));
+    assert!(!fs::read_to_string(cluster.path("log-0")).unwrap().contains("stops and recovers again, since its disk"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_from_while_a_second_replica_was_being_filled_waits_for_that_one() {
+async fn a_disk_from_while_a_second_replica_was_being_filled_waits_for_that_one_only_once_it_has_a_vote() {
     let mut cluster = Cluster::new(1).await;
     assert!(cluster.admin().add(cluster.peers[1], Duration::ZERO).await.is_err());
     cluster.kill(0);
     cluster.start(0);
-    let waiting = Phase::Recovering { waiting_for: vec![cluster.peers[1]] };
-    cluster.wait_for(0, "waiting", |status| status.phase == waiting).await;
-    cluster.admin().force_without(&[cluster.peers[1].key]).await.unwrap();
     cluster.settle(0..1).await;
+    cluster.back_up(0);
+    cluster.hints = cluster.peers[..2].into();
+    cluster.start(1);
+    cluster.admin().add(cluster.peers[1], PATIENCE).await.unwrap();
+    cluster.kill(1);
+    cluster.roll_back(0);
+    cluster.await_waiting_for(0, 1).await;
+    cluster.start(1);
+    cluster.settle(0..2).await;
 }
 
 /// Two disks that are as the restore left them may be one that never took part, and one that has gone back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn most_of_a_restored_group_wait_for_the_last_since_it_may_alone_have_what_was_confirmed() {
-    let (mut cluster, history) = (restored_but_for_one().await, History::default());
-    let (backup, last) = (cluster.path("backup"), cluster.peers[2]);
+    let (mut cluster, history) = (restored_but_for_one(3).await, History::default());
+    let (backup, last, epoch) = (cluster.path("backup"), cluster.peers[2], cluster.register().await.epoch);
     fs::remove_dir_all(cluster.data(2)).unwrap();
-    restore(&backup, &cluster.data(2), &cluster.hints, HIGH, &[(); 0]).await.unwrap();
+    restore(&backup, &cluster.data(2), &cluster.hints, epoch, HIGH, &[(); 0]).await.unwrap();
     cluster.start(2);
     cluster.settle(0..3).await;
     history.fill(&cluster.group(), 3, 1).await;
     cluster.settle(0..3).await;
     history.check(&cluster, 0..3).await;
     cluster.kill(2);
-    cluster.put_on(&backup, HIGH, &[0, 1]).await;
+    cluster.put_in(epoch, &backup, HIGH, &[0, 1]).await;
     cluster.wait_for(0, "waiting", |status| status.phase == Phase::Recovering { waiting_for: vec![last] }).await;
     cluster.start(2);
     history.check(&cluster, 0..3).await;
@@ -235,20 +225,28 @@ async fn most_of_a_restored_group_wait_for_the_last_since_it_may_alone_have_what
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn most_of_a_restored_group_are_forced_up_without_the_last() {
-    let (cluster, history) = (restored_but_for_one().await, History::default());
+    let (cluster, history) = (restored_but_for_one(3).await, History::default());
     cluster.admin().force_without(&[cluster.peers[2].key]).await.unwrap();
     history.fill(&cluster.group(), 1, 1).await;
     history.check(&cluster, 0..2).await;
 }
 
-/// Two of three run on restored disks, and the third is down.
-pub async fn restored_but_for_one() -> Cluster {
-    let mut cluster = Cluster::new(3).await;
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_takes_effect_while_one_of_five_is_down() {
+    let (cluster, history) = (restored_but_for_one(5).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..4).await;
+}
+
+/// All but the last run on restored disks, and that one is down.
+async fn restored_but_for_one(size: usize) -> Cluster {
+    let mut cluster = Cluster::new(size).await;
     let backup = cluster.path("backup");
     cluster.admin().backup(&backup).await.unwrap();
-    cluster.kill(2);
-    cluster.put_on(&backup, HIGH, &[0, 1]).await;
-    for host in 0..2 {
+    cluster.kill(size - 1);
+    cluster.bar_after = A_WHILE;
+    cluster.put_on(&backup, HIGH, &Vec::from_iter(0..size - 1)).await;
+    for host in 0..size - 1 {
         cluster.wait_for(host, "running", |_| true).await;
     }
     cluster
@@ -258,8 +256,7 @@ pub async fn restored_but_for_one() -> Cluster {
 async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() {
     let (mut cluster, history) = grown_with_first_disk().await;
     cluster.start(0);
-    let waits = |phase: &Phase| matches!(phase, Phase::Recovering { waiting_for } if waiting_for.len() == 2);
-    cluster.wait_for(0, "waiting for the others", |status| waits(&status.phase)).await;
+    cluster.await_waiting_for(0, 2).await;
     (1..3).for_each(|host| cluster.start(host));
     history.check(&cluster, 0..3).await;
 }
@@ -282,7 +279,8 @@ async fn a_lone_replica_that_was_moved_does_not_wait_for_the_one_that_it_replace
     // The same after a restore onto a new address.
     cluster.kill(1);
     cluster.hints = cluster.peers[..3].into();
-    restore(&cluster.path("backup"), &cluster.data(2), &cluster.peers[2..3], HIGH, &[(); 0]).await.unwrap();
+    let epoch = cluster.move_on(&cluster.peers[2..3]).await;
+    restore(&cluster.path("backup"), &cluster.data(2), &cluster.peers[2..3], epoch, HIGH, &[(); 0]).await.unwrap();
     cluster.start(2);
     history.check(&cluster, 2..3).await;
 }
@@ -333,6 +331,8 @@ async fn a_backup_keeps_what_old_disks_lost_though_the_file_outgrew_it_and_was_r
             cluster.admin().backup(folder).await.unwrap();
         }
         (0..3).for_each(|at| cluster.kill(at));
+        // Only new witnesses let a group go on from old disks in the same epoch.
+        cluster.found_witnesses(true).await;
         for at in 0..3 {
             fs::remove_dir_all(cluster.data(at)).unwrap();
             assert!(Command::new("cp").arg("-r").arg(&image).arg(cluster.data(at)).status().unwrap().success());
@@ -367,6 +367,7 @@ async fn a_caller_finds_the_leader_of_a_group_whose_terms_went_back() {
     group.call(&Write::DropFile(0), PATIENCE).await.unwrap();
 
     (0..3).for_each(|host| cluster.signal(host, Signal::STOP));
+    cluster.found_witnesses(true).await;
     (0..3).for_each(|host| cluster.roll_back(host));
     cluster.settle(0..3).await;
     cluster.kill(leader);
@@ -406,18 +407,4 @@ async fn a_wiped_replica_with_old_settings_waits_for_none_that_was_removed() {
     cluster.wipe(0);
     cluster.settle(0..2).await;
     history.check(&cluster, 0..2).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_founder_that_has_led_alone_on_its_first_disk_is_set_aside_once_it_hears_of_the_others() {
-    let (mut cluster, history) = grown_with_first_disk().await;
-    cluster.hints = cluster.peers[..1].into();
-    cluster.start(0);
-    History::default().fill(&cluster.group(), 40, 1).await;
-    cluster.admin().backup(&cluster.path("backup")).await.unwrap();
-    cluster.kill(0);
-    cluster.hints = cluster.peers[..3].into();
-    (0..3).for_each(|host| cluster.start(host));
-    history.check(&cluster, 0..3).await;
-    assert!(examine(&cluster.data(0).join("aside-1")).unwrap().entries > 40);
 }

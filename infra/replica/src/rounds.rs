@@ -1,0 +1,195 @@
+//! Rounds of the witnesses, by which a state is known to be the group's whatever becomes of its disks.
+//!
+//! The leader swaps its last applied entry and its machine's head into a quorum's registers, in place of ancestors only.
+//! Any two quorums share a witness that has not gone back, so of two states that have had a round, one extends the other.
+//!
+//! A follower's round is the leader's, once the leader has found the follower's state to be an ancestor of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Peer;
+use alibi_records::witness::{EntryId, Register};
+use alibi_rpc::Call;
+use alibi_witness::{MAX_HEAD, Proposal};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::epoch::Within;
+use crate::member::Member;
+use crate::{Epoch, Unavailable, raft};
+
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+/// So many may be under way, so that a caller seldom waits for another's round before its own.
+const ROUNDS_AT_ONCE: usize = 4;
+/// What nobody waits for is witnessed this soon.
+const UNASKED_EVERY: Duration = Duration::from_millis(250);
+
+type Waiter = oneshot::Sender<Result<(), Unavailable>>;
+
+pub(crate) struct Rounds {
+    waiting: Mutex<Vec<Waiter>>,
+    wanted: Notify,
+    /// With the disk's filling, it names a series of values that descend from each other.
+    process: u64,
+    proposing: Mutex<Proposing>,
+}
+
+#[derive(Default)]
+struct Proposing {
+    proposals: u64,
+    /// The voters that this replica means to change to, and the term in which it does.
+    intent: Option<(u64, Vec<Peer>)>,
+}
+
+impl Rounds {
+    pub fn new() -> Self {
+        Self { waiting: Mutex::default(), wanted: Notify::new(), process: rand::random(), proposing: Mutex::default() }
+    }
+
+    /// Every round that begins from now on in this term names these voters too.
+    pub fn intend(&self, intent: Option<(u64, Vec<Peer>)>) {
+        self.proposing.lock().intent = intent;
+    }
+}
+
+/// Asks the leader for a round that covers a follower's state: so many entries, with this head.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Cover {
+    entries: u64,
+    head: Vec<u8>,
+}
+
+impl Call for Cover {
+    const NAME: &'static str = "replica.cover";
+    const MAX_REQUEST: usize = 2 * MAX_HEAD;
+    type Reply = Result<(), Unavailable>;
+}
+
+impl Member {
+    /// Returns after a round that began after this call.
+    pub async fn witnessed(&self) -> Result<(), Unavailable> {
+        let ((waiter, outcome), filling) = (oneshot::channel(), self.roll.fillings());
+        self.raft()?;
+        self.rounds.waiting.lock().push(waiter);
+        self.rounds.wanted.notify_one();
+        let outcome = timeout(3 * ROUND_TIMEOUT, outcome).await.map_err(|_| Unavailable::NoWitnesses)?;
+        outcome.ok().filter(|_| self.roll.fillings() == filling).ok_or(Unavailable::CatchingUp)?
+    }
+
+    pub async fn make_rounds(self: &Arc<Self>) {
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                () = self.rounds.wanted.notified(), if under_way.len() < ROUNDS_AT_ONCE => {}
+                Some(()) = under_way.next() => continue,
+            }
+            let waiting = std::mem::take(&mut *self.rounds.waiting.lock());
+            under_way.extend((!waiting.is_empty()).then_some(async move {
+                let outcome = self.round().await;
+                waiting.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+            }));
+        }
+    }
+
+    /// As leader, keeps every witness up to date with what no caller waits for.
+    pub async fn witness_unasked(&self) {
+        let mut failed = false;
+        loop {
+            sleep(UNASKED_EVERY).await;
+            let applied = self.state.position().map(raft::entry_id);
+            let is_current = |value: &Register| value.committed == applied;
+            let held = self.roll.sighting().and_then(|it| it.held);
+            if self.own_term().is_ok()
+                && held.is_none_or(|held| held.now.len() != 1 || !held.now.iter().all(is_current))
+            {
+                let outcome = self.witnessed().await;
+                if outcome == Err(Unavailable::NoWitnesses) && !failed {
+                    tracing::warn!("no quorum of the witnesses takes this leader's state");
+                }
+                failed = outcome.is_err();
+            }
+        }
+    }
+
+    async fn round(self: &Arc<Self>) -> Result<(), Unavailable> {
+        let epoch = self.roll.epoch().ok_or(Unavailable::CatchingUp)?;
+        match self.own_term() {
+            Ok(term) => self.swap(epoch, term).await,
+            Err(Unavailable::NotLeader(Some(leader))) => {
+                let member = self.clone();
+                let own = move || {
+                    member.state.inspect(|it, applied, _| Cover { entries: applied.next_index(), head: it.account() })
+                };
+                let cover = spawn_blocking(own).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
+                let answer = self.node.call(leader, &Within(epoch, cover), 2 * ROUND_TIMEOUT).await;
+                answer.map_err(|_| Unavailable::NoQuorum)?
+            }
+            Err(_) => Err(Unavailable::NoQuorum),
+        }
+    }
+
+    pub async fn cover(self: Arc<Self>, Cover { entries, head }: Cover) -> Result<(), Unavailable> {
+        self.own_term()?;
+        self.await_applied(|| self.state.position().next_index() >= entries).await?;
+        let member = self.clone();
+        match spawn_blocking(move || member.state.inspect(|machine, _, _| machine.extends(&head))).await {
+            Ok(Some(Ok(true))) => self.witnessed().await,
+            _ => Err(Unavailable::CatchingUp),
+        }
+    }
+
+    async fn swap(self: &Arc<Self>, epoch: Epoch, term: u64) -> Result<(), Unavailable> {
+        self.await_applied(|| self.state.position().is_some_and(|id| raft::term_of(id) >= term)).await?;
+        let member = self.clone();
+        let propose = move |held: &[Register]| member.proposal_after(epoch, term, held);
+        let first = propose.clone();
+        let proposal = spawn_blocking(move || first(&[])).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
+        let swapped = self.register.swap(&self.roll.to_pass_on(epoch), proposal, propose, ROUND_TIMEOUT).await;
+        swapped.map(drop).map_err(|error| {
+            tracing::debug!(%error, "a round of the witnesses failed");
+            Unavailable::NoWitnesses
+        })
+    }
+
+    async fn await_applied(&self, is_far_enough: impl Fn() -> bool) -> Result<(), Unavailable> {
+        let mut applied = self.state.applied();
+        let waited = timeout(ROUND_TIMEOUT, applied.wait_for(|_| is_far_enough())).await;
+        waited.map(drop).map_err(|_| Unavailable::NoQuorum)
+    }
+
+    /// This replica's state as a value, if it descends from these, and its last entry is of the term that it leads.
+    fn proposal_after(&self, epoch: Epoch, term: u64, held: &[Register]) -> Option<Proposal> {
+        let proposal = self.state.inspect(|machine, applied, members| {
+            let entry = raft::entry_id(applied.filter(|id| raft::term_of(*id) == term)?);
+            let is_ancestor = |value: &Register| {
+                let is_before = |id: EntryId| id <= entry && id.index <= entry.index;
+                value.committed.is_none_or(|id| is_before(id) && machine.extends(&value.head).unwrap_or(false))
+            };
+            (self.roll.epoch() == Some(epoch) && held.iter().all(is_ancestor)).then_some(())?;
+            let (head, mut proposing) = (machine.account(), self.rounds.proposing.lock());
+            proposing.proposals += 1;
+            // An intent ends only once its change is in the log, so the intent is read first.
+            let intent = proposing.intent.clone().filter(|(of, _)| *of == term).map(|(_, voters)| voters);
+            let logged = self.wal.suffix().range(entry.index + 1..).rev().find_map(raft::members_of);
+            let mut sets = raft::sets(members).into_iter().chain(logged.iter().flat_map(raft::sets)).chain(intent);
+            let voters = sets.next()?;
+            let mut next = Vec::from_iter(sets.filter(|set| *set != voters).flatten());
+            next.sort();
+            next.dedup();
+            let value = Register { epoch, voters, next, committed: Some(entry), head };
+            Some(Proposal {
+                value,
+                series: self.rounds.process.wrapping_add(self.roll.fillings()),
+                number: proposing.proposals,
+            })
+        });
+        proposal.flatten()
+    }
+}

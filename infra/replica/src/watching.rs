@@ -1,0 +1,90 @@
+//! Reading the register, over and over, and stopping a replica that it shows to be out of its group.
+//!
+//! No confirmation rests on this, since each has a [round](crate::rounds) of its own. It is what brings a replica back.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alibi_records::witness::{Reading, Register};
+use openraft::LogIdOptionExt;
+use tokio::time::sleep;
+
+use crate::member::Member;
+use crate::raft;
+use crate::recovery::ASK_AGAIN;
+use crate::roll::Sighting;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_EVERY: Duration = Duration::from_millis(500);
+
+impl Member {
+    pub async fn watch_register(self: &Arc<Self>) {
+        loop {
+            let asked = Instant::now();
+            match self.register.read(READ_TIMEOUT).await {
+                Ok(reading) => self.heed(asked, reading).await,
+                Err(error) => {
+                    if self.roll.reaches_witnesses() {
+                        tracing::warn!(%error, "cannot read the group's register");
+                    }
+                    self.roll.see(None);
+                }
+            }
+            sleep(ASK_AGAIN).await;
+            while self.is_caught_up() && asked.elapsed() < READ_EVERY {
+                sleep(ASK_AGAIN).await;
+            }
+        }
+    }
+
+    async fn heed(self: &Arc<Self>, asked: Instant, reading: Reading) {
+        let (held, member) = (reading.groups().remove(&self.register.group()), self.clone());
+        // Not while a command keeps the machine locked, since that must not keep a survey waiting.
+        let judged = tokio::task::spawn_blocking(move || member.judge_disk(&reading));
+        let _ = tokio::time::timeout(READ_TIMEOUT, judged).await;
+        self.roll.see(Some(Sighting { asked, held: held.clone() }));
+        let (Some(held), Ok(raft)) = (held, self.raft()) else { return };
+        let is_behind = || held.committed().map(raft::log_id_of) > self.wal.suffix().last();
+        let why = match self.roll.epoch() {
+            None => "its disk has parted from what the witnesses hold",
+            Some(own) if own < held.epoch => "the group has been restored",
+            Some(own) if own > held.epoch => return,
+            Some(own) if self.roll.is_barred(own, &self.roll.own) => "the others have gone on without it",
+            // A leader that a majority still follows has all that was committed, unless most disks have gone back.
+            _ if self.leads(&raft) && is_behind() && self.read_index().await.is_ok() => {
+                "the witnesses hold more than it"
+            }
+            _ => return,
+        };
+        tracing::warn!("this replica stops and recovers again, since {why}");
+        self.recall();
+    }
+
+    /// A disk has parted if so many witnesses hold what it lacks that it can never have a quorum again.
+    fn judge_disk(&self, reading: &Reading) {
+        let (filling, epoch) = (self.roll.fillings(), self.roll.epoch_of_disk());
+        let held = reading.answers.iter().filter_map(|answer| answer.held(self.register.group()));
+        let values = held.filter(|held| Some(held.epoch) == epoch).map(|held| &held.now);
+        let against = values.filter(|now| now.iter().any(|value| self.has_parted_from(value))).count();
+        let has_parted = against > reading.set.members.len() - reading.set.quorum();
+        if (has_parted || against == 0) && self.roll.set_parted(filling, has_parted) && has_parted {
+            tracing::error!("this replica's disk lacks what the witnesses hold, and has something else in its place");
+        }
+    }
+
+    /// A value names an entry of the term that committed it, so every log that is as far on holds that entry.
+    fn has_parted_from(&self, value: &Register) -> bool {
+        let Some(entry) = value.committed.map(raft::log_id_of) else { return false };
+        let lacks_entry = {
+            let suffix = self.wal.suffix();
+            let in_its_place = suffix.range(entry.index..=entry.index).next().map(|it| it.log_id);
+            suffix.last() >= Some(entry) && suffix.base().next_index() <= entry.index && in_its_place != Some(entry)
+        };
+        let lacks_head = || {
+            self.state.inspect(|machine, applied, _| {
+                applied.next_index() > entry.index && machine.extends(&value.head).is_ok_and(|extends| !extends)
+            })
+        };
+        lacks_entry || lacks_head() == Some(true)
+    }
+}

@@ -1,0 +1,216 @@
+//! What the witnesses add: old disks in any number are noticed, old hosts are fenced, and four of five go on alone.
+
+use std::time::Duration;
+
+use alibi_replica::{AdminError, Group, GroupError, Phase, Unavailable, examine, restore};
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, PATIENCE};
+use crate::history::History;
+use crate::restarts::A_WHILE;
+use crate::table::WitnessedCount;
+
+impl Cluster {
+    pub async fn await_phase(&self, hosts: impl IntoIterator<Item = usize>, phase: Phase) {
+        for host in hosts {
+            self.wait_for(host, &format!("{phase:?}"), |status| status.phase == phase).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_on_old_disks_stays_down_although_a_witness_went_back_with_it() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    (0..3).for_each(|host| cluster.back_up(host));
+    let image = cluster.witness_image(0);
+    cluster.stop_witness(3);
+    history.fill(&cluster.group(), 1, 1).await;
+    (0..3).for_each(|host| cluster.back_up_as(host, "whole"));
+    (0..3).for_each(|host| cluster.kill(host));
+    // Only one of the three that answer has the last write.
+    cluster.stop_witness(1);
+    cluster.roll_back_witness(0, &image).await;
+    cluster.start_witness(3).await;
+    (0..3).for_each(|host| cluster.start_on(host, "copy"));
+    cluster.await_phase(0..3, Phase::Behind).await;
+    assert!(History::default().write(&cluster.group(), 1, A_WHILE).await.is_err());
+
+    for host in 0..2 {
+        cluster.kill(host);
+        cluster.start_on(host, "whole");
+    }
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_nobody_waited_for_is_witnessed_too() {
+    let cluster = Cluster::new(3).await;
+    History::default().fill(&cluster.group(), 3, 1).await;
+    let applied = cluster.wait_for(cluster.settle(0..3).await, "up", |_| true).await.applied;
+    let registered = async { while cluster.register().await.committed().is_none_or(|it| it.index + 1 < applied) {} };
+    tokio::time::timeout(PATIENCE, registered).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_the_witnesses_only_what_needs_them_waits() {
+    let (mut cluster, careful, plain) = (Cluster::new(3).await, History::witnessed(), History::default());
+    cluster.stop_witness(0);
+    careful.fill(&cluster.group(), 1, 1).await;
+    cluster.stop_witness(1);
+    let leader = cluster.settle(0..3).await;
+    for host in 0..3 {
+        let read = cluster.node.call(cluster.peers[host], &WitnessedCount, PATIENCE).await.unwrap();
+        assert!(read.is_err());
+    }
+    // A new leader is elected, and the old one rejoins through it.
+    cluster.kill(leader);
+    plain.fill(&cluster.group(), 3, 1).await;
+    cluster.start(leader);
+    plain.check(&cluster, 0..3).await;
+    let refused = careful.write(&cluster.group(), 1, 2 * A_WHILE).await;
+    assert_eq!(refused, Err(GroupError::Unavailable(Unavailable::NoWitnesses)));
+
+    (0..3).for_each(|host| cluster.kill(host));
+    (0..3).for_each(|host| cluster.start(host));
+    cluster.await_phase(0..3, Phase::AwaitingWitnesses).await;
+    cluster.start_witness(0).await;
+    careful.fill(&cluster.group(), 1, 1).await;
+    careful.check(&cluster, 0..3).await;
+    plain.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_is_cut_off_from_the_witnesses_hands_over() {
+    let (cluster, history) = (Cluster::new(3).await, History::witnessed());
+    cluster.cut_from_witnesses(cluster.settle(0..3).await);
+    history.fill(&cluster.group(), 3, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_onto_new_hosts_fences_the_old_ones() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+    let (old, backup) = (cluster.group(), cluster.path("backup"));
+    history.fill(&old, 2, 1).await;
+    cluster.admin().backup(&backup).await.unwrap();
+    cluster.hints = cluster.peers[3..].into();
+    let epoch = cluster.move_on(&cluster.hints).await;
+    for host in 0..3 {
+        assert!(cluster.node.call(cluster.peers[host], &WitnessedCount, PATIENCE).await.unwrap().is_err());
+    }
+    for host in 3..6 {
+        restore(&backup, &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0]).await.unwrap();
+        cluster.start(host);
+    }
+    history.fill(&cluster.group(), 2, 1).await;
+    history.check(&cluster, 3..6).await;
+    for host in 0..3 {
+        cluster.wait_for(host, "stopped", |status| matches!(status.phase, Phase::Recovering { .. })).await;
+    }
+    let old = Group::new(&cluster.node, &cluster.peers[..3]);
+    assert!(History::default().write(&old, 1, A_WHILE).await.is_err());
+}
+
+/// All lose power, and all but one start again. That one led, and was only paused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn four_of_five_go_on_without_a_silent_one_which_returns_only_as_a_new_member() {
+    let (mut cluster, history) = (Cluster::new(5).await, History::default());
+    let load = history.load(&cluster);
+    history.fill(&cluster.group(), 3, 1).await;
+    let silent = cluster.settle(0..5).await;
+    let others = || (0..5).filter(|&host| host != silent);
+    (0..5).for_each(|host| cluster.signal(host, Signal::STOP));
+    cluster.bar_after = A_WHILE;
+    others().for_each(|host| cluster.kill(host));
+    others().for_each(|host| cluster.start(host));
+    history.fill(&cluster.group(), 3, 1).await;
+    cluster.wait_for(others().next().unwrap(), "rid of it", |status| status.voters.len() == 4).await;
+
+    cluster.signal(silent, Signal::CONT);
+    cluster.wait_for(silent, "emptied", |status| status.phase == Phase::Removed && status.applied == 0).await;
+    assert!(examine(&cluster.data(silent).join("aside-1")).unwrap().entries > 3);
+    let refused = cluster.admin().add(cluster.peers[silent], PATIENCE).await;
+    assert!(matches!(refused, Err(AdminError::Refused(_))), "{refused:?}");
+    cluster.start(5);
+    cluster.admin().add(cluster.peers[5], PATIENCE).await.unwrap();
+    drop(load);
+    history.check(&cluster, others().chain([5])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn none_is_barred_that_alone_holds_what_was_witnessed_or_that_another_hears() {
+    let (mut cluster, history) = (Cluster::new(5).await, History::witnessed());
+    (0..4).for_each(|host| cluster.back_up(host));
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, [4]).await;
+    cluster.admin().backup(&cluster.path("backup")).await.unwrap();
+    cluster.bar_after = Duration::ZERO;
+    (0..5).for_each(|host| cluster.kill(host));
+    (0..4).for_each(|host| cluster.start_on(host, "copy"));
+    assert!(history.write(&cluster.group(), 1, A_WHILE).await.is_err());
+    cluster.start(4);
+    history.check(&cluster, 0..5).await;
+
+    cluster.bar_after = A_WHILE / 2;
+    (0..5).for_each(|host| cluster.kill(host));
+    (0..3).for_each(|host| cluster.cut_between(host, 4));
+    cluster.start(4);
+    cluster.wait_for(4, "running", |_| true).await;
+    (0..4).for_each(|host| cluster.start(host));
+    assert!(history.write(&cluster.group(), 1, 2 * A_WHILE).await.is_err());
+    assert_eq!(cluster.register().await.barred.len(), 0);
+}
+
+/// The group loses what the witnesses never had, and goes another way. One disk from before that then comes back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_of_an_abandoned_fork_is_set_aside() {
+    for abandoned in [2, 40] {
+        let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+        history.fill(&cluster.group(), 1, 1).await;
+        history.check(&cluster, 0..3).await;
+        (0..4).for_each(|witness| cluster.stop_witness(witness));
+        (0..3).for_each(|host| cluster.back_up(host));
+        let lost = History::default();
+        lost.fill(&cluster.group(), abandoned, 1).await;
+        lost.check(&cluster, [0]).await;
+        let applied = cluster.wait_for(0, "up", |_| true).await.applied;
+        cluster.wait_for(0, "saved", |status| status.saved >= applied).await;
+        cluster.back_up_as(0, "fork");
+        (0..3).for_each(|host| cluster.kill(host));
+        for witness in 0..4 {
+            cluster.start_witness(witness).await;
+        }
+        (0..3).for_each(|host| cluster.start_on(host, "copy"));
+        history.fill(&cluster.group(), 10, 1).await;
+        cluster.kill(0);
+        cluster.start_on(0, "fork");
+        let aside = cluster.data(0).join("aside-1");
+        cluster.wait_for(0, "set aside", |_| aside.exists()).await;
+        history.fill(&cluster.group(), 1, 1).await;
+        history.check(&cluster, 0..3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_group_writes_its_register_to_a_new_set_of_witnesses() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.found_witnesses(true).await;
+    history.fill(&cluster.group(), 1, 1).await;
+    assert_eq!(cluster.register().await.voters().len(), 3);
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_bar_leaves_less_than_a_majority() {
+    let mut cluster = Cluster::new(3).await;
+    (0..3).for_each(|host| cluster.kill(host));
+    cluster.start(0);
+    cluster.wait_for(0, "waiting", |status| status.phase != Phase::Recovering { waiting_for: Vec::new() }).await;
+    let refused = cluster.admin().force_without(&[cluster.peers[1].key, cluster.peers[2].key]).await;
+    assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("majority")), "{refused:?}");
+    (1..3).for_each(|host| cluster.start(host));
+    cluster.settle(0..3).await;
+}
