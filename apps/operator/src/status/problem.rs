@@ -18,6 +18,8 @@ pub enum Cause {
     FolderUnusable,
     DirectoryUnread,
     DirectoryGoneBack,
+    WitnessDown,
+    NoWitnessQuorum,
     GroupDown,
     NoQuorum,
     ReplicaDown,
@@ -37,6 +39,8 @@ pub enum Cause {
     VolunteersUnheard,
     PlannerDown,
     InboxDown,
+    StoreNotWhole,
+    ItemsLost,
     NobodyCanSend,
 }
 
