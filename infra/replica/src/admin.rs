@@ -133,12 +133,12 @@ impl Admin {
                 barred = answer.unwrap_or_else(|why| Err(why.to_string()));
             }
         }
-        barred.map_err(AdminError::Refused)?;
+        let barred = barred.map_err(AdminError::Refused)?;
         let waiting = live.iter().filter_map(|(_, status)| match &status.as_ref().ok()?.phase {
             Phase::Recovering { waiting_for } => Some(waiting_for),
             _ => None,
         });
-        let is_silent = |peer: &&Peer| !dead.contains(&peer.key) && live.iter().all(|(other, _)| other != *peer);
+        let is_silent = |peer: &&Peer| !barred.contains(&peer.key) && live.iter().all(|(other, _)| other != *peer);
         let is_led = live.iter().any(|(_, status)| status.as_ref().is_ok_and(|it| it.has_quorum));
         if let Some(Peer { address, .. }) = waiting.flatten().find(is_silent).filter(|_| !is_led) {
             return Err(AdminError::Refused(format!(

@@ -4,6 +4,7 @@
 //! lost. The others refuse its messages before they give the reports that count, so it can commit nothing that those
 //! lack. The next leader removes it, and its key never returns in that epoch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,13 +34,13 @@ impl Call for Reaches {
     type Reply = bool;
 }
 
-/// The operator's word that these replicas are gone for good.
+/// The operator's word that these replicas are gone for good. The reply names all that are barred by then.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Bar(pub Vec<PublicKey>);
 
 impl Call for Bar {
     const NAME: &'static str = "replica.bar";
-    type Reply = Result<(), String>;
+    type Reply = Result<BTreeSet<PublicKey>, String>;
 }
 
 impl Member {
@@ -66,7 +67,7 @@ impl Member {
             let ask = async |peer| self.node.call(peer, &Reaches(silent), 3 * ASK_TIMEOUT).await;
             if join_all(others.into_iter().map(ask)).await.into_iter().all(|reaches| reaches == Ok(false)) {
                 match self.bar(Bar(vec![silent.key])).await {
-                    Ok(()) => {
+                    Ok(_) => {
                         tracing::warn!(replica = %silent.address, "the group goes on without a replica that stays silent")
                     }
                     Err(error) => tracing::warn!(%error, "cannot bar a replica that stays silent"),
@@ -104,7 +105,7 @@ impl Member {
     }
 
     /// It is refused if no majority would be left, since a bar cannot be taken back.
-    pub async fn bar(&self, Bar(dead): Bar) -> Result<(), String> {
+    pub async fn bar(&self, Bar(dead): Bar) -> Result<BTreeSet<PublicKey>, String> {
         let held = self.held().ok_or("no quorum of the witnesses has answered")?;
         let Electorate { sets, voters, .. } = self.roll.electorate(&held, &[&self.report()]);
         let remains = |voter: &&Peer| voters.contains(voter) && !dead.contains(&voter.key);
@@ -113,7 +114,7 @@ impl Member {
         }
         let mut known = self.roll.to_pass_on(held.epoch);
         known.barred.extend(voters.iter().map(|voter| voter.key).filter(|key| dead.contains(key)));
-        self.register.bar(&known, BAR_TIMEOUT).await.map(drop).map_err(|why| why.to_string())
+        self.register.bar(&known, BAR_TIMEOUT).await.map(|held| held.barred).map_err(|why| why.to_string())
     }
 
     /// As leader.

@@ -165,7 +165,16 @@ impl Member {
         if save.applied.next_index() > *self.state.applied().borrow() {
             tracing::info!(entries = save.applied.next_index(), "copying the leader's save");
             let copy = Copy { node: &self.node, from, disk: &self.disk, save: &save };
-            if let Err(error) = copy.files(&self.state.saved()).await {
+            let held = self.state.saved();
+            let copied = async {
+                if copy.forks_from(&held).await? {
+                    self.roll.set_forked();
+                    self.recall();
+                    return Err(std::io::Error::other("this disk's files are not the beginnings of the leader's"));
+                }
+                copy.files(&held).await
+            };
+            if let Err(error) = copied.await {
                 tracing::warn!(%error, "the copy failed, and will be resumed");
                 return Err(Unavailable::CatchingUp);
             }

@@ -24,8 +24,10 @@ struct Known {
     epoch: Option<Epoch>,
     /// How often the disk was emptied or filled.
     fillings: u64,
-    /// Whether the disk is of a fork that the group has left. It then counts as empty.
+    /// Whether the register, or the leader's files, show the disk to be of a fork that the group has left. It then
+    /// counts as empty.
     has_parted: bool,
+    is_forked: bool,
     lists: BTreeMap<Epoch, Lists>,
     register: Option<Sighting>,
     reaches_witnesses: bool,
@@ -60,7 +62,7 @@ impl Lists {
 
 impl Known {
     fn epoch(&self) -> Option<Epoch> {
-        self.epoch.filter(|_| !self.has_parted)
+        self.epoch.filter(|_| !self.has_parted && !self.is_forked)
     }
 
     /// The members in this replica's epoch, or in any if it has none.
@@ -87,7 +89,7 @@ impl Roll {
     pub fn set_epoch(&self, epoch: Option<Epoch>) {
         let known = &mut *self.known.write();
         if std::mem::replace(&mut known.epoch, epoch) != epoch {
-            (known.fillings, known.has_parted) = (known.fillings + 1, false);
+            (known.fillings, known.has_parted, known.is_forked) = (known.fillings + 1, false, false);
         }
     }
 
@@ -99,6 +101,10 @@ impl Roll {
     pub fn set_parted(&self, filling: u64, has_parted: bool) -> bool {
         let known = &mut *self.known.write();
         known.fillings == filling && std::mem::replace(&mut known.has_parted, has_parted) != has_parted
+    }
+
+    pub fn set_forked(&self) {
+        self.known.write().is_forked = true;
     }
 
     pub fn sighting(&self) -> Option<Sighting> {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Peer;
 use alibi_rpc::{Call, Node};
+use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -120,20 +121,28 @@ impl Copy<'_> {
                 }
                 return Ok(false);
             };
-            if new == old {
-                continue;
-            }
-            if new.len <= old.len {
-                return Ok(false);
-            }
-            let blocks = new.blocks(old.len - 1..old.len);
-            let piece = self.fetch(name, blocks.clone()).await?;
-            let shared = piece.data.get(..(old.len - blocks.start) as usize);
-            if shared.map(|data| blocks::extend_crc(piece.crc_before, data)) != Some(old.crc) {
+            if !self.has_grown(name, old, new).await? {
                 return Ok(false);
             }
         }
         Ok(held.applied <= wanted.applied)
+    }
+
+    /// Whether a file that both have differs in what both have of it, as it can only on a disk of an abandoned fork.
+    pub async fn forks_from(&self, held: &Manifest) -> io::Result<bool> {
+        let shared = held.files.iter().filter_map(|(name, old)| Some((name, old, self.save.files.get(name)?)));
+        let checks = Vec::from_iter(shared.map(|(name, old, new)| self.has_grown(name, old, new)));
+        Ok(try_join_all(checks).await?.contains(&false))
+    }
+
+    async fn has_grown(&self, name: &str, old: &Extent, new: &Extent) -> io::Result<bool> {
+        if old.len == 0 || new.len <= old.len {
+            return Ok(old.len == 0 || new == old);
+        }
+        let blocks = new.blocks(old.len - 1..old.len);
+        let piece = self.fetch(name, blocks.clone()).await?;
+        let shared = piece.data.get(..(old.len - blocks.start) as usize);
+        Ok(shared.map(|data| blocks::extend_crc(piece.crc_before, data)) == Some(old.crc))
     }
 
     async fn fetch(&self, name: &str, blocks: Range<u64>) -> io::Result<Piece> {

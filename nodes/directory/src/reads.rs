@@ -1,10 +1,9 @@
-//! What a follower's news rests on: a quorum-confirmed read, and for a lease a recent write too.
+//! What a follower's news rests on: a read that a quorum and the witnesses confirm, and for a lease a recent write too.
 //!
 //! A follower counts its lease from when it asked, so any confirmation that began after its call arrived will do. A
 //! replica thus asks the quorum about once a second, however many nodes follow it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use alibi_replica::{Group, GroupError, Replica, Unavailable};
@@ -23,9 +22,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Reads {
     reads: Shared,
     writes: Shared,
-    writing_since: parking_lot::Mutex<Option<Instant>>,
-    /// [`Replica::peer_starts`] before the last write began.
-    written_after: AtomicU64,
 }
 
 /// The moment that the latest try to succeed vouches for, and the turn to make another.
@@ -41,40 +37,28 @@ impl Reads {
     pub async fn confirm(&self, replica: &Replica<State>, arrived: Instant) -> Result<(), Unavailable> {
         let read = async {
             let begun = Instant::now();
-            replica.read(|_| begun).await
+            replica.read_witnessed(|_| begun).await
         };
         self.reads.ensure(|begun| begun > arrived, read).await
     }
 
-    /// The same, and after a write that no other replica's start has followed. Most may have come back on old disks,
-    /// and a write calls the roll then.
+    /// The same, and after a recent write.
     pub async fn confirm_for_lease(
         self: &Arc<Self>,
         replica: &Replica<State>,
         group: &Group,
         arrived: Instant,
     ) -> Result<(), Unavailable> {
-        loop {
-            let starts = replica.peer_starts();
-            self.confirm(replica, self.confirm_writes(group, arrived, starts).await?).await?;
-            if replica.peer_starts() == starts {
-                return Ok(());
-            }
-        }
+        self.confirm_writes(group).await?;
+        self.confirm(replica, arrived).await
     }
 
     /// Returns once the group has lately recorded something. One that cannot would keep listing what it should drop,
-    /// so its newest snapshot is not fresh. The read that follows must begin after the moment that this returns.
-    async fn confirm_writes(
-        self: &Arc<Self>,
-        group: &Group,
-        arrived: Instant,
-        starts: u64,
-    ) -> Result<Instant, Unavailable> {
-        // The first write after a break may have called the roll.
-        let read_after = || self.writing_since.lock().map_or(arrived, |since| since.max(arrived));
-        if self.writes.holds(self.within(WRITE_EVERY, starts)) {
-            return Ok(read_after());
+    /// so its newest snapshot is not fresh.
+    async fn confirm_writes(self: &Arc<Self>, group: &Group) -> Result<(), Unavailable> {
+        let within = |age: Duration| move |ended: Instant| ended.elapsed() < age;
+        if self.writes.holds(within(WRITE_EVERY)) {
+            return Ok(());
         }
         let (this, group) = (self.clone(), group.clone());
         let renewal = tokio::spawn(async move {
@@ -83,22 +67,14 @@ impl Reads {
                     GroupError::Unavailable(why) => why,
                     GroupError::Rpc(_) => Unavailable::NoQuorum,
                 })?;
-                if !this.writes.holds(this.within(WRITE_GOOD_FOR, starts)) {
-                    *this.writing_since.lock() = Some(Instant::now());
-                }
-                this.written_after.fetch_max(starts, SeqCst);
                 Ok(Instant::now())
             };
-            this.writes.ensure(this.within(WRITE_EVERY, starts), write).await
+            this.writes.ensure(within(WRITE_EVERY), write).await
         });
-        if !self.writes.holds(self.within(WRITE_GOOD_FOR, starts)) {
+        if !self.writes.holds(within(WRITE_GOOD_FOR)) {
             renewal.await.or(Err(Unavailable::NoQuorum))??;
         }
-        Ok(read_after())
-    }
-
-    fn within(&self, age: Duration, starts: u64) -> impl Fn(Instant) -> bool + Copy {
-        move |ended| ended.elapsed() < age && self.written_after.load(SeqCst) >= starts
+        Ok(())
     }
 }
 
@@ -131,25 +107,24 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-
     use alibi_base::{Identity, Peer};
-    use alibi_replica::Options;
+    use alibi_replica::{GroupName, Options, Witnesses};
     use alibi_rpc::Node;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::sleep;
 
     use super::*;
 
     const AGAIN: Duration = Duration::from_millis(20);
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn no_lease_rests_on_a_write_from_before_the_others_restarted() {
+    async fn no_lease_rests_on_a_round_of_the_witnesses_from_before_the_others_restarted() {
         // No other test takes a port on this address, and the kernel hands out none so low.
         let ip = [127, 252, rand::random(), rand::random_range(1..255)];
         let identity = |host: u8| Identity::from_seed([host; 32]);
         let peers =
             [0, 1, 2].map(|host| Peer { key: identity(host).public(), address: (ip, 7000 + u16::from(host)).into() });
-        let (folder, takes_writes) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(true)));
+        let folder = tempfile::tempdir().unwrap();
+        let (witness, network) = alibi_witness::trial(&folder.path().join("witness"), &identity(9)).await.unwrap();
         let data = |host: u8| folder.path().join(host.to_string());
         let start = async |host: u8, data| {
             // A closed node gives up its port a moment later.
@@ -159,10 +134,10 @@ mod tests {
                     bound => break bound.unwrap(),
                 }
             };
-            let takes_writes = takes_writes.clone();
-            let write = move || if takes_writes.load(SeqCst) { Ok(()) } else { Err(Unavailable::NoQuorum) };
-            node.serve(|_| true, move |_, WriteNothing| std::future::ready(write()));
-            let options = Options { data, members: peers.into(), oldest_first: true, operator: identity(9).public() };
+            node.serve(|_| true, move |_, WriteNothing| std::future::ready(Ok(())));
+            let (witnesses, signer) = (Witnesses::new(&node, &network).unwrap(), identity(9));
+            let (group, operator) = (GroupName::Directory, signer.public());
+            let options = Options { data, members: peers.into(), operator, group, witnesses, signer };
             (Replica::<State>::start(&node, options, ()).await.unwrap(), Group::new(&node, &peers))
         };
         (0..5).for_each(|disk| alibi_replica::create(&data(disk), &peers).unwrap());
@@ -173,7 +148,6 @@ mod tests {
             sleep(AGAIN).await;
         }
 
-        takes_writes.store(false, SeqCst);
         for other in others {
             other.stop().await;
         }
@@ -181,10 +155,10 @@ mod tests {
         while running.read(|_| ()).await.is_err() {
             sleep(AGAIN).await;
         }
-        assert_ne!(timeout(Duration::from_secs(1), lease()).await, Ok(Ok(())));
-        takes_writes.store(true, SeqCst);
         while lease().await.is_err() {
             sleep(AGAIN).await;
         }
+        drop(witness);
+        assert!(lease().await.is_err());
     }
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 use alibi_base::{Peer, PublicKey};
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SnapshotId;
+use alibi_replica::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::anchors_of;
@@ -65,7 +66,14 @@ pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
 ///
 /// The roster that was `seen` replaces the source's if that is older, or lacks an order. Snapshots and positions then count
 /// on from `start`, which must be above any that was ever used.
-pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen, start: u64) -> io::Result<()> {
+pub async fn restore(
+    source: &Path,
+    data: &Path,
+    replicas: &[Peer],
+    seen: &Seen,
+    epoch: Epoch,
+    start: u64,
+) -> io::Result<()> {
     let recall = |part| {
         let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
         part.members = seen.members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
@@ -75,5 +83,5 @@ pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen,
     let ids = Vec::from_iter(seen.orders.iter().copied());
     let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
     let then: Vec<_> = orders.chain((0..PARTS).map(recall)).chain([Command::Leap { start }, Command::Doubt]).collect();
-    alibi_replica::restore(source, data, replicas, start, &then).await
+    alibi_replica::restore(source, data, replicas, epoch, start, &then).await
 }

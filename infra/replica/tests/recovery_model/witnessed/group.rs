@@ -59,7 +59,8 @@ enum Weakening {
     StaleRound,
     /// A leader compares only the places of two values.
     NoAncestorCheck,
-    HearsBarred,
+    /// One of three is barred unasked, and is not counted as a lost disk.
+    BarsOneOfThree,
     /// A disk of an earlier epoch is taken for one of the present.
     MixesEpochs,
 }
@@ -170,9 +171,7 @@ impl Group {
     /// Whether it takes the other's messages.
     fn hears(&self, state: &State, at: usize, from: usize) -> bool {
         let (own, other) = (&state.replicas[at], &state.replicas[from]);
-        own.runs
-            && own.disk.epoch == other.disk.epoch
-            && (own.refuses >> from & 1 == 0 || self.is(Weakening::HearsBarred))
+        own.runs && own.disk.epoch == other.disk.epoch && own.refuses >> from & 1 == 0
     }
 
     /// `None` if the step cannot be taken.
@@ -185,7 +184,8 @@ impl Group {
                     let Replica { disk, floor, .. } = &state.replicas[it];
                     self.hears(state, it, at) && own >= last(&disk.log).max(*floor)
                 };
-                (by >> at & 1 == 1 && is_majority(by, voters) && bits(by).all(grants)).then_some(())?;
+                ((by & (voters[0] | voters[1])) >> at & 1 == 1 && is_majority(by, voters) && bits(by).all(grants))
+                    .then_some(())?;
                 let term = bits(by).map(|it| state.replicas[it].disk.term).max()? + 1;
                 bits(by).for_each(|it| (state.replicas[it].disk.term, state.replicas[it].lead) = (term, None));
                 state.replicas[at].lead = Some(Lead::default());
@@ -240,7 +240,8 @@ impl Group {
                 own.disk.term = own.disk.term.max(disk.term);
             }
             Step::Bar(silent) => {
-                (state.held.voters.count_ones() >= 5 && state.held.voters >> silent & 1 == 1).then_some(())?;
+                let fewest = if self.is(Weakening::BarsOneOfThree) { 3 } else { 5 };
+                (state.held.voters.count_ones() >= fewest && state.held.voters >> silent & 1 == 1).then_some(())?;
                 state.barred = 1 << silent;
             }
             Step::Restore(put) => {
@@ -265,7 +266,8 @@ impl Group {
                 }
             }
         }
-        let lost = state.barred | (0..self.hosts).map(|at| u8::from(state.replicas[at].lost) << at).sum::<u8>();
+        let barred = if self.is(Weakening::BarsOneOfThree) { 0 } else { state.barred };
+        let lost = barred | (0..self.hosts).map(|at| u8::from(state.replicas[at].lost) << at).sum::<u8>();
         state.most_lost |= !is_majority(!lost, self.voters(&state.committed));
         Some(())
     }
@@ -424,7 +426,7 @@ impl Model for Group {
                 steps.push(Step::Intend(at));
             }
             steps.extend([true, false].map(|sees_stray| Step::Survey { at, sees_stray }));
-            steps.extend((self.images && state.image.is_none() && state.faults == 0).then_some(Step::Image(at)));
+            steps.extend((self.images && state.image.is_none()).then_some(Step::Image(at)));
             steps.extend((self.bars && state.barred == 0 && at == 0).then_some(Step::Bar(at)));
         }
         if state.faults < self.faults {
@@ -474,56 +476,76 @@ const THREE: Group = Group {
     bars: false,
     restores: false,
     images: false,
-    candidates: 2,
-    terms: 2,
-    entries: 3,
-    faults: 2,
+    candidates: 3,
+    terms: 6,
+    entries: 10,
+    faults: 3,
     weakened: None,
 };
-const FORKING: Group = Group { images: true, candidates: 1, ..THREE };
-const GROWING: Group = Group { founders: 0b001, changes_to: Some(0b111), entries: 4, faults: 1, ..THREE };
-const SHRINKING: Group = Group { founders: 0b111, changes_to: Some(0b110), ..GROWING };
-const BARRING: Group = Group { hosts: 5, founders: 0b11111, bars: true, entries: 2, faults: 1, ..THREE };
-const RESTORING: Group = Group { restores: true, entries: 2, faults: 1, ..THREE };
+const FORKING: Group = Group { images: true, ..THREE };
+const GROWING: Group = Group { founders: 0b001, changes_to: Some(0b111), ..THREE };
+const SHRINKING: Group = Group { changes_to: Some(0b110), ..THREE };
+const MOVING: Group = Group { hosts: 5, changes_to: Some(0b11100), ..THREE };
+const BARRING: Group = Group { hosts: 5, founders: 0b11111, bars: true, changes_to: Some(0b11110), ..THREE };
+const RESTORING: Group = Group { restores: true, ..THREE };
 
 impl Group {
     fn weakened(self, weakening: Weakening) -> Self {
         Self { weakened: Some(weakening), ..self }
     }
+
+    /// Bounds within which every schedule can be searched.
+    fn within(self, entries: u8, faults: u8) -> Self {
+        Self { candidates: 2, terms: 2, entries, faults, ..self }
+    }
 }
 
 #[test]
 fn any_number_of_old_disks_loses_nothing_silently() {
-    THREE.assert_holds();
+    THREE.within(2, 2).assert_holds();
+    THREE.assert_walks_hold(2000);
 }
 
 #[test]
 fn a_disk_of_an_abandoned_fork_loses_nothing_silently() {
-    FORKING.assert_holds();
+    FORKING.assert_walks_hold(2000);
 }
 
 #[test]
 fn changes_of_voters_lose_nothing_and_wedge_nothing() {
-    GROWING.assert_holds();
-    SHRINKING.assert_holds();
+    [GROWING, SHRINKING, MOVING].into_iter().for_each(|group| group.assert_walks_hold(2000));
 }
 
 #[test]
 fn barring_one_of_five_loses_nothing() {
-    BARRING.assert_holds();
+    BARRING.assert_walks_hold(2000);
 }
 
 #[test]
 fn a_restore_fences_the_old_epoch() {
-    RESTORING.assert_holds();
+    RESTORING.within(2, 1).assert_holds();
+    RESTORING.assert_walks_hold(2000);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn deep_more_faults_and_entries() {
-    Group { faults: 3, entries: 4, terms: 3, ..THREE }.assert_holds();
-    Group { faults: 2, ..GROWING }.assert_holds();
-    Group { entries: 3, ..BARRING }.assert_holds();
+fn deep_every_schedule() {
+    for group in [
+        THREE.within(3, 2),
+        GROWING.within(4, 1),
+        SHRINKING.within(3, 1),
+        Group { changes_to: None, ..BARRING }.within(1, 1),
+    ] {
+        group.assert_holds();
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_walks() {
+    [THREE, FORKING, GROWING, SHRINKING, MOVING, BARRING, RESTORING]
+        .into_iter()
+        .for_each(|it| it.assert_walks_hold(100_000));
 }
 
 #[test]
@@ -533,7 +555,7 @@ fn accepting_less_than_the_register_is_unsafe() {
 
 #[test]
 fn comparing_only_the_places_of_two_values_is_unsafe() {
-    Group { entries: 4, ..FORKING }.weakened(Weakening::NoAncestorCheck).assert_breaks(NO_SILENT_LOSS);
+    FORKING.weakened(Weakening::NoAncestorCheck).assert_breaks(NO_SILENT_LOSS);
 }
 
 #[test]
@@ -543,7 +565,19 @@ fn confirming_on_an_earlier_round_is_unsafe() {
 
 #[test]
 fn asking_only_the_voters_that_a_disk_names_is_unsafe() {
-    GROWING.weakened(Weakening::OwnVoters).assert_breaks(KEEPS_COMMITTED);
+    use Step::*;
+    let grows = [Elect(0, 1), Write(0, 0), Intend(0), Register { at: 0, by_quorum: true }, Change(0, 2), Change(0, 2)];
+    let the_founder_goes_back = [Restart(1, 1, 1), Survey { at: 0, sees_stray: false }, Elect(0, 1), Write(0, 0)];
+    let loses = |group: Group| {
+        let next = |state: State, step: &Step| group.next_state(&state, *step).unwrap_or(state);
+        grows
+            .iter()
+            .chain(&the_founder_goes_back)
+            .fold(group.init_states().remove(0), next)
+            .broken
+            .contains(KEEPS_COMMITTED)
+    };
+    assert!(loses(GROWING.weakened(Weakening::OwnVoters)) && !loses(GROWING));
 }
 
 #[test]
@@ -557,8 +591,8 @@ fn registering_what_is_not_committed_can_wedge_the_group() {
 }
 
 #[test]
-fn hearing_a_barred_leader_is_unsafe() {
-    Group { entries: 3, ..BARRING }.weakened(Weakening::HearsBarred).assert_breaks(KEEPS_COMMITTED);
+fn barring_one_of_three_is_unsafe() {
+    Group { bars: true, ..THREE }.weakened(Weakening::BarsOneOfThree).assert_breaks(KEEPS_COMMITTED);
 }
 
 #[test]

@@ -4,28 +4,61 @@
 mod group;
 mod quorums;
 
-use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::hash::Hash;
+use std::mem::discriminant;
 
-use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
+use itertools::Itertools;
+use rand::prelude::*;
+use stateright::{Checker, Expectation, Model};
+
+const STEPS_A_WALK: usize = 40;
+const MOST_WALKS: u64 = 1_000_000;
 
 trait Searched:
     Model<State: Hash + Debug + Clone + PartialEq + Send + Sync, Action: Debug + Clone + PartialEq> + Send + Sync + 'static
 {
-    fn search(self) -> CheckerBuilder<Self> {
-        self.checker().threads(std::thread::available_parallelism().unwrap().get().min(4))
-    }
-
     fn assert_holds(self) {
-        let checker = self.search().spawn_dfs().join();
+        let threads = std::thread::available_parallelism().unwrap().get().min(4);
+        let checker = self.checker().threads(threads).spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
         checker.assert_properties();
     }
 
+    /// Walks at random from fixed seeds, for bounds that are too wide to search whole. Returns the first walk that
+    /// breaks one of the wanted properties. Each kind of step is as likely as any other, however many forms it has.
+    fn walk(&self, walks: u64, wanted: impl Fn(&str) -> bool) -> Option<(&'static str, Vec<Self::Action>)> {
+        let mut properties = self.properties();
+        properties.retain(|it| it.expectation == Expectation::Always && wanted(it.name));
+        for seed in 0..walks {
+            let (mut rng, mut state, mut path) =
+                (StdRng::seed_from_u64(seed), self.init_states().remove(0), Vec::new());
+            for _ in 0..STEPS_A_WALK {
+                let mut steps = Vec::new();
+                self.actions(&state, &mut steps);
+                let mut kinds = Vec::from_iter(steps.iter().map(discriminant).unique());
+                kinds.shuffle(&mut rng);
+                steps.shuffle(&mut rng);
+                let in_turn =
+                    kinds.iter().flat_map(|kind| steps.iter().filter(move |step| discriminant(*step) == *kind));
+                let mut moves = in_turn.filter_map(|step| Some((step, self.next_state(&state, step.clone())?)));
+                let Some((step, next)) = moves.find(|(_, next)| *next != state) else { break };
+                path.push(step.clone());
+                state = next;
+                if let Some(broken) = properties.iter().find(|it| !(it.condition)(self, &state)) {
+                    return Some((broken.name, path));
+                }
+            }
+        }
+        None
+    }
+
+    fn assert_walks_hold(self, walks: u64) {
+        assert_eq!(self.walk(walks, |_| true), None);
+    }
+
     fn assert_breaks(self, property: &'static str) {
-        let checker = self.search().finish_when(HasDiscoveries::AnyOf(BTreeSet::from([property]))).spawn_bfs().join();
-        println!("{:?}", checker.assert_any_discovery(property).into_actions());
+        println!("{:?}", self.walk(MOST_WALKS, |name| name == property).expect("no walk breaks it").1);
     }
 }
 

@@ -216,12 +216,14 @@ fn sets_of_four_and_of_six_act_as_one_register() {
 
 #[test]
 fn a_set_acts_as_one_register_while_a_witness_is_replaced() {
-    Set { replaces: true, ..FOUR }.assert_holds();
+    Set { replaces: true, ..FOUR }.assert_walks_hold(3000);
+    Set { replaces: true, moves: true, ..FOUR }.assert_walks_hold(3000);
 }
 
 #[test]
 #[ignore = "takes a minute"]
-fn deep_a_move_while_a_witness_is_replaced() {
+fn deep_a_witness_is_replaced() {
+    Set { replaces: true, ..FOUR }.assert_holds();
     Set { replaces: true, moves: true, ..FOUR }.assert_holds();
 }
 
