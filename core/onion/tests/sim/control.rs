@@ -84,7 +84,7 @@ fn a_trailer_follows_each_reply_at_once_with_the_exit_leg_s_worst() {
 #[test]
 fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
     let mut net = Network::open(12, false);
-    net.endpoint.stand(false, 0);
+    net.endpoint.stand(false);
     assert!(net.trip(400, 400).is_err() && net.served.is_empty());
     net.rebuild();
     net.run(ms(3_000));
@@ -103,11 +103,11 @@ fn a_reply_that_is_owed_does_not_leave_an_endpoint_while_its_place_is_in_doubt()
     net.service_time = ms(300);
     let trip = net.send(request(400, 400), 1);
     net.run(ms(200));
-    net.endpoint.stand(false, 0);
+    net.endpoint.stand(false);
     net.log.clear();
     net.run(ms(400));
     assert_eq!((net.served.len(), net.sent_by(ENDPOINT)), (1, 0));
-    net.endpoint.stand(true, 0);
+    net.endpoint.stand(true);
     net.run(ms(400));
     assert!(net.reply(trip).is_some());
 }
