@@ -12,7 +12,7 @@ use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_replica::{Group, Options, Replica, Unavailable};
+use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     alibi_replica::runtime(REUSED_BYTES)?.block_on(async {
         let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
         node.ready_when(|| false);
-        let options = Options { data: home.data(), members: network.directory_peers(), oldest_first: true, operator };
+        let (witnesses, signer) = (Witnesses::new(&node, &network)?.following(home), signing_key.clone());
+        let (members, group) = (network.directory_peers(), GroupName::Directory);
+        let options = Options { data: home.data(), members, operator, group, witnesses, signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());

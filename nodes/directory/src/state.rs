@@ -402,7 +402,7 @@ pub(crate) mod tests {
     use std::time::Duration;
 
     use alibi_base::Identity;
-    use alibi_replica::{Options, Replica, Tuning};
+    use alibi_replica::{GroupName, Options, Replica, Tuning, Witnesses};
     use alibi_rpc::Node;
 
     use super::*;
@@ -412,23 +412,27 @@ pub(crate) mod tests {
         pub replica: Replica<State>,
         pub identity: Identity,
         pub folder: tempfile::TempDir,
+        _witness: alibi_witness::Server,
     }
 
     impl Lone {
         pub async fn start() -> Self {
             let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([0; 32]));
             let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
+            let (witness, network) = alibi_witness::trial(&folder.path().join("witness"), &identity).await.unwrap();
             let options = Options {
                 data: folder.path().into(),
                 members: vec![node.peer()],
-                oldest_first: true,
                 operator: identity.public(),
+                group: GroupName::Directory,
+                witnesses: Witnesses::new(&node, &network).unwrap(),
+                signer: identity.clone(),
             };
             alibi_replica::create(&options.data, &options.members).unwrap();
             let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
             let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();
             until(|| replica.leading().is_ok()).await;
-            Self { replica, identity, folder }
+            Self { replica, identity, folder, _witness: witness }
         }
     }
 
