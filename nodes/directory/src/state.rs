@@ -412,7 +412,7 @@ pub(crate) mod tests {
         pub replica: Replica<State>,
         pub identity: Identity,
         pub folder: tempfile::TempDir,
-        _witness: alibi_witness::Server,
+        pub witness: alibi_witness::Server,
     }
 
     impl Lone {
@@ -432,7 +432,7 @@ pub(crate) mod tests {
             let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
             let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();
             until(|| replica.leading().is_ok()).await;
-            Self { replica, identity, folder, _witness: witness }
+            Self { replica, identity, folder, witness }
         }
     }
 

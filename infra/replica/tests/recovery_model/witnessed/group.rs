@@ -10,7 +10,8 @@ use stateright::{Model, Property};
 use super::{Searched, bits, subsets};
 
 const NO_SILENT_LOSS: &str = "all that is confirmed extends what was witnessed before";
-const NO_LESS: &str = "no entry is committed in place of a witnessed one";
+const NO_LESS: &str =
+    "no entry is committed in place of a witnessed one, unless a disk of an abandoned fork takes part";
 const KEEPS_COMMITTED: &str = "no committed entry is lost while a minority of disks is";
 const COMES_BACK: &str = "unless most disks were lost, the group confirms again once the faults stop";
 const GOES_ON: &str = "some run confirms after a fault, and after each change that it allows";
@@ -114,6 +115,8 @@ struct State {
     committed: Log,
     confirmed: Log,
     most_lost: bool,
+    /// Whether Raft has mistaken an entry of an abandoned fork for the leader's.
+    has_forked: bool,
     broken: BTreeSet<&'static str>,
 }
 
@@ -286,6 +289,7 @@ impl Group {
                 .rfind(|&place| replica.disk.log.get(place).is_some_and(|own| own.term == log[place].term));
             replica.disk.log.truncate(same.map_or(0, |place| place + 1));
             replica.disk.log.extend(&log[replica.disk.log.len()..]);
+            state.has_forked |= replica.disk.log != log;
             (replica.disk.term, replica.lead) = (term, replica.lead.filter(|_| it == at));
             if last(&log) >= replica.floor {
                 (replica.floor, replica.lost) = ((0, 0), epoch != state.epoch);
@@ -294,7 +298,7 @@ impl Group {
         if is_majority(to, voters) {
             state.replicas[at].lead.as_mut()?.committed = log.len();
             if epoch == state.epoch {
-                state.require(NO_LESS, log.starts_with(&state.confirmed) || self.images);
+                state.require(NO_LESS, log.starts_with(&state.confirmed) || self.images || state.has_forked);
                 state.require(KEEPS_COMMITTED, log.starts_with(&state.committed) || state.most_lost);
                 state.committed = log;
             }
