@@ -60,11 +60,12 @@ impl fmt::Debug for Command {
 
 pub(crate) fn config() -> Config {
     let config = Config {
-        // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 0.85 to 1.1 s of
-        // silence, or eight missed heartbeats. That leaves time for one split vote within 2 s.
+        // Replicas may be 200 ms apart. A candidate gives up a round after a drawn timeout, so the shortest covers two
+        // round trips: a handshake, and the call. A follower stands after the leader's lease (the longest timeout) plus a
+        // drawn timeout: 1.15 to 1.4 s of silence.
         heartbeat_interval: 100,
-        election_timeout_min: 300,
-        election_timeout_max: 550,
+        election_timeout_min: 450,
+        election_timeout_max: 700,
         // A replica that comes back, or was merely slow, cannot depose a leader that the others still hear.
         enable_pre_vote: Some(true),
         // A leader that the others hear but that cannot hear them falls silent, so that they can replace it.

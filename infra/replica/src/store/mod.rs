@@ -7,5 +7,7 @@ pub mod manifest;
 pub mod record;
 pub mod segments;
 pub mod suffix;
+#[cfg(test)]
+mod suite;
 pub mod wal;
 pub mod watchdog;

@@ -75,7 +75,7 @@ impl Suffix {
 
     /// The entries held among a range of indexes.
     pub fn range(&self, indexes: impl RangeBounds<u64>) -> impl DoubleEndedIterator<Item = &Entry> {
-        let place = |index: u64| (index.saturating_sub(self.base.next_index()) as usize).min(self.entries.len());
+        let place = |index: u64| (index.saturating_sub(self.first_index()) as usize).min(self.entries.len());
         let start = place(match indexes.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index.saturating_add(1),
@@ -101,9 +101,14 @@ impl Suffix {
 
     /// How many entries there are up to this one, or `None` if the log has no such entry.
     fn count_through(&self, id: Option<LogId>) -> Option<usize> {
-        let count = id.next_index().checked_sub(self.base.next_index())? as usize;
+        let count = id.next_index().checked_sub(self.first_index())? as usize;
         let held = if count == 0 { self.base } else { Some(self.entries.get(count - 1)?.log_id) };
         (held == id).then_some(count)
+    }
+
+    /// Raft's interface lets a log that follows no save begin at any index.
+    fn first_index(&self) -> u64 {
+        self.entries.front().map_or(self.base.next_index(), |entry| entry.log_id.index)
     }
 
     fn restart_at(&mut self, base: Option<LogId>) {

@@ -165,7 +165,8 @@ impl RaftLogStorage<Types> for Wal {
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.write(vec![Record::Truncate(last)]).await
+        let drops_any = last.next_index() < self.suffix().last().next_index();
+        self.write(Vec::from_iter(drops_any.then_some(Record::Truncate(last)))).await
     }
 
     async fn purge(&mut self, base: LogId) -> io::Result<()> {

@@ -255,6 +255,14 @@ impl Cluster {
         self.start_on(host, "copy");
     }
 
+    /// Kills a replica, and keeps a copy of its folder as it then is.
+    pub fn kill_and_keep(&mut self, host: usize, name: &str) {
+        let copy = self.path(&format!("{name}-{host}"));
+        let _ = fs::remove_dir_all(&copy);
+        self.kill(host);
+        copy_folder(&self.data(host), &copy);
+    }
+
     /// Starts a stopped replica on a copy of its folder.
     pub fn start_on(&mut self, host: usize, name: &str) {
         fs::remove_dir_all(self.data(host)).unwrap();

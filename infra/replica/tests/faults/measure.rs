@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -24,8 +25,7 @@ type Times = Arc<Mutex<Vec<(Instant, Instant)>>>;
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 #[ignore = "a benchmark"]
 async fn idle_lone_loaded_failover_and_refill() {
-    let delay = std::env::var("LINK_DELAY_MS").ok().map(|ms| Duration::from_millis(ms.parse().unwrap()));
-    let (mut cluster, history, times) = (Cluster::plain(3, delay).await, History::default(), Times::default());
+    let (mut cluster, history, times) = (Cluster::plain(3, link_delay()).await, History::default(), Times::default());
     let group = cluster.group();
     println!("idle: {:.3} cores for the group", cores(&cluster, Duration::from_secs(5)).await);
     for _ in 0..500 {
@@ -74,6 +74,55 @@ async fn idle_lone_loaded_failover_and_refill() {
     assert!(!load.is_finished());
     load.abort();
     history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn what_the_witnesses_add() {
+    let cluster = Cluster::plain(3, link_delay()).await;
+    let (group, times) = (cluster.group(), Times::default());
+    for callers in [1, 32] {
+        for (name, history) in [("plain", History::default()), ("witnessed", History::witnessed())] {
+            let call = async |_| {
+                for _ in 0..100 {
+                    let offered = Instant::now();
+                    history.fill(&group, 1, 1).await;
+                    times.lock().push((offered, Instant::now()));
+                    sleep(BATCH_GAP.mul_f64(4.0 * rand::random::<f64>())).await;
+                }
+            };
+            join_all((0..callers).map(call)).await;
+            println!("{callers} callers, {name}: {}", latencies(&times));
+        }
+    }
+}
+
+/// `SYNC_MS` slows every disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn failover_alone() {
+    let (mut cluster, history, mut gaps) = (Cluster::plain(5, link_delay()).await, History::default(), Vec::new());
+    if let Ok(ms) = std::env::var("SYNC_MS") {
+        (0..5).for_each(|host| cluster.disk_fault(host, &format!("slow {ms}")));
+    }
+    let (group, first) = (cluster.group(), cluster.status(0).await.unwrap().term);
+    for _ in 0..10 {
+        let leader = cluster.settle(0..5).await;
+        sleep(Duration::from_secs(2)).await;
+        history.fill(&group, 1, 1).await;
+        cluster.kill(leader);
+        let killed = Instant::now();
+        history.fill(&group, 1, 1).await;
+        gaps.push(killed.elapsed());
+        cluster.start(leader);
+    }
+    gaps.sort();
+    let terms = cluster.status(cluster.settle(0..5).await).await.unwrap().term - first;
+    println!("from a leader's death to the next write: {gaps:.1?}, in {terms} terms");
+}
+
+fn link_delay() -> Option<Duration> {
+    std::env::var("LINK_DELAY_MS").ok().map(|ms| Duration::from_millis(ms.parse().unwrap()))
 }
 
 fn latencies(times: &Times) -> String {

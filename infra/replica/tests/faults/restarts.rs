@@ -151,3 +151,14 @@ async fn a_group_of_one_restarts_with_its_writes() {
     }
     history.check(&cluster, [0]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_that_are_200_ms_apart_on_slow_disks_elect_a_leader() {
+    let (mut cluster, history) = (Cluster::plain(3, Some(Duration::from_millis(100))).await, History::witnessed());
+    let leader = cluster.settle(0..3).await;
+    (0..3).for_each(|host| cluster.disk_fault(host, "slow 120"));
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.kill(leader);
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, (0..3).filter(|&host| host != leader)).await;
+}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use alibi_replica::Phase;
 use rand::prelude::*;
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, corrupt};
+use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::History;
 
 #[derive(Debug, Clone, Copy)]
@@ -62,9 +63,76 @@ async fn five_replicas_lose_nothing_while_one_is_away() {
     run(5, 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_replicas_on_any_old_disks_lose_nothing_silently() {
+    run_on_old_disks(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn five_replicas_on_any_old_disks_lose_nothing_silently() {
+    run_on_old_disks(5).await;
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
+/// In each round any number of replicas go back to any of their earlier disks, and so does one witness, while another
+/// may have missed the last writes. The group must then keep all that was witnessed, or stay down and say why.
+async fn run_on_old_disks(size: usize) {
+    let mut rng = StdRng::seed_from_u64(setting("FAULT_SEED", 1) * 10 + size as u64);
+    let (mut cluster, history) = (Cluster::new(size).await, History::witnessed());
+    let (load, mut images, mut stayed_down) = (history.load(&cluster), Vec::new(), 0);
+    for round in 0..setting("FAULT_ROUNDS", 10) as usize {
+        cluster.settle(0..size).await;
+        (0..size).for_each(|host| cluster.back_up_as(host, &format!("image-{round}")));
+        images.push(cluster.witness_image(0));
+        let [misses, is_power_cut] = rng.random();
+        if misses {
+            cluster.stop_witness(3);
+        }
+        history.fill(&cluster.group(), 1, 1).await;
+        tokio::time::sleep(Duration::from_millis(rng.random_range(0..500))).await;
+
+        let count = if round % 2 == 0 { size } else { rng.random_range(1..size) };
+        let old = (0..size).choose_multiple(&mut rng, count);
+        let restarted = Vec::from_iter((0..size).filter(|host| is_power_cut || old.contains(host)));
+        println!("round {round}: {old:?} go back, of {restarted:?} that restart");
+        restarted.iter().for_each(|&host| cluster.kill_and_keep(host, "whole"));
+        cluster.roll_back_witness(0, images.choose(&mut rng).unwrap()).await;
+        // The quorum that is left has the old witness, and the one that missed the writes.
+        cluster.stop_witness(1);
+        cluster.start_witness(3).await;
+        for &host in &restarted {
+            match old.contains(&host) {
+                true => cluster.start_on(host, &format!("image-{}", rng.random_range(0..=round))),
+                false => cluster.start(host),
+            }
+        }
+        let is_down = |phase: &Phase| matches!(phase, Phase::Behind | Phase::Divided);
+        let group = cluster.group();
+        let goes_on = tokio::select! {
+            written = history.write(&group, 1, PATIENCE) => written.map(|()| true).unwrap(),
+            _ = cluster.wait_for(old[0], "down", |status| is_down(&status.phase)) => false,
+        };
+        cluster.start_witness(1).await;
+        if !goes_on {
+            assert!(2 * count > size, "a minority of old disks stopped the group");
+            stayed_down += 1;
+            old.iter().for_each(|&host| cluster.kill(host));
+            old.iter().for_each(|&host| cluster.start_on(host, "whole"));
+        }
+        history.fill(&group, 1, 1).await;
+    }
+    cluster.settle(0..size).await;
+    drop(load);
+    history.check(&cluster, 0..size).await;
+    println!("the group stayed down {stayed_down} times");
+    assert!(stayed_down > 0);
+}
+
 /// In each round, `away` replicas are cut off from before the fault until the others have got over it.
 async fn run(size: usize, away: usize) {
-    let setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let mut rng = StdRng::seed_from_u64(setting("FAULT_SEED", 1) * 10 + (size + away) as u64);
     let (mut cluster, history) = (Cluster::new(size).await, History::default());
     (0..size).for_each(|host| cluster.back_up(host));

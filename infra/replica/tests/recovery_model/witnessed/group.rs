@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use stateright::{Model, Property};
 
 use super::{Searched, bits, subsets};
@@ -187,8 +188,11 @@ impl Group {
                     let Replica { disk, floor, .. } = &state.replicas[it];
                     self.hears(state, it, at) && own >= last(&disk.log).max(*floor)
                 };
-                ((by & (voters[0] | voters[1])) >> at & 1 == 1 && is_majority(by, voters) && bits(by).all(grants))
-                    .then_some(())?;
+                // One that the last change removed may still be needed to commit that change.
+                let changes =
+                    state.replicas[at].disk.log.iter().map(|entry| entry.voters).rev().chain([[self.founders; 2]]);
+                let may_stand = changes.dedup().take(2).flatten().fold(0, |all, set| all | set);
+                ((by & may_stand) >> at & 1 == 1 && is_majority(by, voters) && bits(by).all(grants)).then_some(())?;
                 let term = bits(by).map(|it| state.replicas[it].disk.term).max()? + 1;
                 bits(by).for_each(|it| (state.replicas[it].disk.term, state.replicas[it].lead) = (term, None));
                 state.replicas[at].lead = Some(Lead::default());
