@@ -24,7 +24,7 @@ use crate::epoch::Within;
 use crate::fitness::Fitness;
 use crate::leadership::Watch;
 use crate::member::Member;
-use crate::raft::{self, Types, Vote};
+use crate::raft::{self, LogId, Types, Vote};
 use crate::recovery::Ask;
 use crate::rejoining::Rejoin;
 use crate::roll::Roll;
@@ -128,9 +128,29 @@ impl Member {
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> <Append as Call>::Reply {
-        let result = self.raft()?.append_entries(request).await.map_err(stopping)?;
+        let raft = self.raft()?;
+        if self.forks_from(&request) {
+            self.abandon_fork();
+            return Err(Unavailable::CatchingUp);
+        }
+        let result = raft.append_entries(request).await.map_err(stopping)?;
         *self.heard.lock() = Instant::now();
         Ok(result.map_err(Into::into))
+    }
+
+    /// Raft takes what a replica has applied to be in the log of every present leader.
+    fn forks_from(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let Some(applied) = self.state.position() else { return false };
+        let (suffix, ids) = (self.wal.suffix(), request.entries.iter().map(|entry| entry.log_id));
+        let differs = |id: LogId| id > applied || suffix.range(id.index..=id.index).any(|own| own.log_id != id);
+        request.vote.leader_id.term >= suffix.term()
+            && request.prev_log_id.into_iter().chain(ids).take_while(|id| id.index <= applied.index).any(differs)
+    }
+
+    fn abandon_fork(&self) {
+        tracing::error!("this replica has applied what the leader has not, so its disk is of an abandoned fork");
+        self.roll.set_forked();
+        self.recall();
     }
 
     async fn vote(&self, Canvass { request, pre_vote, is_fit }: Canvass) -> <Canvass as Call>::Reply {
@@ -168,8 +188,7 @@ impl Member {
             let held = self.state.saved();
             let copied = async {
                 if copy.forks_from(&held).await? {
-                    self.roll.set_forked();
-                    self.recall();
+                    self.abandon_fork();
                     return Err(std::io::Error::other("this disk's files are not the beginnings of the leader's"));
                 }
                 copy.files(&held).await

@@ -24,7 +24,7 @@ struct Known {
     epoch: Option<Epoch>,
     /// How often the disk was emptied or filled.
     fillings: u64,
-    /// Whether the register, or the leader's files, show the disk to be of a fork that the group has left. It then
+    /// Whether the register, or the leader's log or files, show the disk to be of a fork that the group has left. It then
     /// counts as empty.
     has_parted: bool,
     is_forked: bool,
