@@ -4,7 +4,7 @@
 //! lost. The others refuse its messages before they give the reports that count, so it can commit nothing that those
 //! lack. The next leader removes it, and its key never returns in that epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::changing::{Change, Edit};
 use crate::member::Member;
 use crate::raft;
-use crate::recovery::{ASK_TIMEOUT, Ask, Electorate};
+use crate::recovery::{ASK_TIMEOUT, Ask, Electorate, Report};
 
 /// The fewest voters of which one is barred unasked. One more disk may then be lost.
 const FEWEST_VOTERS: usize = 5;
@@ -50,53 +50,47 @@ impl Member {
 
     /// While this replica waits for a survey, bars one voter of five that stays silent to all the others.
     pub async fn bar_the_silent(&self) {
-        let mut silent_since = None::<(Peer, Instant)>;
+        let mut silent_since = BTreeMap::<Peer, Instant>::new();
         loop {
             sleep(LOOK_EVERY).await;
             let is_waiting = self.raft().is_err() || !self.may_stand() && !self.status().has_quorum;
-            let asked = Instant::now();
-            let found = if is_waiting { self.lone_silent().await } else { None };
-            let Some((silent, others, may_go_on)) = found else {
-                silent_since = None;
+            let Some(held) = self.held().filter(|_| is_waiting) else {
+                silent_since.clear();
                 continue;
             };
-            silent_since = silent_since.filter(|(peer, _)| *peer == silent).or(Some((silent, asked)));
-            if !may_go_on || silent_since.is_some_and(|(_, since)| since.elapsed() < self.tuning.bar_after) {
+            let (asked, own) = (Instant::now(), self.report());
+            let mut others = self.roll.electorate(&held, &[&own]).voters;
+            others.retain(|voter| voter.key != self.roll.own);
+            let ask = async |peer: &Peer| Some((*peer, self.node.call(*peer, &Ask, ASK_TIMEOUT).await.ok()?));
+            let heard = BTreeMap::from_iter(join_all(others.iter().map(ask)).await.into_iter().flatten());
+            let silent = others.iter().filter(|peer| !heard.contains_key(peer));
+            silent_since = silent.map(|peer| (*peer, silent_since.get(peer).copied().unwrap_or(asked))).collect();
+            let [(&silent, since)] = Vec::from_iter(&silent_since)[..] else { continue };
+            let reports = Vec::from_iter(heard.values().chain([&own]));
+            if since.elapsed() < self.tuning.bar_after || !self.may_go_on_without(silent, &held, &reports) {
                 continue;
             }
-            let ask = async |peer| self.node.call(peer, &Reaches(silent), 3 * ASK_TIMEOUT).await;
-            if join_all(others.into_iter().map(ask)).await.into_iter().all(|reaches| reaches == Ok(false)) {
+            let ask = async |peer: &Peer| self.node.call(*peer, &Reaches(silent), 3 * ASK_TIMEOUT).await;
+            if join_all(heard.keys().map(ask)).await.into_iter().all(|reaches| reaches == Ok(false)) {
                 match self.bar(Bar(vec![silent.key])).await {
-                    Ok(_) => {
-                        tracing::warn!(replica = %silent.address, "the group goes on without a replica that stays silent")
-                    }
-                    Err(error) => tracing::warn!(%error, "cannot bar a replica that stays silent"),
+                    Ok(_) => tracing::warn!(replica = %silent.address, "the group goes on without a silent replica"),
+                    Err(error) => tracing::warn!(%error, "cannot bar a silent replica"),
                 }
             }
         }
     }
 
-    /// The one voter that is silent, the others, and whether the group could go on without it. It may be the only one
-    /// that holds what the register does.
-    async fn lone_silent(&self) -> Option<(Peer, Vec<Peer>, bool)> {
-        let (held, own) = (self.held()?, self.report());
-        let ask = async |peer| Some((peer, self.node.call(peer, &Ask, ASK_TIMEOUT).await.ok()?));
-        let voters = self.roll.electorate(&held, &[&own]).voters;
-        let heard = join_all(voters.iter().copied().filter(|voter| voter.key != self.roll.own).map(ask)).await;
-        let (others, reports): (Vec<_>, Vec<_>) = heard.into_iter().flatten().unzip();
-        let reports = Vec::from_iter(reports.iter().chain([&own]));
-        let Electorate { sets, voters, floor } = self.roll.electorate(&held, &reports);
-        let silent =
-            Vec::from_iter(voters.iter().filter(|voter| voter.key != self.roll.own && !others.contains(voter)));
-        let [&silent] = silent[..] else { return None };
+    /// By the reports of all the other voters. The silent one may be the only one that holds what the register does.
+    fn may_go_on_without(&self, silent: Peer, held: &Held, reports: &[&Report]) -> bool {
+        let Electorate { sets, voters, floor } = self.roll.electorate(held, reports);
         let is_whole = |set: &Vec<Peer>| set.len() >= FEWEST_VOTERS && set.iter().all(|voter| voters.contains(voter));
         let disks = Vec::from_iter(reports.iter().filter(|report| report.epoch == Some(held.epoch)));
-        let may_go_on = voters.len() >= FEWEST_VOTERS
+        voters.len() >= FEWEST_VOTERS
+            && voters.len() == reports.len() + 1
             && voters.iter().any(|voter| voter.key == self.roll.own)
             && sets.iter().all(|set| is_whole(set) || !set.contains(&silent))
             && 2 * disks.len() > voters.len()
-            && disks.iter().any(|report| report.last >= floor);
-        Some((silent, others, may_go_on))
+            && disks.iter().any(|report| report.last >= floor)
     }
 
     /// The register, or an empty one of this disk's epoch if the witnesses have none.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::epoch::Within;
 use crate::member::Member;
@@ -30,6 +30,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 const ROUNDS_AT_ONCE: usize = 4;
 /// What nobody waits for is witnessed this soon.
 const UNASKED_EVERY: Duration = Duration::from_millis(250);
+/// A witness that has gone back is mended this soon, even by a group that is idle.
+const IDLE_EVERY: Duration = Duration::from_secs(5);
 
 type Waiter = oneshot::Sender<Result<(), Unavailable>>;
 
@@ -100,20 +102,18 @@ impl Member {
 
     /// As leader, keeps every witness up to date with what no caller waits for.
     pub async fn witness_unasked(&self) {
-        let mut failed = false;
+        let (mut failed, mut last_round) = (false, Instant::now());
         loop {
             sleep(UNASKED_EVERY).await;
-            let applied = self.state.position().map(raft::entry_id);
-            let is_current = |value: &Register| value.committed == applied;
-            let held = self.roll.sighting().and_then(|it| it.held);
-            if self.own_term().is_ok()
-                && held.is_none_or(|held| held.now.len() != 1 || !held.now.iter().all(is_current))
-            {
+            let (applied, held) =
+                (self.state.position().map(raft::entry_id), self.roll.sighting().and_then(|it| it.held));
+            let is_current = held.is_some_and(|held| matches!(&held.now[..], [value] if value.committed == applied));
+            if self.own_term().is_ok() && (!is_current || last_round.elapsed() >= IDLE_EVERY) {
                 let outcome = self.witnessed().await;
                 if outcome == Err(Unavailable::NoWitnesses) && !failed {
                     tracing::warn!("no quorum of the witnesses takes this leader's state");
                 }
-                failed = outcome.is_err();
+                (failed, last_round) = (outcome.is_err(), Instant::now());
             }
         }
     }

@@ -67,7 +67,10 @@ impl Member {
         let values = held.filter(|held| Some(held.epoch) == epoch).map(|held| &held.now);
         let against = values.filter(|now| now.iter().any(|value| self.has_parted_from(value))).count();
         let has_parted = against > reading.set.members.len() - reading.set.quorum();
-        if (has_parted || against == 0) && self.roll.set_parted(filling, has_parted) && has_parted {
+        // The next quorum may lack one of those witnesses, so only a reading with nothing against the disk clears it.
+        if against == 0 {
+            self.roll.set_parted(filling, false);
+        } else if has_parted && self.roll.set_parted(filling, true) {
             tracing::error!("this replica's disk lacks what the witnesses hold, and has something else in its place");
         }
     }
