@@ -66,6 +66,14 @@ pub(crate) struct Report {
     pub reads_promptly: bool,
 }
 
+impl Report {
+    /// One that is about to get its vote, or has lost it, cannot stand, so its log sets no floor: none could reach that.
+    /// Whatever was committed with its help is on a majority of a set of voters without it.
+    fn may_stand(&self, sender: &PublicKey) -> bool {
+        [&self.committed, &self.newest].into_iter().any(|members| members.voter_ids().any(|voter| voter == *sender))
+    }
+}
+
 /// A peer's latest report.
 struct Answer {
     report: Report,
@@ -189,14 +197,15 @@ impl Roll {
         if !sets.iter().all(is_held) {
             return Err(Phase::Divided);
         }
-        if voters.iter().filter_map(disk_of).all(|report| report.last < floor) {
+        let log_of = |peer: &Peer| disk_of(peer).filter(|report| report.may_stand(&peer.key))?.last;
+        if voters.iter().map(log_of).all(|last| last < floor) {
             return Err(Phase::Behind);
         }
         let reports = || others().filter_map(disk_of);
         Ok(Survey {
             epoch,
             term: reports().map(|report| report.term).chain(floor.map(raft::term_of)).max().unwrap_or(0),
-            last: reports().filter_map(|report| report.last).max().max(floor),
+            last: others().filter_map(log_of).max().max(floor),
             sound: reports().filter(|report| report.is_sound).count(),
         })
     }
@@ -277,6 +286,29 @@ mod tests {
         let all = [0, 1, 2, 3, 4, 5, 6];
         let founders = |on_disk: usize, size: usize| awaited(&all[..on_disk], on_disk as u8, Some(&all[..size]));
         assert_eq!([founders(1, 2), founders(2, 4), founders(2, 5), founders(3, 7), founders(3, 5)], [1, 3, 4, 6, 4]);
+    }
+
+    #[test]
+    fn the_log_of_a_replica_that_is_about_to_get_its_vote_sets_no_floor() {
+        let peers = [0, 1, 2, 3].map(|it| Peer { key: PublicKey([it; 32]), address: ([192, 0, 2, it], 1).into() });
+        let members = crate::backup::founders(Some(raft::log_id(0, 0)), &peers[..3]).unwrap();
+        let report = |index| Report {
+            last: Some(raft::log_id(1, index)),
+            committed: members.clone(),
+            newest: members.clone(),
+            ..sound(1)
+        };
+        let running_since = Instant::now() - ASK_AGAIN;
+        let answer = |(peer, index): (&Peer, u64)| {
+            (peer.key, Answer { report: report(index), asked: Instant::now(), running_since })
+        };
+        let answers = peers[1..].iter().zip([5, 6, 7]).map(answer).collect();
+        let survey = Roll::new(peers[0].key, Some(Epoch::default()), Vec::new()).decide(
+            &registered(&peers),
+            &report(5),
+            &answers,
+        );
+        assert_eq!(survey.unwrap().last, Some(raft::log_id(1, 6)));
     }
 
     #[tokio::test]

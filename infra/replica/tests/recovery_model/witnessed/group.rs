@@ -52,6 +52,8 @@ struct Group {
 enum Weakening {
     /// A survey's floor ignores the register.
     NoFloor,
+    /// The log of a replica that cannot stand sets a floor too.
+    AnyFloor,
     /// A survey asks only the voters that the disks name.
     OwnVoters,
     /// Voters change before the register names both sets.
@@ -172,6 +174,12 @@ impl Group {
         log.last().map_or([self.founders; 2], |entry| entry.voters)
     }
 
+    /// One that the last change removed may still be needed to commit that change.
+    fn may_stand(&self, state: &State, at: usize) -> bool {
+        let changes = state.replicas[at].disk.log.iter().map(|entry| entry.voters).rev().chain([[self.founders; 2]]);
+        changes.dedup().take(2).flatten().any(|set| set >> at & 1 == 1)
+    }
+
     /// Whether it takes the other's messages.
     fn hears(&self, state: &State, at: usize, from: usize) -> bool {
         let (own, other) = (&state.replicas[at], &state.replicas[from]);
@@ -188,11 +196,8 @@ impl Group {
                     let Replica { disk, floor, .. } = &state.replicas[it];
                     self.hears(state, it, at) && own >= last(&disk.log).max(*floor)
                 };
-                // One that the last change removed may still be needed to commit that change.
-                let changes =
-                    state.replicas[at].disk.log.iter().map(|entry| entry.voters).rev().chain([[self.founders; 2]]);
-                let may_stand = changes.dedup().take(2).flatten().fold(0, |all, set| all | set);
-                ((by & may_stand) >> at & 1 == 1 && is_majority(by, voters) && bits(by).all(grants)).then_some(())?;
+                (by >> at & 1 == 1 && self.may_stand(state, at) && is_majority(by, voters) && bits(by).all(grants))
+                    .then_some(())?;
                 let term = bits(by).map(|it| state.replicas[it].disk.term).max()? + 1;
                 bits(by).for_each(|it| (state.replicas[it].disk.term, state.replicas[it].lead) = (term, None));
                 state.replicas[at].lead = Some(Lead::default());
@@ -359,10 +364,9 @@ impl Group {
             needed |= later.map(named).fold(0, |all, set| all | set);
         }
         let asked = bits((needed | 1 << at) & !state.barred);
-        let (term, highest) = (
-            asked.clone().filter_map(disk).map(|it| it.term).max()?,
-            asked.clone().filter_map(disk).map(|it| last(&it.log)).max()?,
-        );
+        let term = asked.clone().filter_map(disk).map(|it| it.term).max()?;
+        let standing = asked.clone().filter(|&it| self.may_stand(state, it) || self.is(Weakening::AnyFloor));
+        let highest = standing.filter_map(disk).map(|it| last(&it.log)).max()?;
         (state.barred >> at & 1 == 0 && (highest >= last(&value.log) || self.is(Weakening::NoFloor))).then_some(())?;
         let is_kept = disk(at).is_some();
         asked.for_each(|it| state.replicas[it].refuses |= state.barred);
@@ -591,6 +595,19 @@ fn asking_only_the_voters_that_a_disk_names_is_unsafe() {
 #[test]
 fn changing_voters_before_the_register_names_them_is_unsafe() {
     GROWING.weakened(Weakening::ChangesFirst).assert_breaks(KEEPS_COMMITTED);
+}
+
+#[test]
+fn a_floor_from_a_replica_that_has_no_vote_yet_can_wedge_the_group() {
+    use Step::*;
+    let joins = [Elect(0, 0b11), Write(0, 0b110), Intend(0), Register { at: 0, by_quorum: true }];
+    let it_alone_keeps_an_entry = [Write(0, 0b1000), Restart(0b11111, 1, 1)];
+    let comes_back = |group: Group| {
+        let next = |state: State, step: &Step| group.next_state(&state, *step).unwrap();
+        let state = joins.iter().chain(&it_alone_keeps_an_entry).fold(group.init_states().remove(0), next);
+        (0..group.hosts).any(|at| group.comes_back(&state, at))
+    };
+    assert!(comes_back(MOVING) && !comes_back(MOVING.weakened(Weakening::AnyFloor)));
 }
 
 #[test]
