@@ -263,7 +263,7 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
     });
     let invitation = network.invite("ana");
     let replicas = network.keep_directory_disks();
-    network.run(&["join", &invitation, "--home", "ana", "--at", PLACE, "--fixed"]).ok();
+    network.run(&["join", &invitation, "--home", "ana", "--at", PLACE]).ok();
     assert!(network.run(&["admin", "members"]).ok().contains("ana: reporter"));
 
     network.roll_back(&replicas);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
+use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -58,11 +59,6 @@ pub enum Feed {
     RollCall(Box<Feed>),
 }
 
-/// From an endpoint: the boot of this replica's machine, and its raw clock. It needs no majority.
-#[derive(Serialize, Deserialize)]
-pub struct ReadClock;
-call!(ReadClock, "directory.clock", (String, Duration), 0);
-
 /// An old snapshot's head and anchors; `None` if there is none of that number.
 #[derive(Serialize, Deserialize)]
 pub struct GetSnapshot(pub u64);
@@ -77,6 +73,11 @@ call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
 #[derive(Serialize, Deserialize)]
 pub struct GetLogShards;
 call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
+
+/// The anchors that the operator has disowned.
+#[derive(Serialize, Deserialize)]
+pub struct GetDisowned;
+call!(GetDisowned, "directory.disowned", Vec<Member>, 0);
 
 /// From an endpoint: the newest [change of keys](crate::key_changes) after which at least so many pairs were listed.
 #[derive(Serialize, Deserialize)]

@@ -130,6 +130,9 @@ impl<'a> Director<'a> {
                 self.travellers.insert(client, to);
                 self.crews.change(Some(client), Change::Travel(traveller.address()));
             }
+            Action::Hurry { .. } => anyhow::bail!("clients share their runner's clocks, so `hurry` needs `lab sim`"),
+            Action::Sleep { .. } => anyhow::bail!("no real process can be put to sleep, so `sleep` needs `lab sim`"),
+            Action::Clone { .. } => anyhow::bail!("a node is one process here, so `clone` needs `lab sim`"),
             Action::Confirm { client } => {
                 let place = self.travellers.get(&client).unwrap_or(&stage.world.clients[client].place);
                 self.crews.change(Some(client), Change::Confirm(point(*place)));
@@ -171,7 +174,7 @@ impl<'a> Director<'a> {
         Ok(())
     }
 
-    /// Restarts a node at a new place, which it `announces` or not.
+    /// Reboots a node at a new place, which it `announces` or not.
     fn relocate(&mut self, id: NodeId, to: Place, announces: bool) -> anyhow::Result<()> {
         let stage = self.stage;
         stage.processes.kill(id)?;
@@ -180,6 +183,7 @@ impl<'a> Director<'a> {
         // It may have been dead or paused.
         self.tell(Action::Wipe(self.node(id)));
         if stage.is_here(id) {
+            stage.reboot(id)?;
             if announces {
                 stage.configure(id, to)?;
             }

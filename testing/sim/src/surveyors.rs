@@ -9,6 +9,7 @@ use alibi_earth::NodeId;
 use alibi_lab::parts::Member;
 use alibi_onion::survey::Answer;
 use alibi_onion::{NodeKeys, Outgoing, Purpose};
+use alibi_records::registration::Hold;
 use alibi_survey::{REPORT_EVERY, Surveyor, Timer, next_turn};
 use rand::rngs::StdRng;
 
@@ -25,9 +26,9 @@ pub struct Survey {
     address: SocketAddrV4,
     surveyor: Surveyor,
     keys: NodeKeys,
-    boot: Boot,
-    /// Made at its first turn, which tells the time.
-    timer: Option<Timer>,
+    hold: Hold,
+    /// Made at its first turn, whose time is beside it.
+    timer: Option<(Timer, Stamp)>,
     /// The number of the directory's changes of the surveys that it has heard of.
     surveys_changed: u64,
     due: Stamp,
@@ -36,17 +37,29 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(member: &Member, keys: NodeKeys, planner_starts: u32, random: &mut StdRng) -> Self {
+    pub fn new(member: &Member, keys: NodeKeys, hold: Hold, planner_starts: u32, random: &mut StdRng) -> Self {
         let (key, address) = (member.key, SocketAddrV4::new(member.addresses[0], SURVEY_PORT));
         let (follower, timer, surveys_changed, due, report_due) = Default::default();
-        let (surveyor, boot) = (Surveyor::new(key, random), Boot::new("its only boot", Duration::ZERO));
-        Self { follower, key, address, surveyor, keys, boot, timer, surveys_changed, due, report_due, planner_starts }
+        let surveyor = Surveyor::new(key, random);
+        Self { follower, key, address, surveyor, keys, hold, timer, surveys_changed, due, report_due, planner_starts }
     }
 
     pub fn receive(&mut self, now: Stamp, bytes: &[u8]) {
         if let Some(answer) = Answer::decode(bytes) {
-            self.surveyor.answered(now, &answer).or_else(|| self.timer.as_mut()?.answered(now, &answer));
+            self.surveyor.answered(now, &answer).or_else(|| self.timer.as_mut()?.0.answered(now, &answer));
+            self.enforce(now);
         }
+    }
+
+    /// Whether the anchor may carry payload now.
+    pub fn is_confirmed(&self, now: Stamp) -> bool {
+        self.hold.confirmation.is_confirmed(now)
+    }
+
+    fn enforce(&self, now: Stamp) {
+        let (Some((timer, started)), role) = (&self.timer, self.follower.view.roster.role(&self.key)) else { return };
+        self.hold.confirmation.set_steady(role.is_some_and(|role| role.is_steady()));
+        self.hold.confirmation.set(*started, timer.doubt(now));
     }
 
     /// Returns whether the view moved on.
@@ -78,10 +91,14 @@ impl Survey {
             }
             directory.report(id, self.surveyor.findings(), network);
         }
-        let (keys, boot) = ((self.key, self.keys.clone()), (self.boot, true));
-        let timer = self.timer.get_or_insert_with(|| Timer::new(now, keys, boot, Vec::new(), random));
+        let (timer, _) = self.timer.get_or_insert_with(|| {
+            let boot = Boot::new(&hosts[id as usize].boot.to_string(), Duration::from_nanos(now.asleep_ns));
+            // Its disk is taken to know of no other boot, as if it had been wiped.
+            (Timer::new(now, (self.key, self.keys.clone()), (boot, true), Vec::new(), random), now)
+        });
         let listed = self.follower.view.anchors.get(&self.key);
         let is_listed = listed.is_some_and(|entry| entry.circuit_key.0 == self.keys.circuit_key());
+        self.hold.confirmation.set_listed(is_listed);
         let (dispatch, is_news) = timer.dispatch(now, is_listed);
         if (is_news || self.surveys_changed != directory.surveys_changed)
             && let Some(surveys) = directory.confer((id, self.key), &dispatch, network)
@@ -96,6 +113,7 @@ impl Survey {
         }
         let deadlines = [self.surveyor.deadline(), Some(if is_listed { timer.deadline() } else { now })];
         self.due = next_turn(deadlines.into_iter().flatten().fold(self.report_due, Stamp::min), now);
+        self.enforce(now);
         self.due
     }
 }
