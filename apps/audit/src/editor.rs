@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::pages::{Ahead, Pages, Pinned};
-use crate::{Batch, Entry, Memory};
+use crate::{Batch, Entry, Memory, witnessed};
 
 /// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
 const PAGES_AHEAD: usize = 16;
@@ -76,7 +76,7 @@ pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()>
 impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
-        Ok(Self { shards: Shards::find_all(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
+        Ok(Self { shards: Shards::find(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
     }
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.
@@ -118,6 +118,10 @@ impl Editor {
             tally.fault(Fault::Rewritten, || why);
         }
         let with_eve = Losses { from: eve(filter), to: filter.to };
+        let days = Filter { from: with_eve.from, to: with_eve.to, ..Filter::default() };
+        if let Some(forgotten) = witnessed::forgotten(&self.shards).filter(|it| it.touches(&days)) {
+            tally.fault(Fault::NewWitnesses, || format!("the operator founded a new set on {}", forgotten.to));
+        }
         for Pinned { shard, .. } in &pinned {
             for loss in self.shards.read(*shard, &with_eve).await? {
                 tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
@@ -167,7 +171,9 @@ impl Editor {
             let checkpoint = self.shards.read(shard, &Latest).await?;
             let tree = checkpoint.verify(self.verifier.network(), shard);
             let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
-            pinned.push(Pinned { shard, checkpoint, tree });
+            let now = Pinned { shard, checkpoint, tree };
+            witnessed::check(&self.shards, self.verifier.network(), &now).await?;
+            pinned.push(now);
         }
         let checkpoints = pinned.iter().map(|pinned| pinned.checkpoint.clone()).collect();
         let (scope, permit) = match pinned.first() {

@@ -8,6 +8,7 @@ mod editor;
 mod memory;
 mod pages;
 pub mod viewer;
+mod witnessed;
 
 pub use alibi_records::receipts::Filter;
 pub use batch::{Batch, Entry};

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Home, files};
-use alibi_log::calls::{Consistency, Refusal};
+use alibi_log::calls::Consistency;
 use alibi_log::{Shards, TILE_LEAVES};
 use alibi_records::Network;
 use alibi_records::receipts::Checkpoint;
@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::pages::Pinned;
+use crate::witnessed::extends;
 
 const FORMAT: u32 = 1;
 
@@ -90,32 +91,5 @@ fn read(path: &Path) -> anyhow::Result<Vec<Seen>> {
     match files::read_toml(path)? {
         Stored { format: FORMAT, seen } => Ok(seen),
         Stored { format, .. } => Err(files::blame(path, format!("format {format} is not {FORMAT}")).into()),
-    }
-}
-
-async fn extends(
-    shards: &Shards,
-    network: &Network,
-    now: &Pinned,
-    before: TreeHead,
-    whole_tiles: TreeHead,
-) -> anyhow::Result<bool> {
-    let prove = async |old: TreeHead| {
-        let (_, proof) = shards.read(now.shard, &Consistency { old: old.size, new: now.tree.size }).await?;
-        anyhow::Ok(now.tree.extends(&old, &proof))
-    };
-    if before.size > now.tree.size {
-        return Ok(false);
-    }
-    let proved = prove(before).await;
-    match proved.as_ref().err().and_then(anyhow::Error::downcast_ref) {
-        Some(Refusal::Pruned(record))
-            if record.is_signed(network)
-                && record.pruned.shard == now.shard
-                && record.pruned.leaves.contains(&whole_tiles.size) =>
-        {
-            prove(whole_tiles).await
-        }
-        _ => proved,
     }
 }

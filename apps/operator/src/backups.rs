@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::Session;
 use crate::orders::{seal, unseal};
 use crate::replicas::{FORMAT, Group, check_format};
-use crate::strays::advice;
+use crate::strays::{advice, strays};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
@@ -69,8 +69,8 @@ impl Session {
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
-        let roster = self.view().await?.roster;
-        let (date, strays) = tokio::join!(self.date_at_least(), self.strays(&roster));
+        let (registers, roster) = (self.registers().await?, self.view().await?.roster);
+        let (date, strays) = (self.date_at_least().await, strays(&registers, &roster));
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;
         let listed = groups.len() as u16;

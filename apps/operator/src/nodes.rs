@@ -5,7 +5,6 @@ use std::path::Path;
 
 use alibi_base::{BadInput, Hash, Home, Identity, Peer, files};
 use alibi_directory::View;
-use alibi_log::Started;
 use alibi_proof::{Disc, Point};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{DirectoryReplica, Network};
@@ -15,7 +14,7 @@ use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
 use crate::layout::{check_family, registry_of};
 use crate::session::{Change, find};
-use crate::strays::taken_back;
+use crate::strays::{Started, started, strays, taken_back};
 use crate::unfinished::Unfinished;
 use crate::{Folder, Layout, Session};
 
@@ -127,10 +126,10 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
 }
 
 /// The replicas of a shard that is sure to have saved nothing.
-fn unstarted(roster: &Roster, shard: u16) -> anyhow::Result<Vec<Peer>> {
+fn unstarted(roster: &Roster, started: &Started, shard: u16) -> anyhow::Result<Vec<Peer>> {
     ensure!(shard < roster.log_shards(), BadInput(format!("there is no log-{shard}")));
     ensure!(
-        !roster.has_started(shard),
+        !roster.has_started(shard) && !started.contains_key(&shard),
         BadInput(format!(
             "log-{shard} may hold receipts: it has started, or the directory was restored after it was added. Replace \
              its replicas. If most are gone for good, `alibi admin restore BACKUP --group log-{shard}`, with `--replace \
@@ -184,8 +183,8 @@ impl Session {
         let one_shard = instead_of.is_none() || layout.log_shards.len() == 1;
         ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));
         let folder = self.folder.lock()?;
-        let (_, view) = self.present_keys().await?;
-        let strays = if layout.log_shards.is_empty() { Started::new() } else { self.strays_for_sure(&view).await? };
+        let (registers, (_, view)) = (self.registers().await?, self.present_keys().await?);
+        let (strays, started) = (strays(&registers, &view.roster), started(&registers));
         let next = instead_of.unwrap_or(view.roster.log_shards());
         if let Some(replicas) = taken_back(&strays, next, view.roster.log_shards(), layout)? {
             let is_missing = |view: &View| view.roster.log_shards() == next;
@@ -199,7 +198,7 @@ impl Session {
             if pending.drafted().is_some_and(|members| members.iter().all(|member| roster.is_node(&member.key))) {
                 return Ok((Change::default(), ()));
             }
-            let leaving = instead_of.map(|shard| unstarted(roster, shard)).transpose()?.unwrap_or_default();
+            let leaving = instead_of.map(|shard| unstarted(roster, &started, shard)).transpose()?.unwrap_or_default();
             folder.check_addition(roster, layout, &leaving)?;
             let fit = |members: &[Member]| !matches!(members[0].role, Role::Log { shard, .. } if shard != first_shard);
             let members = pending.draft(roster, fit, |homes| Ok(make(homes, layout, first_shard)?.members))?;
@@ -213,8 +212,9 @@ impl Session {
 
     /// Takes out the last shard, if it has never started.
     pub async fn remove_shard(&self, shard: u16) -> anyhow::Result<()> {
+        let started = started(&self.registers().await?);
         let removed = self.order(|view| {
-            let replicas = unstarted(&view.roster, shard)?;
+            let replicas = unstarted(&view.roster, &started, shard)?;
             let advice = format!("give it other addresses with `alibi admin add LAYOUT --instead-of log-{shard}`");
             ensure!(
                 shard + 1 == view.roster.log_shards(),

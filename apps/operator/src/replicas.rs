@@ -9,7 +9,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_directory::Order;
 use alibi_records::roster::{Role, Roster};
-use alibi_replica::Admin;
+use alibi_replica::{Admin, GroupName};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,10 @@ impl fmt::Display for Group {
 }
 
 impl Group {
+    pub(crate) fn name(&self) -> GroupName {
+        self.shard.map_or(GroupName::Directory, GroupName::Shard)
+    }
+
     fn program(&self) -> Program {
         self.shard.map_or(Program::Directory, |_| Program::Log)
     }

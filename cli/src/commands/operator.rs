@@ -311,7 +311,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             let asked = Restore { source, groups: group, replace };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
-                "Stop all the old replicas of these groups before you start any. A group is restored once all of its replicas run, and most of them on these."
+                "The old replicas of these groups now confirm no session and no order. Each group goes on once all of its replicas run, and at least half on these."
             );
             to_start(&homes);
         }

@@ -9,6 +9,7 @@ mod rewinding;
 mod sharing;
 mod standings;
 mod tampering;
+mod witnessing;
 mod writing;
 
 use std::collections::BTreeMap;

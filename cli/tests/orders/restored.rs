@@ -223,8 +223,7 @@ fn a_forgotten_shard_keeps_its_addresses_though_the_one_before_it_never_started(
 }
 
 #[test]
-#[should_panic(expected = "is of no group of this network")]
-fn known_issue_a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk() {
+fn a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk() {
     let mut network = Network::start();
     let told = network.add_shard_of_one(7120).ok();
     network.start_listed(&told);
@@ -244,5 +243,9 @@ fn known_issue_a_shard_that_moved_whole_since_the_backups_can_be_restored_from_i
     fs::write(&orders, old_orders).unwrap();
     network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
-    network.say(&format!("admin restore survivor --group log-1 --replace {old}={new}")).ok();
+    // That folder would have no home for it either.
+    fs::remove_dir_all(network.home_of("log-7121")).unwrap();
+    let told = network.say(&format!("admin restore survivor --group log-1 --replace {old}={new}")).ok();
+    network.start_listed(&told);
+    eventually("it leads", || network.say("status --json").out.find(&format!("\"leader\":\"{new}\"")).ok_or(()));
 }

@@ -9,16 +9,6 @@ use crate::common::{LOG_PORTS, Network, Ran, eventually};
 use crate::switch;
 
 impl Network {
-    /// Restarts all of the first shard's replicas on copies of a backup, which is what an old disk would hold.
-    pub fn put_shard_on(&mut self, backup: &str) {
-        for name in self.stop("log") {
-            let data = self.home_of(&name).join("data");
-            std::fs::remove_dir_all(&data).unwrap();
-            self.copy(&self.path(backup), data.to_str().unwrap());
-            self.start_node(&name);
-        }
-    }
-
     /// Audits one day, counted from today.
     fn audit_day(&self, later: u16) -> Ran {
         let day = Day(Day::of(SystemTime::now()).0 + later).to_string();
@@ -63,7 +53,7 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
 }
 
 #[test]
-fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost() {
+fn a_shard_that_goes_back_fails_the_audits_of_every_lost_day_though_the_directory_was_restored() {
     let (mut network, switch) = switch::start();
     network.add_editor("eve");
     network.send("ana", "harbour", "kept").ok();
@@ -73,13 +63,12 @@ fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_los
         std::thread::sleep(std::time::Duration::from_secs(2));
         network.send("ana", "harbour", "lost").ok();
     }
-    // No endpoint bears witness, and the shard is idle while the directory loses its marks.
     network.kill("endpoint-7400");
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
     eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
-    std::thread::sleep(std::time::Duration::from_secs(5));
     network.put_shard_on("backup/log-0");
+    network.own_up();
     eventually("the loss", || network.audit_day(3).out.find("may have lost receipts").ok_or(()));
     // The replicas started again with the right date, and the loss outlasts their noting it.
     std::thread::sleep(std::time::Duration::from_secs(2));
@@ -106,27 +95,27 @@ fn a_loss_takes_in_a_day_that_was_filed_under_a_wrong_date() {
     let (mut network, switch) = switch::start();
     save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
     network.put_shard_on("backup/log-0");
+    network.own_up();
     eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
 }
 
 #[test]
-fn a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
+fn a_loss_takes_in_a_misdated_day_though_the_directory_was_restored() {
     let (mut network, switch) = switch::start();
     save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
     eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
     network.put_shard_on("backup/log-0");
+    network.own_up();
     eventually("the loss", || network.audit_day(0).out.find("may have lost receipts").ok_or(()));
     std::thread::sleep(std::time::Duration::from_secs(2));
     let audit = network.audit_day(5);
     assert!(audit.out.contains("may have lost receipts"), "{audit:?}");
 }
 
-/// Nothing that runs can tell this from a shard that lost nothing, whose old days' audits wait for no dead bureau.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_audit_of_a_past_day_waits_for_the_dead_bureau_that_alone_knows_of_a_receipt_misdated_to_it() {
+fn a_loss_takes_in_a_past_day_to_which_a_receipt_was_misdated_though_its_bureau_is_down() {
     let (mut network, switch) = switch::start();
     network.add_editor("eve");
     network.send("ana", "harbour", "kept").ok();
@@ -138,10 +127,10 @@ fn known_issue_an_audit_of_a_past_day_waits_for_the_dead_bureau_that_alone_knows
     network.stop("directory");
     network.put_shard_on("backup/log-0");
     network.restore(&["backup", "--group", "directory"]);
+    network.await_directory();
+    network.own_up();
     let day = Day(Day::of(SystemTime::now()).0 - 5).to_string();
-    let audit = network.run(&["audit", "--home", "eve", "--to", &day]);
-    let said = audit.out + &audit.err;
-    assert!(said.contains("may have lost") || said.contains("a bureau has yet to say"), "a known issue: {said}");
+    network.run(&["audit", "--home", "eve", "--to", &day]).fails(1, "may have lost receipts");
 }
 
 #[test]
@@ -149,7 +138,8 @@ fn a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
     let (mut network, switch) = switch::start();
     save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
     network.put_shard_on("backup/log-0");
-    eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
+    network.own_up();
+    eventually("the restore's date", || network.audit_day(5).out.find("restored on").ok_or(()));
     let audit = network.audit_day(3);
     assert!(!audit.out.contains("may have lost receipts"), "{audit:?}");
 }

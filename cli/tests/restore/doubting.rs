@@ -1,18 +1,15 @@
-//! Neither a restore nor a backup acts on what it cannot know, and no audit passes over lost receipts.
+//! Neither a restore nor a backup acts on what it cannot know.
 
 use std::fs::{self, File};
-use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
 const COMMANDS: u16 = 1;
 const LANDMARK: u16 = 7300;
-const ENDPOINT: u16 = 7400;
-const LYON: &str = "45.76,4.84";
 
 #[test]
 fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_have_seen() {
@@ -89,38 +86,6 @@ fn a_backup_waits_for_another_in_its_folder_and_a_restore_refuses_that_folder() 
 }
 
 #[test]
-fn an_audit_fails_after_all_of_a_shards_disks_go_back() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.send("ana", "harbour", "kept").ok();
-    let replicas = network.stop("log");
-    for name in &replicas {
-        network.copy(&network.home_of(name).join("data"), name);
-        network.start_node(name);
-    }
-    network.await_status("receipts: 1 Proved");
-    network.send("ana", "harbour", "lost").ok();
-    assert_eq!(network.audit("harbour").0.code, Some(0));
-    // The directory hears of a receipt within a second.
-    sleep(Duration::from_secs(3));
-
-    // The second time, the record of the first loss goes too.
-    for _ in 0..2 {
-        network.stop("log");
-        for name in &replicas {
-            let data = network.home_of(name).join("data");
-            fs::remove_dir_all(&data).unwrap();
-            network.copy(&network.path(name), data.to_str().unwrap());
-            network.start_node(name);
-        }
-        network.audit("harbour").0.fails(1, "may have lost receipts");
-        network.await_status("receipts: 1 Proved");
-    }
-    (0..2).for_each(|_| drop(network.send("ana", "harbour", "later").ok()));
-    network.audit("harbour").0.fails(1, "may have lost receipts");
-}
-
-#[test]
 fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says_what_it_lost() {
     let mut network = Network::start();
     network.join("ana");
@@ -152,7 +117,7 @@ fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says
 }
 
 #[test]
-fn an_audit_refuses_the_shards_of_a_directory_that_was_replaced_and_came_back() {
+fn an_audit_passes_over_a_directory_that_was_replaced_and_came_back() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
@@ -167,9 +132,12 @@ fn an_audit_refuses_the_shards_of_a_directory_that_was_replaced_and_came_back() 
     };
     LOG_PORTS.iter().for_each(|port| hand_out(&network.home_of(&format!("log-{port}"))));
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
-    eventually("the new shard", || network.run(&["admin", "add", "more.toml"]).code.filter(|it| *it == 0).ok_or(()));
+    network.await_directory();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
     old.iter().for_each(|name| network.spawn(name, &["directory", "--home", name]));
-    network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, "the present network.toml");
+    network.run(&["audit", "--home", "eve", "--story", "harbour"]).ok();
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log/1"));
 }
 
 #[test]
@@ -214,107 +182,6 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     assert_eq!(network.audit("harbour").1, 1);
 }
 
-impl Network {
-    /// Loses a saved receipt, by a restore of the directory and old disks under the shard. The endpoint stays down.
-    fn take_both_back(&mut self, endpoint_too: bool) {
-        self.await_times("endpoint-7400", 1);
-        self.join("ana");
-        self.send("ana", "harbour", "kept").ok();
-        self.run(&["admin", "backup", "backup"]).ok();
-        self.send("ana", "harbour", "lost").ok();
-        self.kill("endpoint-7400");
-        self.stop("directory");
-        if endpoint_too {
-            fs::remove_dir_all(self.home_of("endpoint-7400").join("data/marks")).unwrap();
-        }
-        self.put_shard_on("backup/log-0");
-        self.restore(&["backup", "--group", "directory"]);
-    }
-
-    /// Starts the endpoint while an audit is under way, which must then fail.
-    fn await_the_bureaus_word(&mut self) {
-        let audit = self.command(&["audit", "--home", "eve", "--story", "harbour"]).stdout(Stdio::piped()).spawn();
-        // Longer than a replica waits for an endpoint that has never run.
-        sleep(Duration::from_secs(6));
-        self.start_node("endpoint-7400");
-        let printed = String::from_utf8(audit.unwrap().wait_with_output().unwrap().stdout).unwrap();
-        assert!(printed.contains("may have lost receipts"), "{printed}");
-    }
-
-    fn bring_the_endpoint_back(&mut self) {
-        self.start_node("endpoint-7400");
-        self.await_status("receipts: 1 Proved");
-    }
-}
-
-#[test]
-fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
-    let mut network = Network::start();
-    network.take_both_back(false);
-    network.bring_the_endpoint_back();
-    network.audit("harbour").0.fails(1, "may have lost receipts");
-}
-
-#[test]
-fn after_a_restore_of_the_directory_an_audit_waits_for_a_bureau_that_starts_late() {
-    let mut network = Network::start();
-    network.add_editor("eve");
-    network.take_both_back(false);
-    network.await_the_bureaus_word();
-}
-
-#[test]
-fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_since_the_restore() {
-    let mut network = Network::start();
-    network.add_editor("eve");
-    network.take_both_back(false);
-    // At another place, so that it is not listed.
-    eventually("the survey", || network.run(&["admin", "resurvey", BUREAU, LYON]).code.filter(|it| *it == 0).ok_or(()));
-    network.await_the_bureaus_word();
-}
-
-#[test]
-fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_again_at_its_own_place() {
-    let mut network = Network::start();
-    network.add_editor("eve");
-    network.take_both_back(false);
-    eventually("the survey", || {
-        network.run(&["admin", "resurvey", BUREAU, PLACE]).code.filter(|it| *it == 0).ok_or(())
-    });
-    network.await_the_bureaus_word();
-}
-
-#[test]
-fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
-    assert_eq!(network.audit("harbour").0.code, Some(0));
-    network.kill("endpoint-7400");
-    // That takes it off the list sooner than its silence would.
-    network.run(&["admin", "resurvey", BUREAU, LYON]).ok();
-    for name in LOG_PORTS.map(|port| format!("log-{port}")) {
-        network.kill(&name);
-        network.start_and_catch_up(&name);
-        // Nothing shows when it has taken the roll over, which takes a round trip.
-        sleep(Duration::from_secs(2));
-    }
-    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
-    let told = network.run(&["admin", "add", "more.toml"]).ok();
-    network.start_listed(&told);
-    assert_eq!(network.audit("harbour").0.code, Some(0));
-}
-
-/// No disk is left that knows how far the shard had come.
-#[test]
-#[should_panic(expected = "Audit passed")]
-fn known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back() {
-    let mut network = Network::start();
-    network.take_both_back(true);
-    network.bring_the_endpoint_back();
-    network.audit("harbour").0.fails(1, "may have lost receipts");
-}
-
 #[test]
 fn an_old_disk_is_restored_after_all_of_its_shards_hosts_were_replaced() {
     let mut network = Network::start();
@@ -329,40 +196,6 @@ fn an_old_disk_is_restored_after_all_of_its_shards_hosts_were_replaced() {
     network.run(&["admin", "restore", "backup", "--group", "log-0", &moves[0], &moves[1], &moves[2]]).ok();
     network.restore(&["rescued", "--group", "log-0"]);
     network.await_status("receipts: 1 Proved");
-}
-
-#[test]
-fn an_audit_fails_after_a_loss_of_what_was_saved_without_the_directory() {
-    let (mut network, switch) = switch::start();
-    network.send("ana", "harbour", "kept").ok();
-    network.run(&["admin", "backup", "backup"]).ok();
-    switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
-    network.send("ana", "harbour", "lost").ok();
-    sleep(Duration::from_secs(2));
-    network.put_shard_on("backup/log-0");
-    switch.heal();
-    network.await_status("receipts: 1 Proved");
-    network.audit("harbour").0.fails(1, "may have lost receipts");
-}
-
-#[test]
-fn an_audit_waits_for_the_endpoint_that_alone_knows_of_the_last_moments_receipt() {
-    let (mut network, switch) = switch::start();
-    network.add_editor("eve");
-    network.send("ana", "harbour", "kept").ok();
-    network.run(&["admin", "backup", "backup"]).ok();
-    switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
-    network.send("ana", "harbour", "lost").ok();
-    switch.cut(&[ENDPOINT], &LOG_PORTS);
-    network.put_shard_on("backup/log-0");
-    switch.heal();
-    switch.cut(&[ENDPOINT], &LOG_PORTS);
-    let mut audit = network.command(&["audit", "--home", "eve", "--story", "harbour"]);
-    let audit = audit.stdout(Stdio::piped()).spawn().unwrap();
-    eventually("the shard is back", || network.run(&["status"]).out.find("receipts: 1 Proved").ok_or(()));
-    switch.heal();
-    let printed = String::from_utf8(audit.wait_with_output().unwrap().stdout).unwrap();
-    assert!(printed.contains("may have lost receipts"), "{printed}");
 }
 
 #[test]

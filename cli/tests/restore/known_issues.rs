@@ -3,7 +3,6 @@
 use std::process::Command;
 
 use crate::common::Network;
-use crate::replaced::AUDIT;
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -30,12 +29,4 @@ fn known_issue_a_backup_shows_the_operator_no_receipt() {
     network.run(&["admin", "backup", "backup"]).ok();
     let found = Command::new("grep").args(["-rl", "harbour"]).arg(network.path("backup")).output().unwrap();
     assert!(found.stdout.is_empty(), "a known issue: her story is in {}", String::from_utf8_lossy(&found.stdout));
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_audit_refuses_a_network_that_was_replaced_whole_and_runs_on_while_every_bureau_is_down() {
-    let mut network = Network::replaced_whole();
-    network.kill("endpoint-7400");
-    assert_ne!(network.run(&AUDIT).code, Some(0), "a known issue: she has audited the old hosts");
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{Home, Peer};
 use alibi_log::calls::FindPrunable;
 use alibi_records::receipts::Day;
-use alibi_replica::{Group, GroupError, Unavailable};
+use alibi_replica::{Group, GroupError};
 use alibi_rpc::Node;
 
 use crate::common::{LOG_PORTS, Network, eventually};
@@ -24,20 +24,20 @@ impl Network {
 }
 
 #[test]
-fn under_a_hold_nothing_is_pruned_of_which_a_bureau_that_is_down_may_know_more() {
+fn under_a_hold_a_bureau_that_is_down_stops_no_prune_and_a_shard_that_went_back_prunes_nothing() {
     let mut network = Network::start();
     network.join("ana");
     network.send("ana", "harbour", "hello").ok();
+    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    network.run(&["admin", "backup", "backup"]).ok();
     network.kill("endpoint-7400");
     network.stop("log").iter().for_each(|name| network.start_node(name));
-    assert_eq!(eventually("a prune with no hold", || network.prunable()), 1);
+    assert_eq!(eventually("a prune", || network.prunable()), 1);
 
-    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
-    let answer = eventually("an answer", || match network.prunable() {
-        Err(GroupError::Unavailable(Unavailable::NoWitness)) => Ok(None),
-        other => other.map(Some),
-    });
-    assert_eq!(answer, None, "the bureau may have saved a held receipt in that segment's place");
     network.start_node("endpoint-7400");
-    assert_eq!(eventually("the bureau is heard", || network.prunable()), 1);
+    eventually("a send", || Some(network.send("ana", "sued", "held")).filter(|it| it.code == Some(0)).ok_or(()));
+    network.kill("endpoint-7400");
+    network.put_shard_on("backup/log-0");
+    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+    assert!(network.prunable().is_err(), "a held receipt was saved in that segment");
 }

@@ -7,6 +7,7 @@ use alibi_directory::Follower;
 use alibi_rpc::Node;
 
 use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+use crate::losing::LOST;
 
 pub const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
 
@@ -41,11 +42,11 @@ impl Network {
     }
 
     /// The directory and the shard run twice. The bureau has gone over to the new ones.
-    pub fn replaced_whole() -> Self {
+    fn replaced_whole() -> Self {
         let mut network = Self::to_be_replaced();
         network.replace_and_run_on("directory", DIRECTORY_PORTS);
         network.replace_and_run_on("log-0", LOG_PORTS);
-        network.run(&AUDIT).ok();
+        network.run(&AUDIT).fails(1, LOST);
         network.kill("endpoint-7400");
         network.hand_out_to("endpoint-7400");
         network.start_node("endpoint-7400");
@@ -60,15 +61,15 @@ impl Network {
 }
 
 #[test]
-fn an_audit_refuses_a_replaced_directory_as_soon_as_the_shards_have_been_handed_the_new_file() {
+fn an_audit_with_the_first_file_reads_a_shard_that_only_the_new_directory_lists() {
     let mut network = Network::to_be_replaced();
     network.replace_and_run_on("directory", DIRECTORY_PORTS);
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
     network.admin(&["add", "more.toml"]).ok();
-    // No node has heard of the new directory, so the old shard still has every receipt.
-    network.run(&AUDIT).ok();
+    network.spawn("log-7120", &["log", "--home", &format!("operator/hosts/{}/log-7120", network.ip)]);
     LOG_PORTS.iter().for_each(|port| network.hand_out_to(&format!("log-{port}")));
-    network.run(&AUDIT).fails(1, "the present network.toml");
+    network.run(&AUDIT).ok();
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log/1"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,17 +89,12 @@ async fn a_replaced_directory_vouches_for_no_reader_to_a_node_that_has_seen_the_
 }
 
 #[test]
-fn an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on() {
+fn an_audit_reads_the_new_hosts_of_a_network_that_was_replaced_whole_and_runs_on_though_every_bureau_is_down() {
     let mut network = Network::replaced_whole();
-    network.run(&AUDIT).fails(1, "the present network.toml");
-
-    // The bureau remembers, if it starts with the new hosts down.
-    let note = network.home_of("endpoint-7400").join("data/tidings-1");
-    let position = || Some(alibi_base::codec::decode_prefix::<u64>(&fs::read(&note).ok()?).ok()?.0);
-    eventually("its note", || position().filter(|it| alibi_directory::has_leapt(0, *it)).ok_or(()));
-    network.stop("directory-701");
     network.kill("endpoint-7400");
-    network.start_node("endpoint-7400");
-    network.await_tidings(|it| it.position > 0);
-    network.run(&AUDIT).fails(1, "the present network.toml");
+    network.run(&AUDIT).fails(1, LOST);
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log.1-"));
+
+    network.stop("directory-701");
+    network.run(&AUDIT).fails(1, "cannot find the log");
 }

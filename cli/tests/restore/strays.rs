@@ -1,12 +1,11 @@
 //! A directory that is restored from a backup and a folder that are both older than a shard forgets that shard.
 
 use std::fs;
-use std::path::PathBuf;
 use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
 
-use crate::common::{LOG_PORTS, Network, Ran, eventually};
+use crate::common::{Network, Ran, eventually};
 
 const FORGOTTEN: &str = "has forgotten log shard 1";
 
@@ -27,7 +26,6 @@ impl Network {
             self.send(&reporter, "harbour", "hello").ok();
             sent += 1;
         }
-        self.await_notes();
         self.stop("directory");
         meanwhile(self);
         fs::copy(self.path("orders"), self.path("alibi-network/orders")).unwrap();
@@ -40,17 +38,6 @@ impl Network {
         self.run(&["admin", "add", "more.toml"])
     }
 
-    /// Where the first shard's replicas note the other shards.
-    fn notes(&self) -> Vec<PathBuf> {
-        LOG_PORTS.iter().map(|port| self.home_of(&format!("log-{port}")).join("data/shards")).collect()
-    }
-
-    fn await_notes(&self) {
-        eventually("each replica has a note", || {
-            self.notes().iter().all(|note| note.is_file()).then_some(()).ok_or(())
-        });
-    }
-
     /// Forgets a shard in a power cut. Returns the nodes that are still down.
     fn forget_a_shard_in_the_dark(&mut self) -> Vec<String> {
         let mut stopped = Vec::new();
@@ -58,7 +45,6 @@ impl Network {
         stopped
     }
 
-    /// No bureau that is down holds this one up.
     fn audit_last_week(&self) -> Ran {
         let day = Day(Day::of(SystemTime::now()).0 - 7).to_string();
         self.run(&["audit", "--home", "eve", "--from", &day, "--to", &day])
@@ -85,20 +71,18 @@ fn no_audit_runs_without_a_forgotten_shard_though_the_bureau_is_down_and_add_tak
 }
 
 #[test]
-fn after_a_power_cut_the_bureaus_marks_show_a_forgotten_shard() {
+fn a_forgotten_shard_is_noticed_after_a_power_cut() {
     let mut network = Network::start();
     let stopped = network.forget_a_shard_in_the_dark();
-    network.notes().iter().for_each(|note| fs::remove_file(note).unwrap());
     stopped.iter().for_each(|name| network.start_node(name));
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
     network.await_the_problem();
 }
 
 #[test]
-fn after_a_power_cut_no_earlier_day_passes_without_a_forgotten_shard_though_the_bureau_is_down_and_a_note_is_damaged() {
+fn after_a_power_cut_no_earlier_day_passes_without_a_forgotten_shard_though_the_bureau_is_down() {
     let mut network = Network::start();
     let stopped = network.forget_a_shard_in_the_dark();
-    fs::write(&network.notes()[0], [0; 64]).unwrap();
     stopped.iter().filter(|name| name.starts_with("log")).for_each(|name| network.start_node(name));
     network.audit_last_week().fails(1, FORGOTTEN);
     network.await_the_problem();
@@ -108,11 +92,11 @@ fn after_a_power_cut_no_earlier_day_passes_without_a_forgotten_shard_though_the_
 fn no_new_shard_takes_a_forgotten_ones_number_while_the_log_is_down() {
     let mut network = Network::start();
     network.forget_a_shard_in_the_dark();
-    network.add_shard(7130).fails(1, "may have forgotten a shard");
+    network.add_shard(7130).fails(2, "there is already a log-1");
 }
 
 #[test]
-fn a_shard_that_is_restored_from_a_survivor_still_knows_of_a_forgotten_one() {
+fn a_forgotten_shard_is_noticed_though_the_other_is_restored_from_a_survivor() {
     let mut network = Network::start();
     network.forget_a_shard_in_the_dark();
     network.restore(&[network.home_of("log-7101").to_str().unwrap()]);
@@ -120,42 +104,11 @@ fn a_shard_that_is_restored_from_a_survivor_still_knows_of_a_forgotten_one() {
 }
 
 #[test]
-fn a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_marks() {
+fn a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_disk() {
     let mut network = Network::start();
     let stopped = network.forget_a_shard_in_the_dark();
-    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
+    fs::remove_dir_all(network.home_of("endpoint-7400").join("data")).unwrap();
     stopped.iter().for_each(|name| network.start_node(name));
     eventually("the bureau is back", || network.run(&["status"]).out.find("saves to 1 of 1 shards").ok_or(()));
-    network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
-    network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
-}
-
-#[test]
-fn a_note_that_cannot_be_written_stops_nothing_and_is_written_once_it_can_be() {
-    let mut network = Network::start();
-    network.notes().iter().for_each(|note| fs::create_dir(note).unwrap());
-    let told = network.add_shard(7120).ok();
-    network.start_listed(&told);
-    network.await_status("saves to 2 of 2 shards");
-    network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
-    let (ran, receipts) = network.audit("harbour");
-    assert_eq!((ran.code, receipts), (Some(0), 1), "{ran:?}");
-    network.notes().iter().for_each(|note| fs::remove_dir(note).unwrap());
-    network.await_notes();
-}
-
-#[test]
-#[should_panic(expected = "Audit passed")]
-fn known_issue_a_forgotten_shard_is_noticed_though_every_note_and_the_bureaus_marks_are_lost() {
-    let mut network = Network::start();
-    let stopped = network.forget_a_shard_in_the_dark();
-    network.notes().iter().for_each(|note| fs::write(note, [0; 64]).unwrap());
-    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
-    stopped.iter().for_each(|name| network.start_node(name));
-    network.await_status("saves to 1 of 1 shards");
-    network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
 }

@@ -70,10 +70,6 @@ fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() 
         network.kill("log-7120");
         first.iter().for_each(|name| network.start_node(name));
     });
-    // After this, only the shard's own disk knows of the receipt.
-    network.kill("endpoint-7400");
-    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
-    network.start_node("endpoint-7400");
     network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started, or the directory was restored");
 }
 
@@ -93,19 +89,14 @@ fn a_shard_at_wrong_addresses_is_moved_after_a_restore_and_fails_no_audit_of_day
 }
 
 #[test]
-fn no_shard_starts_as_a_new_one_on_the_word_of_a_directory_that_may_be_on_old_disks() {
-    let mut network = Network::start();
-    network.join("ana");
+fn no_bureau_is_told_of_a_new_shard_until_the_witnesses_know_of_it() {
+    let (mut network, switch) = crate::switch::start();
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
     network.run(&["admin", "add", "more.toml"]).ok();
-    // For all that the directory can tell, the shard has run since, and saved for this bureau.
-    network.kill("endpoint-7400");
-    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    switch.cut(&[7120], &[7910]);
     network.start_node("log-7120");
-    let has_said = |network: &Network, words| network.log_of("log-7120").find(words).ok_or(words);
-    eventually("the shard runs", || has_said(&network, "caught up"));
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    assert!(has_said(&network, "told the directory").is_err(), "it has cleared a bureau that it never heard");
-    network.start_node("endpoint-7400");
-    eventually("the shard starts", || has_said(&network, "told the directory"));
+    eventually("status says why", || network.run(&["status", "--json"]).out.find("cut_off_from_witnesses").ok_or(()));
+    assert!(network.run(&["admin", "members"]).ok().contains("has never started"));
+    switch.heal();
+    network.await_status("saves to 2 of 2 shards");
 }

@@ -58,7 +58,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         let backend = Arc::new(Backend {
             key: identity.public(),
-            log: Submitter::new(node.clone(), directory.clone(), &home.data()),
+            log: Submitter::new(node.clone(), directory.clone()),
             planners: Planners::new(node.clone(), directory.clone()),
             teller: Teller::start(home, identity.clone(), &network, directory.clone()),
             directory,

@@ -4,28 +4,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use alibi_base::{Hash, Peer, PublicKey, Signature};
+use alibi_base::{Hash, PublicKey, Signature};
 use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
 };
 use alibi_records::snapshot::SnapshotId;
-use alibi_replica::{Seats, Unavailable};
+use alibi_records::witness::WitnessSet;
+use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::witness::Reached;
-use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Started, Status};
+use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
-/// From an endpoint to the leader: save these runs. The reply has one answer for each, and a mark that covers them.
+/// From an endpoint to the leader: save these runs. The reply has one answer for each.
+///
+/// A call with an opening in it waits for the witnesses, so claims go in calls of their own.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Submit {
     /// Those of the runs' contexts that the leader may not have.
     pub contexts: Vec<Arc<Context>>,
     pub runs: Vec<Run>,
-    /// Those of the endpoint's marks of this shard.
-    pub seats: Vec<Seats>,
 }
 
 impl Submit {
@@ -34,10 +34,10 @@ impl Submit {
 }
 
 impl Call for Submit {
-    const NAME: &'static str = "log.submit.2";
+    const NAME: &'static str = "log.submit.3";
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
     const MAX_REQUEST: usize = 6 * MIB;
-    type Reply = Result<(Vec<Result<Saved, NotSaved>>, Reached), Unavailable>;
+    type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
 }
 
 /// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.
@@ -46,10 +46,12 @@ pub struct Trial {
     pub snapshot: Option<SnapshotId>,
     /// Whose claim, if it is to be anyone's in particular.
     pub client: Option<PublicKey>,
+    /// Whether to do all that a session's opening takes too.
+    pub opening: bool,
 }
 
 impl Call for Trial {
-    const NAME: &'static str = "log.try";
+    const NAME: &'static str = "log.try.2";
     type Reply = Result<Result<(), NotSaved>, Unavailable>;
 }
 
@@ -70,16 +72,14 @@ pub enum Refusal {
     Pruned(Box<SignedPruned>),
     #[error("that segment, or a hold, has changed since it was found prunable")]
     Changed,
-    #[error(
-        "the directory has forgotten log shard {0}, so receipts could be missed: have the operator run `alibi status`"
-    )]
-    ShardForgotten(u16),
+    #[error("log shard {0} is on disks that lack receipts which it had saved: have the operator restore it")]
+    Behind(u16),
 }
 
 /// The outer error says to try again or elsewhere. The inner one is final.
 pub type Reply<T> = Result<Result<T, Refusal>, Unavailable>;
 
-/// Asks for a checkpoint over everything that was saved before this call.
+/// Asks for a checkpoint over everything that was saved before this call. The witnesses hold as much by then.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Latest;
 
@@ -88,13 +88,13 @@ impl Call for Latest {
     type Reply = Reply<Checkpoint>;
 }
 
-/// Asks for every shard's replicas, as this shard's own directory has them now.
+/// Asks for the newest set of witnesses that a replica knows of. A reader's `network.toml` may name none, or old ones.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct AllShards;
+pub struct GetWitnesses;
 
-impl Call for AllShards {
-    const NAME: &'static str = "log.shards";
-    type Reply = Reply<Vec<Vec<Peer>>>;
+impl Call for GetWitnesses {
+    const NAME: &'static str = "log.witnesses";
+    type Reply = Result<WitnessSet, Unavailable>;
 }
 
 /// From the operator to one replica: the furthest position in the directory that it has followed.
@@ -106,16 +106,7 @@ impl Call for Followed {
     type Reply = u64;
 }
 
-/// From the operator to one replica: the shards that it knows to have started, and that the directory does not list.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Strays;
-
-impl Call for Strays {
-    const NAME: &'static str = "log.strays";
-    type Reply = Result<Started, Unavailable>;
-}
-
-/// Asks when the shard was restored, or went back to old disks, in a way that touches these days.
+/// Asks when the shard was restored in a way that touches these days.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Losses {
     pub from: Option<Day>,

@@ -5,11 +5,12 @@ use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
+use alibi_records::receipts::{Context, Day, NotSaved, Run, Saved, with_encoding};
 use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::batch::{Batcher, Pace};
 use crate::calendar::Calendar;
@@ -31,6 +32,8 @@ const SNAPSHOTS_BYTES: usize = 2 << 20;
 const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 pub const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
+/// The opening then comes again, and is answered by a later round.
+const WITNESS_TIME: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 type Answers = Vec<Result<Saved, NotSaved>>;
@@ -68,12 +71,12 @@ impl Intake {
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.worker.replica.leading()?;
-        call.seats.iter().try_for_each(|seats| self.worker.replica.heed(seats))?;
         let weight = call.runs.len().max(call.contexts.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
-        let answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
+        let openings = Vec::from_iter(call.runs.iter().map(Run::is_opening));
+        let mut answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
                 let claims: usize = call.runs.iter().map(|run| run.claims().len()).sum();
@@ -82,13 +85,23 @@ impl Intake {
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
         };
+        let opened = answers.iter_mut().zip(openings).filter(|(answer, is_opening)| *is_opening && answer.is_ok());
+        let opened = Vec::from_iter(opened.map(|(answer, _)| answer));
+        if !opened.is_empty()
+            && let Err(why) = self.have_witnessed().await
+        {
+            opened.into_iter().for_each(|answer| *answer = Err(why));
+        }
         for why in answers.iter().filter_map(|answer| answer.as_ref().err()) {
             *self.not_saved.lock().entry(*why).or_default() += 1;
         }
         Ok(answers)
     }
 
-    pub async fn try_saving(self, Trial { snapshot, client }: Trial) -> Result<Result<(), NotSaved>, Unavailable> {
+    pub async fn try_saving(
+        self,
+        Trial { snapshot, client, opening }: Trial,
+    ) -> Result<Result<(), NotSaved>, Unavailable> {
         self.worker.replica.leading()?;
         let checker = &self.worker.checker;
         if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
@@ -98,7 +111,17 @@ impl Intake {
             return Ok(Err(NotSaved::NotEnrolled));
         }
         self.worker.calendar.today().await?;
-        self.worker.replica.commit_nothing().await.map(Ok)
+        self.worker.replica.commit_nothing().await?;
+        Ok(if opening { self.have_witnessed().await } else { Ok(()) })
+    }
+
+    /// A claim that is lost shows as a gap in its session. Only the witnesses can show that a whole session is.
+    async fn have_witnessed(&self) -> Result<(), NotSaved> {
+        timeout(WITNESS_TIME, self.worker.replica.witnessed())
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(NotSaved::Unwitnessed)
     }
 
     /// Keeps the lead from this replica while it could not judge a run under a new snapshot.
@@ -139,10 +162,6 @@ impl Worker {
 
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
         let day = self.calendar.today().await?;
-        // The first date marks where an earlier release's records end.
-        if self.replica.local(Log::is_undated)? {
-            self.replica.propose(&Command::Date(day)).await?;
-        }
         let (core, worker) = (self.cores.acquire().await, self.clone());
         let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;

@@ -31,7 +31,8 @@ pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Re
         oldest: state.oldest(),
         bytes: state.stored_bytes(),
     };
-    log.replica.read(retained).await.map(Ok)
+    // A look is confirmed too, since a command that is run again takes it for word that its order stands.
+    log.replica.read_witnessed(retained).await.map(Ok)
 }
 
 /// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
@@ -42,21 +43,13 @@ pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }
         return Ok(Err(Refusal::InTheFuture { today }));
     }
     let holds = |state: &Log| (state.holds(), state.holds_mark());
-    let found = search(&log, holds, move |files, segments, (holds, mark)| {
+    search(&log, holds, move |files, segments, (holds, mark)| {
         let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
         let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
         let doomed = unheld(files, segments, &holds, older(segments, before, today))?;
-        Ok((Vec::from_iter(doomed.into_iter().map(doom)), !holds.is_empty()))
-    });
-    let (doomed, has_holds) = match found.await? {
-        Ok(found) => found,
-        Err(why) => return Ok(Err(why)),
-    };
-    // An audit of what is held will pass over these segments, and no mark that ends in one can be checked again.
-    if let Some(last) = doomed.iter().map(|doomed| doomed.day).max().filter(|_| has_holds) {
-        log.need_all_heard(last).await?;
-    }
-    Ok(Ok(doomed))
+        Ok(doomed.into_iter().map(doom).collect())
+    })
+    .await
 }
 
 pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {

@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{Options, Replica, Unavailable, runtime};
+use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -16,16 +16,14 @@ use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{
-    AllShards, AskScope, Consistency, FindPrunable, Followed, GetStatus, HeldSessions, Latest, Losses, Read, Retain,
-    Spare, Strays, Submit, Trial,
+    AskScope, Consistency, FindPrunable, Followed, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain,
+    Spare, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
-use crate::roll::Cleared;
 use crate::store::Limits;
-use crate::witness::{Attest, Witness};
 use crate::{Status, keeping, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
@@ -128,7 +126,9 @@ impl Server {
             }
         };
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
-        let options = Options { data: home.data(), members, oldest_first: false, operator };
+        let (witnesses, group) = (Witnesses::new(&node, &network)?.following(home), GroupName::Shard(shard));
+        let (data, signer) = (home.data(), signing_key.clone());
+        let options = Options { data, members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::start(&node, options, Limits::FORMAT_1).await?;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
@@ -138,15 +138,12 @@ impl Server {
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        tasks.spawn(upkeep::vouch_for_replicas(replica.clone(), directory.clone(), shard));
-        let log =
-            Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, node.clone()));
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
-        tasks.spawn(log.clone().keep_witness());
-        tasks.spawn(log.clone().keep_roll());
-        tasks.spawn(log.clone().recall_started(home.data()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
-        serve(&node, home, log, intake);
+        // The set is public, and signed.
+        node.serve(with_role(&directory, is_reader), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
+        serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
         tracing::info!(shard, address = %own.address, "serving");
         Ok(Self { node, _tasks: tasks })
@@ -176,35 +173,22 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     Some((own, node))
 }
 
-fn serve(node: &Node, home: &Home, log: Arc<Reading>, intake: Intake) {
+fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
     ListedKeys::serve(node, &log.network);
     let operators = log.network.operator_keys.clone();
     let operator = move |key: &PublicKey| operators.contains(key);
 
-    let (it, shard) = (intake.clone(), log.clone());
-    node.serve(endpoint(), move |_, call: Submit| {
-        let (saving, shard) = (it.clone().submit(call), shard.clone());
-        async move { Ok((saving.await?, shard.reached()?)) }
-    });
+    let it = intake.clone();
+    node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
-    let it = log.clone();
-    node.serve(endpoint(), move |_, call: Witness| it.clone().hear_witness(call));
-    let it = log.clone();
-    node.serve(endpoint(), move |caller, call: Attest| it.clone().hear_attest(caller, call));
-    let (it, replicas) = (log.clone(), with_role(&log.directory, |role| matches!(role, Role::Log { .. })));
-    node.serve(replicas, move |_, Cleared| std::future::ready(it.cleared()));
-    let home = home.clone();
-    serve_readers(node, &log, move |log, _, _, AllShards| all_shards(log, home.clone()));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     let directory = log.directory.clone();
     node.serve(operator.clone(), move |_, Followed| std::future::ready(directory.view().position));
-    let it = log.clone();
-    node.serve(operator.clone(), move |_, Strays| it.clone().strays());
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
@@ -215,14 +199,6 @@ fn serve(node: &Node, home: &Home, log: Arc<Reading>, intake: Intake) {
     let it = log.clone();
     node.serve(operator.clone(), move |_, call: Spare| keeping::spare(it.clone(), call));
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
-}
-
-/// The gate has just brought the view up to the directory that is followed.
-async fn all_shards(log: Arc<Reading>, home: Home) -> <AllShards as Call>::Reply {
-    log.directory.heed_file(home).await;
-    let whole = log.clone().need_no_stray().await?;
-    let roster = log.directory.view().roster.clone();
-    Ok(whole.map(|()| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
 }
 
 fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {

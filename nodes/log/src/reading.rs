@@ -9,17 +9,15 @@ use alibi_records::Network;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
-use alibi_replica::{Replica, Unavailable};
-use alibi_rpc::Node;
+use alibi_replica::{Phase, Replica, Unavailable};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::calendar::Calendar;
-use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
+use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
 use crate::machine::Log;
-use crate::roll::Witnesses;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
-use crate::{Filter, Started};
+use crate::{Filter, Loss};
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
 const READS_A_READER: usize = 2;
@@ -31,8 +29,6 @@ pub struct Reading {
     pub directory: Follower,
     pub replica: Replica<Log>,
     pub calendar: Calendar,
-    pub witnesses: Witnesses,
-    pub started: Mutex<Started>,
     /// With the history that they were read from.
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
@@ -47,7 +43,6 @@ impl Reading {
         directory: Follower,
         replica: Replica<Log>,
         calendar: Calendar,
-        node: Node,
     ) -> Self {
         let (dictionaries, turns) = (Mutex::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
         Self {
@@ -57,8 +52,6 @@ impl Reading {
             directory,
             replica,
             calendar,
-            witnesses: Witnesses::new(node),
-            started: Mutex::default(),
             dictionaries,
             turns,
             shares: Mutex::default(),
@@ -74,9 +67,20 @@ impl Reading {
         share
     }
 
+    /// No disk can go back behind a tree that the witnesses hold, so no two checkpoints of one epoch contradict each other.
     pub async fn latest(self: Arc<Self>) -> Reply<Checkpoint> {
-        let head = self.replica.read(Log::head).await?;
-        Ok(Ok(Checkpoint::sign(&self.network, self.shard, &head, &self.signing_key)))
+        if self.replica.status().phase == Phase::Behind {
+            return Ok(Err(Refusal::Behind(self.shard)));
+        }
+        let (epoch, tree) = (self.replica.epoch(), self.replica.read_witnessed(Log::tree).await?);
+        let epoch = epoch.filter(|_| epoch == self.replica.epoch()).ok_or(Unavailable::CatchingUp)?;
+        Ok(Ok(Checkpoint::sign_in(epoch, &self.network, self.shard, &tree, &self.signing_key)))
+    }
+
+    pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
+        let days = Filter { from, to, ..Filter::default() };
+        let losses = self.replica.read(|log| log.losses().filter(|loss| loss.touches(&days)).collect()).await?;
+        Ok(Ok(Loss::joined(losses)))
     }
 
     pub async fn consistency(self: Arc<Self>, Consistency { old, new }: Consistency) -> Reply<(Hash, Vec<Hash>)> {
@@ -139,7 +143,7 @@ impl Reading {
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
     ) -> Reply<T> {
         let turn = self.replica.unless_reads_hang(self.turns.clone().acquire_owned()).await?;
-        let view = |log: &Log| (log.head().size >= size).then(|| log.view(self.dictionaries()));
+        let view = |log: &Log| (log.tree().size >= size).then(|| log.view(self.dictionaries()));
         let view = match self.replica.local(view)? {
             Some(view) => Some(view),
             None => self.replica.read(view).await?,

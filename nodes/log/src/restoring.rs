@@ -5,12 +5,16 @@ use std::{fmt, io};
 
 use alibi_base::Peer;
 use alibi_records::receipts::Day;
+use alibi_records::witness::Held;
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Command;
-use crate::{Filter, FirstOrders, Orders, Pruning, strays};
+use crate::calls::Retained;
+use crate::days::Span;
+use crate::machine::{Command, Log};
+use crate::store::Limits;
+use crate::{Filter, FirstOrders, Head, Orders, Pruning};
 
-/// A shard was restored, or went back to old disks, so it may lack receipts that it had saved on these days.
+/// A shard was restored, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// The first day of which the copy may lack some, if that is known.
@@ -54,25 +58,44 @@ impl fmt::Display for Loss {
     }
 }
 
-/// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
-///
-/// `start` is as for [`alibi_replica::restore`]. An empty source stands for a shard that was `absent_on` that day, if known.
-pub async fn restore(
-    source: &Path,
-    data: &Path,
-    replicas: &[Peer],
-    shard: u16,
-    absent_on: Option<Day>,
-    orders: &Orders,
-    start: u64,
-) -> io::Result<()> {
-    let then = Vec::from_iter(absent_on.map(Command::Date).into_iter().chain(carrying_out(orders, shard)));
-    alibi_replica::restore(source, data, replicas, start, &then).await?;
-    strays::copy_note(source, data)
+/// What each replica of a restored shard is made from.
+pub struct Restoring<'a> {
+    /// A backup or a stopped replica's folder.
+    pub source: &'a Path,
+    pub shard: u16,
+    /// An empty source stands for a shard that was absent on this day, if known.
+    pub absent_on: Option<Day>,
+    pub orders: &'a Orders,
+    /// The register, after the move to the new epoch.
+    pub moved: &'a Held,
 }
 
-/// The commands by which a copy goes on.
-pub(crate) fn carrying_out(orders: &Orders, shard: u16) -> Vec<Command> {
+impl Restoring<'_> {
+    /// Formats one of the `replicas`. `start` is as for [`alibi_replica::restore`].
+    pub async fn fill(&self, data: &Path, replicas: &[Peer], start: u64) -> io::Result<()> {
+        let spans = self.last_head().map(|head| head.spans).unwrap_or_default();
+        let then = self.absent_on.map(Command::Date).into_iter().chain(carrying_out(self.orders, self.shard, spans));
+        alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &Vec::from_iter(then)).await
+    }
+
+    /// Whether a hold was placed or released that neither the source nor the orders have.
+    pub fn lacks_a_hold(&self) -> io::Result<bool> {
+        let Some(head) = self.last_head().filter(|head| head.hold_changes > 0) else { return Ok(false) };
+        let mut orders = self.orders.clone();
+        let holds = alibi_replica::replay::<Log>(self.source, &Limits::FORMAT_1)?.holds();
+        orders.learn(&[Retained { holds, ..Retained::default() }]);
+        Ok(orders.holds.values().map(|hold| hold.version).sum::<u64>() < head.hold_changes)
+    }
+
+    /// The newest has all that earlier ones do, since a restored shard passes on the spans that it lacks.
+    fn last_head(&self) -> Option<Head> {
+        let with_heads = self.moved.before.iter().filter(|register| !register.head.is_empty());
+        Head::decode(&with_heads.max_by_key(|register| (register.epoch, register.committed))?.head)
+    }
+}
+
+/// The commands by which a copy goes on, in the place of a shard that had these spans.
+pub(crate) fn carrying_out(orders: &Orders, shard: u16, spans: Vec<Span>) -> Vec<Command> {
     let own = || orders.pruned.iter().filter(|it| it.record.shard == shard);
     let again = own().map(|Pruning { record, forked, branches }| match forked {
         true => Command::PruneShared(record.clone(), branches.iter().copied().collect()),
@@ -82,5 +105,5 @@ pub(crate) fn carrying_out(orders: &Orders, shard: u16) -> Vec<Command> {
     let unless_held = FirstOrders { pruned, ..FirstOrders::default() };
     let restored = Command::Restored { orders: unless_held, today: Loss::UNDATED };
     let holds = orders.holds.clone().into_iter().map(|(name, hold)| Command::Hold { name, hold });
-    holds.chain(again).chain([restored]).collect()
+    holds.chain(again).chain([restored, Command::Compare(spans)]).collect()
 }

@@ -1,92 +1,99 @@
 //! A reader's line to every shard.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Identity, Peer};
+use alibi_base::{BadInput, Identity};
+use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
-use alibi_replica::{Group, GroupError};
+use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
+use alibi_replica::{Group, Witnesses};
 use alibi_rpc::{Call, Node};
-use anyhow::Context;
+use anyhow::{Context, bail};
 
-use crate::Status;
-use crate::calls::{AllShards, GetStatus, Reply};
+use crate::calls::{GetWitnesses, Reply};
 
 /// Long enough for a page of receipts over a slow line.
 const CALL_TIME: Duration = Duration::from_secs(120);
-const STATUS_TIME: Duration = Duration::from_secs(3);
-/// The lists also differ for a moment while the operator changes a shard.
-const TRIES: usize = 4;
-const TRY_PAUSE: Duration = Duration::from_millis(300);
+const DIRECTORY_TIME: Duration = Duration::from_secs(20);
+const WITNESS_TIME: Duration = Duration::from_secs(10);
 
-/// The shards that the directory listed when it was asked.
+/// Every shard that the witnesses or the directory knew of when they were asked.
 #[derive(Clone)]
 pub struct Shards {
-    node: Node,
-    shards: Vec<(Vec<Peer>, Group)>,
+    /// Each with its register, unless it has yet to write one.
+    shards: Vec<(Group, Option<Held>)>,
+    /// Those that gave the registers.
+    pub witnesses: WitnessSet,
 }
 
 impl Shards {
     /// Needs a tokio runtime, and a key that is an editor's, a client's or the operator's.
-    pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
-        let node = caller(network, identity)?;
-        let listed = alibi_directory::log_shards(&node, network)
-            .await
-            .context("cannot find the log (is this key enrolled, and the directory up?)")?;
-        let shards = listed.into_iter().map(|members| (members.clone(), Group::new(&node, &members))).collect();
-        Ok(Self { node, shards })
-    }
-
-    /// The same for a reader, once each shard has listed the same ones.
     ///
-    /// Her `network.toml` may name a directory that was replaced and has come back, with shards that were replaced too.
-    /// Any shard that follows the present one then says otherwise.
-    pub async fn find_all(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
-        let mut tries = 1;
+    /// It asks the witnesses first, so that no host which has been replaced can pass for the directory or a shard.
+    pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
+        let (node, mut network) = (caller(network, identity)?, network.clone());
         loop {
-            let shards = Self::find(network, identity).await?;
-            let Some(shard) = shards.dissenter().await? else { return Ok(shards) };
-            anyhow::ensure!(
-                tries < TRIES,
-                "log shard {shard} knows of other shards or replicas than your directory lists, so receipts could be \
-                 missed: ask the operator for the present network.toml"
-            );
-            tries += 1;
-            tokio::time::sleep(TRY_PAUSE).await;
-        }
-    }
-
-    async fn dissenter(&self) -> anyhow::Result<Option<u16>> {
-        for shard in self.numbers() {
-            if !self.read(shard, &AllShards).await?.iter().eq(self.shards.iter().map(|(members, _)| members)) {
-                return Ok(Some(shard));
+            let reading = read_registers(&node, &network).await;
+            let mut registers = reading.as_ref().map(Reading::groups).unwrap_or_default();
+            let listed = listed_shards(&node, &network, &mut registers).await;
+            let known = reading.as_ref().ok().map(|reading| &reading.set).or(network.witnesses.as_ref());
+            let is_newer = |set: &WitnessSet| {
+                known.is_none_or(|known| (known.founded, known.generation) < (set.founded, set.generation))
+            };
+            let told = match listed.as_ref().ok().and_then(|shards| shards.first()) {
+                Some((shard, _)) => shard.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok(),
+                None => None,
+            };
+            match told.filter(|set| is_newer(set) && network.operator_keys.iter().any(|key| set.is_by(key))) {
+                Some(set) => network.witnesses = Some(set),
+                None if known.is_none() && listed.is_err() => return Err(listed.err().expect("it has failed")),
+                None => return Ok(Self { witnesses: reading?.set, shards: listed? }),
             }
         }
-        Ok(None)
     }
 
     pub fn numbers(&self) -> std::ops::Range<u16> {
         0..self.shards.len() as u16
     }
 
-    /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.
-    pub async fn read<T, C: Call<Reply = Reply<T>>>(&self, shard: u16, call: &C) -> anyhow::Result<T> {
-        let reply = self.shards[usize::from(shard)].1.call_any(call, CALL_TIME).await;
-        Ok(reply.with_context(|| format!("cannot read log shard {shard}"))??)
+    pub fn register(&self, shard: u16) -> Option<&Held> {
+        self.shards[usize::from(shard)].1.as_ref()
     }
 
-    /// For the operator: every replica's counters, or why it gave none.
-    pub async fn statuses(&self) -> Vec<(Peer, Result<Status, GroupError>)> {
-        let ask = |&peer: &Peer| {
-            let node = self.node.clone();
-            (peer, tokio::spawn(async move { Ok(node.call(peer, &GetStatus, STATUS_TIME).await??) }))
-        };
-        let asked: Vec<_> = self.shards.iter().flat_map(|(members, _)| members).map(ask).collect();
-        let mut statuses = Vec::new();
-        for (peer, answer) in asked {
-            statuses.push((peer, answer.await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))));
-        }
-        statuses
+    /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.
+    pub async fn read<T, C: Call<Reply = Reply<T>>>(&self, shard: u16, call: &C) -> anyhow::Result<T> {
+        let reply = self.shards[usize::from(shard)].0.call_any(call, CALL_TIME).await;
+        Ok(reply.with_context(|| format!("cannot read log shard {shard}"))??)
     }
+}
+
+async fn read_registers(node: &Node, network: &Network) -> anyhow::Result<Reading> {
+    let witnesses =
+        Witnesses::new(node, network).ok().context("no witnesses are known: ask for the present network.toml")?;
+    let reading = witnesses.read_all(WITNESS_TIME).await;
+    reading.context("cannot read the witnesses, so receipts could be missed (is network.toml up to date?)")
+}
+
+async fn listed_shards(
+    node: &Node,
+    network: &Network,
+    registers: &mut BTreeMap<GroupName, Held>,
+) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
+    let directory = registers.remove(&GroupName::Directory).map_or(network.directory_peers(), |held| held.voters());
+    let listed = Group::new(node, &directory).call_any(&GetLogShards, DIRECTORY_TIME).await;
+    let listed = listed.context("cannot find the log (is this key enrolled, and the directory up?)")?;
+    let shard = |(shard, listed)| {
+        let held = registers.remove(&GroupName::Shard(shard));
+        (Group::new(node, &held.as_ref().map_or(listed, Held::voters)), held)
+    };
+    let shards = (0..).zip(listed).map(shard).collect();
+    if let Some(shard) = registers.keys().next() {
+        bail!(
+            "the directory has forgotten log {shard}, so receipts could be missed: have the operator run `alibi status`"
+        );
+    }
+    Ok(shards)
 }
 
 /// A port from which to call the directory and the log.

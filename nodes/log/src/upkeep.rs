@@ -43,7 +43,8 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
         tokio::time::sleep(PAUSE).await;
         let roster = directory.view().roster.clone();
         let Some(&Role::Log { shard, .. }) = roster.role(&own) else { continue };
-        if !roster.has_started(shard) && log.clear_all_if_new().await.is_err() {
+        // No endpoint saves to a shard until then, so the witnesses know of each that has a record.
+        if !roster.has_started(shard) && replica.witnessed().await.is_err() {
             continue;
         }
         let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
@@ -54,14 +55,6 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
         if (full != was_full || !roster.has_started(shard)) && directory.set_full(full).await.is_ok() {
             tracing::info!(full, bytes, "told the directory whether this shard is full");
         }
-    }
-}
-
-/// Lets a replica that was [stopped by a mark](Replica::heed) ask the others, once the roster has them too.
-pub async fn vouch_for_replicas(replica: Replica<Log>, directory: Follower, shard: u16) {
-    loop {
-        tokio::time::sleep(PAUSE).await;
-        replica.vouch_for(&directory.view().roster.log_replicas(shard));
     }
 }
 

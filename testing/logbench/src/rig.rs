@@ -328,7 +328,6 @@ impl Rig {
     /// What an endpoint with this key would write through.
     pub async fn submitter(&self, endpoint: &Identity) -> anyhow::Result<Submitter> {
         self.directory.refresh().await?;
-        let data = self.path().join(format!("endpoint-{}", endpoint.public()));
-        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone(), &data))
+        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone()))
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::Peer;
 use alibi_log::calls::Followed;
 use alibi_records::roster::Role;
+use alibi_records::witness::Held;
 use alibi_replica::{Admin, Examined, Phase, Status};
 use futures_util::future::join_all;
 
@@ -61,10 +62,10 @@ impl Heard {
     }
 
     /// Why a group must not be replaced by this copy.
-    pub fn objection(&self, shard: Option<u16>, copy: Option<&Examined>) -> Option<String> {
+    pub fn objection(&self, shard: Option<u16>, copy: Option<&Examined>, register: Option<&Held>) -> Option<String> {
         let entries = copy.map_or(1, |copy| copy.entries);
         for (Peer { address, .. }, status) in self.running(shard) {
-            let of_another = status.history.is_some_and(|own| own != copy.map(|it| it.history).unwrap_or_default());
+            let of_another = status.epoch.is_some_and(|own| own != copy.map(|it| it.epoch).unwrap_or_default());
             if status.logged > entries && !of_another {
                 return Some(format!("its replica at {address} is running, and has more"));
             } else if of_another {
@@ -73,7 +74,14 @@ impl Heard {
                 return Some("it is working, and has all that the copy has".into());
             }
         }
-        let is_whole = |status: &Status| status.history.is_some() && status.logged == entries;
+        let is_enough = |epoch| {
+            register.is_none_or(|held| held.epoch == epoch && held.committed().is_none_or(|last| last.index < entries))
+        };
+        let is_whole = |status: &Status| {
+            status.epoch.is_some_and(is_enough)
+                && status.logged == entries
+                && !matches!(status.phase, Phase::Behind | Phase::Divided)
+        };
         let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
         if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {
             return Some("most of its replicas are running, and have all that the copy has".into());

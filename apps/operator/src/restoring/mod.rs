@@ -1,18 +1,20 @@
 //! Restoring groups from a backup, or from a survivor.
 //!
-//! It only fills homes in the operator's folder, but she then puts those in place of the replicas' disks. So a group is
-//! taken only if its replicas say that they have no more, or if she names it.
+//! It moves each group to a new epoch, which fences its old disks, and fills homes in the operator's folder. So a group
+//! is taken only if its replicas say that they have no more, or if she names it.
 
 mod heard;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, files};
+use alibi_log::Restoring;
 use alibi_records::receipts::Day;
+use alibi_records::witness::{GroupName, Held};
 use alibi_replica::Examined;
 use anyhow::{Context, ensure};
 
@@ -26,6 +28,7 @@ use crate::{Folder, Session};
 const MARGIN: u64 = 1 << 21;
 /// Two restores from copies of one folder, under one wrong date, must still differ in where they start.
 const SPREAD: u64 = 1 << 16;
+const MOVE_TIME: Duration = Duration::from_secs(10);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Where no node can say how far the directory had counted, it goes on from this far past the date, which may be slow.
 const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -59,14 +62,15 @@ impl Session {
     /// later orders again before it answers anyone.
     pub async fn restore(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
         let _still = hold_still(&asked.source)?;
-        let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked)?);
+        let registers = self.registers().await?.groups();
+        let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
             ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));
         }
         let heard = self.hear(&groups, |shard| copies.iter().any(|copy| copy.group.shard == Some(shard))).await?;
         copies.retain(|copy| {
-            let objection = heard.objection(copy.group.shard, copy.examined());
+            let objection = heard.objection(copy.group.shard, copy.examined(), registers.get(&copy.group.name()));
             objection.inspect(|why| tell(format!("{} is left alone: {why}.", copy.group))).is_none()
         });
         let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";
@@ -82,6 +86,10 @@ impl Session {
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
         let folder = self.folder.lock()?;
+        for Copy { group, held, .. } in &copies {
+            folder.homes_of(&folder.group(group.shard)?)?;
+            held.iter().try_for_each(|(copy, _)| alibi_replica::verify_source(copy))?;
+        }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
         }
@@ -108,7 +116,20 @@ impl Session {
         if !folder.has_keys_in_use() {
             tell("This folder lacks the signing keys in use, so these replicas keep their earlier ones.".into());
         }
-        folder.fill_homes(&copies, start + rand::random_range(0..SPREAD)).await
+        let mut moves = Vec::new();
+        for copy in &copies {
+            moves.push(self.move_on(&folder, copy).await?);
+        }
+        folder.fill_homes(&copies, &moves, start + rand::random_range(0..SPREAD), tell).await
+    }
+
+    /// Begins the group's next epoch, with the replicas that the folder has homes for. Its register then says how far
+    /// the last had come.
+    async fn move_on(&self, folder: &Folder, copy: &Copy) -> anyhow::Result<Held> {
+        let (group, operator) = (folder.group(copy.group.shard)?, folder.home().identity()?);
+        let above = copy.examined().map(|examined| examined.epoch).unwrap_or_default();
+        let moved = self.witnesses()?.move_on(&operator, group.name(), group.members.clone(), above, MOVE_TIME).await;
+        moved.with_context(|| format!("the witnesses may have stopped {group} for this restore: run it again"))
     }
 
     /// Gives the groups that are being restored new members, which takes no word from those groups.
@@ -200,20 +221,39 @@ fn choose_time(copies: &[Copy], heard: &Heard, tell: impl Fn(String)) -> Result<
 }
 
 impl Folder {
+    fn homes_of(&self, group: &Group) -> anyhow::Result<Vec<Home>> {
+        ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
+        let home = |peer: &Peer| {
+            let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
+            Ok(self.find_home(&peer.key)?.ok_or_else(|| BadInput(gone()))?)
+        };
+        group.members.iter().map(home).collect()
+    }
+
     /// A `data` folder that was in a home is moved aside, not deleted.
-    async fn fill_homes(&self, copies: &[Copy], start: u64) -> anyhow::Result<Vec<Home>> {
+    async fn fill_homes(
+        &self,
+        copies: &[Copy],
+        moves: &[Held],
+        start: u64,
+        tell: impl Fn(String),
+    ) -> anyhow::Result<Vec<Home>> {
         let (orders, nothing) = (self.orders()?, self.home().path().join("empty-copy"));
         let (mut homes, fresh) = (Vec::new(), |home: &Home| home.path().join("data.restoring"));
-        for Copy { group, held, absent_on } in copies {
+        for (Copy { group, held, absent_on }, moved) in copies.iter().zip(moves) {
             let group = self.group(group.shard)?;
-            ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
             let copy = held.as_ref().map_or(&nothing, |(folder, _)| folder);
             if held.is_none() {
                 clear(&nothing).and_then(|()| alibi_replica::create(&nothing, &group.members))?;
             }
-            for peer in &group.members {
-                let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
-                let home = self.find_home(&peer.key)?.ok_or_else(|| BadInput(gone()))?;
+            let shard = |shard| Restoring { source: copy, shard, absent_on: *absent_on, orders: &orders.log, moved };
+            let shard = group.shard.map(shard);
+            if shard.as_ref().map_or(Ok(false), Restoring::lacks_a_hold)? {
+                tell(format!(
+                    "{group} had a hold placed or released that neither the copy nor this folder has: repeat it before you prune."
+                ));
+            }
+            for home in self.homes_of(&group)? {
                 // The folder's `network.toml` may have been put right by hand.
                 if self.has_keys_in_use() {
                     self.furnish(&home)?;
@@ -222,11 +262,12 @@ impl Folder {
                 }
                 let data = fresh(&home);
                 clear(&data)?;
-                match group.shard {
-                    Some(shard) => {
-                        alibi_log::restore(copy, &data, &group.members, shard, *absent_on, &orders.log, start).await?
+                match &shard {
+                    Some(shard) => shard.fill(&data, &group.members, start).await?,
+                    None => {
+                        alibi_directory::restore(copy, &data, &group.members, &orders.directory, moved.epoch, start)
+                            .await?
                     }
-                    None => alibi_directory::restore(copy, &data, &group.members, &orders.directory, start).await?,
                 }
                 homes.push(home);
             }
@@ -245,7 +286,11 @@ impl Folder {
     }
 
     /// Each wanted group that the source is for, with its present replicas, and whether the source is a backup.
-    fn copies_in(&self, Restore { source, groups: named, .. }: &Restore) -> anyhow::Result<(Vec<Copy>, bool)> {
+    fn copies_in(
+        &self,
+        Restore { source, groups: named, .. }: &Restore,
+        registers: &BTreeMap<GroupName, Held>,
+    ) -> anyhow::Result<(Vec<Copy>, bool)> {
         let examine = |data: PathBuf| match alibi_replica::examine(&data) {
             Ok(examined) => Ok((data, examined)),
             Err(why) => Err(BadInput(why.to_string())),
@@ -274,7 +319,10 @@ impl Folder {
         // All of its members may have been replaced since.
         let removed = self.orders()?.removed;
         let was_in = |group: &Group, peer: &Peer| removed.get(&peer.address) == Some(&(group.shard, peer.key));
-        let is_of = |group: &Group| held.1.members.iter().any(|it| group.members.contains(it) || was_in(group, it));
+        let votes_in = |group: &Group, peer| registers.get(&group.name()).is_some_and(|it| it.voters().contains(peer));
+        let is_of = |group: &Group| {
+            held.1.members.iter().any(|it| group.members.contains(it) || was_in(group, it) || votes_in(group, it))
+        };
         let group = groups.into_iter().find(is_of);
         let group = group.ok_or_else(|| files::blame(source, "is of no group of this network"))?;
         Ok((vec![Copy { group, held: Some(held), absent_on: None }], false))

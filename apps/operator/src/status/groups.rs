@@ -20,6 +20,7 @@ use crate::replicas::Group;
 /// A follower lags if it takes longer than this to apply what another replica has applied.
 const MOST_LAG: Duration = Duration::from_secs(2);
 const LAG_POLL: Duration = Duration::from_millis(50);
+const REMOVED: &str = "its group has gone on without it: `replace-replica` or `remove-replica` it";
 const MB: f64 = 1e6;
 
 #[derive(Serialize)]
@@ -64,10 +65,17 @@ impl Session {
         answers.sort_by_key(|(peer, _)| peer.address);
         let up = || answers.iter().filter_map(|(peer, answer)| Some((*peer, answer.as_ref().ok()?)));
         let leader = up().find(|(_, own)| own.phase == Phase::Leading && own.has_quorum).map(|(peer, _)| peer);
-        let led = up().find(|(peer, _)| Some(*peer) == leader).and_then(|(_, own)| own.history);
+        let led = up().find(|(peer, _)| Some(*peer) == leader).and_then(|(_, own)| own.epoch);
         let newest =
-            up().filter(|(_, own)| led.is_none() || own.history == led).map(|(_, own)| own.applied).max().unwrap_or(0);
-        let replicas = join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest))).await;
+            up().filter(|(_, own)| led.is_none() || own.epoch == led).map(|(_, own)| own.applied).max().unwrap_or(0);
+        let mut replicas =
+            join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest))).await;
+        let leading = up().find(|(peer, _)| Some(*peer) == leader).map(|(_, own)| own);
+        for ((peer, answer), replica) in answers.iter().zip(&mut replicas) {
+            if answer.is_err() && leading.is_some_and(|it| !it.voters.contains(peer) && !it.joining.contains(peer)) {
+                replica.faults.push((Cause::ReplicaRemoved, REMOVED.into()));
+            }
+        }
         let receipts = match leader.filter(|_| group.shard.is_some()) {
             Some(leader) => self.receipts(leader).await,
             None => None,
@@ -99,6 +107,9 @@ impl Session {
             if cause.is_none() && own.has_quorum && own.applied < newest && !self.applies(peer, newest).await {
                 let behind = newest - own.applied;
                 faults.push((Cause::Lagging, format!("lagging: it is {behind} entries behind")));
+            }
+            if cause.is_none() && !own.reaches_witnesses {
+                faults.push((Cause::CutOffFromWitnesses, "no quorum of the witnesses answers it".into()));
             }
             let full = (Cause::DiskFull, "DISK FULL OR FAILING".to_owned());
             let cut_off =
@@ -150,6 +161,13 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
             "waiting, since most of the group's disks are empty or of different restores: restore the group",
             Some(Cause::ReplicaStarting),
         ),
+        Phase::Behind => (
+            "stopped, since no disk of the group has all that the witnesses saw: find the newest copy, and restore from it",
+            Some(Cause::GroupGoneBack),
+        ),
+        Phase::AwaitingWitnesses => ("waiting for a quorum of the witnesses", Some(Cause::CutOffFromWitnesses)),
+        Phase::Removed => (REMOVED, Some(Cause::ReplicaRemoved)),
+        Phase::Failed(why) => return (format!("stopped until it is restarted: {why}"), Some(Cause::ReplicaDown)),
         Phase::Recovering { waiting_for } if waiting_for.is_empty() && !own.takes_commands => {
             ("recovering, and waiting for its disk", Some(Cause::ReplicaStarting))
         }
@@ -237,7 +255,8 @@ mod tests {
             cut_off: false,
             repaired_reads: 0,
             failed_reads: 0,
-            history: None,
+            epoch: None,
+            reaches_witnesses: true,
             clock: Default::default(),
         };
         describe(peer, &own)

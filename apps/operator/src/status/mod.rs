@@ -21,7 +21,7 @@ use witnesses::WitnessStates;
 use crate::Session;
 use crate::replicas::log_groups;
 use crate::session::GoneBack;
-use crate::strays::advice;
+use crate::strays::{advice, strays};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -81,6 +81,7 @@ impl Session {
 
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
+        let registers = self.registers().await;
         let (view, ledger) = self.read(self.folder.orders().unwrap_or_default().directory).await?;
         *folder_fault = self.folder.record(|orders| orders.see(&view, &ledger.done)).err();
         let shards = log_groups(&view.roster);
@@ -90,8 +91,8 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing, strays) =
-            tokio::join!(saving, self.listing(&view, &standings), self.strays(&view.roster));
+        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
+        let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
         let problems = strays.keys().map(forgotten).collect();

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipts::Flaw;
 use crate::receipts::tree::TreeHead;
+use crate::witness::Epoch;
 
 /// The byte by which a signed note names Ed25519.
 const ED25519: u8 = 1;
@@ -21,12 +22,12 @@ pub struct Checkpoint(String);
 impl Checkpoint {
     /// For a shard that was never restored.
     pub fn sign(network: &Network, shard: u16, head: &TreeHead, key: &Identity) -> Self {
-        Self::sign_in(0, network, shard, head, key)
+        Self::sign_in(Epoch::default(), network, shard, head, key)
     }
 
     /// Each epoch has a name of its own, so a restored shard never contradicts what it signed under one.
-    pub fn sign_in(epoch: u64, network: &Network, shard: u16, head: &TreeHead, key: &Identity) -> Self {
-        let origin = origin(network, epoch, shard);
+    pub fn sign_in(epoch: Epoch, network: &Network, shard: u16, head: &TreeHead, key: &Identity) -> Self {
+        let origin = origin(network, &log_name(epoch), shard);
         let body = body(&origin, head);
         Self(note(&origin, &body, &key.public(), &key.sign_bare(body.as_bytes())))
     }
@@ -36,15 +37,18 @@ impl Checkpoint {
         self.0.lines().next()?.rsplit('/').next()?.parse().ok()
     }
 
-    /// The epoch that it says it is of, which [`Self::verify`] bears out or not.
-    pub fn epoch(&self) -> u64 {
-        let word = self.0.lines().next().and_then(|origin| origin.rsplit('/').nth(1));
-        word.and_then(|word| word.strip_prefix("log.")?.parse().ok()).unwrap_or(0)
+    /// Whether it says that it is of this epoch, which [`Self::verify`] bears out or not.
+    pub fn is_of(&self, epoch: Epoch) -> bool {
+        self.log_name() == log_name(epoch)
+    }
+
+    fn log_name(&self) -> &str {
+        self.0.lines().next().and_then(|origin| origin.rsplit('/').nth(1)).unwrap_or_default()
     }
 
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.
     pub fn verify(&self, network: &Network, shard: u16) -> Result<TreeHead, Flaw> {
-        self.check(&origin(network, self.epoch(), shard), &network.log_keys).ok_or(Flaw::Checkpoint)
+        self.check(&origin(network, self.log_name(), shard), &network.log_keys).ok_or(Flaw::Checkpoint)
     }
 
     /// Signatures under other keys, such as a witness's, are passed over. Each under a known key must be right.
@@ -70,12 +74,14 @@ impl Checkpoint {
 }
 
 /// It is also the key's name, which may hold no space or plus sign.
-fn origin(network: &Network, epoch: u64, shard: u16) -> String {
+fn origin(network: &Network, log: &str, shard: u16) -> String {
     let name = network.name.replace(|c: char| c.is_whitespace() || c.is_control() || c == '+', "-");
-    match epoch {
-        0 => format!("alibi/{name}/log/{shard}"),
-        _ => format!("alibi/{name}/log.{epoch}/{shard}"),
-    }
+    format!("alibi/{name}/{log}/{shard}")
+}
+
+/// Whatever a release before 0.7 left is of epoch 0, and keeps its origin.
+fn log_name(epoch: Epoch) -> String {
+    if epoch.number() == 0 { "log".into() } else { format!("log.{epoch}") }
 }
 
 fn body(origin: &str, head: &TreeHead) -> String {

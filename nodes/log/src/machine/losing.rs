@@ -1,54 +1,22 @@
-//! A shard's own mark, and what another shows it to have lost.
+//! The days that a shard has filed, and those of which it may lack records.
 
 use std::io;
 
 use alibi_base::Hash;
-use alibi_records::receipts::Day;
-use alibi_records::receipts::tree::Nodes;
 use alibi_replica::Files;
+use serde::{Deserialize, Serialize};
 
 use super::{Log, State};
 use crate::Loss;
-use crate::store::{ReadError, StoredTree, View};
-use crate::tidemark::{Filed, Lost, MOST_LOSSES, Missing, Print, Span, Tidemark};
+use crate::days::{Filed, Print, Span};
+use crate::store::StoredTree;
 
-/// A shard as it was at one moment, for comparing with marks that are older.
-pub struct Standing {
-    pub size: u64,
-    filed: Filed,
-    /// Its tree if the open segment were sealed, which adds no record.
-    sealed: Print,
-    missing: Missing,
+/// A loss that release 0.6 noticed, as its write-ahead log has it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FirstLost {
+    spans: Vec<Span>,
     losses: Vec<Loss>,
-}
-
-impl Standing {
-    /// The view must be no older than this.
-    pub fn compare(&self, mark: &Tidemark, today: Day, view: &mut View) -> Result<Option<Lost>, ReadError> {
-        let mut lacks = Vec::new();
-        for span in mark.spans.iter().filter(|span| !self.missing.has(span)) {
-            if !self.holds(span, view)? {
-                lacks.push(*span);
-            }
-        }
-        Ok(mark.shows(lacks, &Vec::from_iter(self.losses.iter().map(|loss| loss.dated(today))), today))
-    }
-
-    fn holds(&self, span: &Span, view: &mut View) -> Result<bool, ReadError> {
-        let Some(tree) = span.tree else { return Ok(false) };
-        if tree == self.sealed || self.filed.0.iter().any(|own| own.tree == span.tree) {
-            return Ok(true);
-        }
-        if tree.size > self.size {
-            return Ok(false);
-        }
-        match view.root(0..tree.size) {
-            // Its records are gone by order, and audits of their day fail for that. Those of what was held do not, so
-            // under a hold nothing is pruned until every endpoint has shown its marks.
-            Err(ReadError::Pruned(gone)) => Ok(gone.day == span.last && tree.size <= gone.leaves.end),
-            root => Ok(Print::new(tree.size, root?) == tree),
-        }
-    }
+    is_new: bool,
 }
 
 impl State {
@@ -64,38 +32,31 @@ impl State {
         Ok(())
     }
 
-    /// Its spans, with the open segment's.
+    /// Its spans if the open segment were sealed, which adds no record.
     pub(super) fn filed_so_far(&self) -> Filed {
         let mut filed = self.filed.clone();
         if let Some(open) = self.segments.last().filter(|_| self.open) {
-            filed.note(open.day, Print::new(self.tree.size(), self.tree.root()));
+            let sealed = self.tree.padded();
+            filed.note(open.day, Print::new(sealed.size, sealed.root));
         }
         filed
     }
 }
 
 impl Log {
-    /// Its replica adds the seats.
-    pub fn tidemark(&self) -> Tidemark {
-        let State { missing, losses, date, .. } = &self.state;
-        let latest = &losses[losses.len().saturating_sub(MOST_LOSSES)..];
-        let losses = latest.iter().copied().filter(|loss| loss.to != Loss::UNDATED).collect();
-        Tidemark {
-            spans: [&self.state.filed_so_far().0[..], &missing.0].concat(),
-            losses,
-            date: *date,
-            ..Tidemark::default()
-        }
+    /// Those of its tree, and those that it lacks.
+    pub fn spans(&self) -> Vec<Span> {
+        [&self.state.filed_so_far().0[..], &self.state.missing.0].concat()
     }
 
-    pub fn standing(&self) -> Standing {
-        let State { tree, missing, losses, .. } = &self.state;
-        let (filed, padded) = (self.state.filed_so_far(), tree.padded());
-        let sealed = Print::new(padded.size, padded.root);
-        Standing { size: tree.size(), filed, sealed, missing: missing.clone(), losses: losses.clone() }
+    /// Records those of another copy's spans that this one does not have.
+    pub(super) fn note_lacking(&mut self, mut spans: Vec<Span>) {
+        let own = self.state.filed_so_far().0;
+        spans.retain(|span| own.iter().all(|own| own.tree != span.tree));
+        spans.into_iter().for_each(|span| self.state.missing.add(span));
     }
 
-    pub(super) fn note_lost(&mut self, Lost { spans, losses, is_new }: Lost) {
+    pub(super) fn note_first_lost(&mut self, FirstLost { spans, losses, is_new }: FirstLost) {
         if is_new {
             self.fork(false);
         }
@@ -110,10 +71,5 @@ impl Log {
     /// All the days of which it lacks records, or may.
     pub fn losses(&self) -> impl Iterator<Item = Loss> {
         self.state.losses.iter().copied().chain(self.state.missing.0.iter().map(Span::days))
-    }
-
-    /// The last day on which every endpoint was known to have no news for it.
-    pub fn witnessed(&self) -> Option<Day> {
-        self.state.witnessed
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state of one shard.
 
 mod appending;
+mod descent;
 mod lineage;
 mod losing;
 mod retaining;
@@ -9,20 +10,22 @@ mod state;
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::PublicKey;
+use alibi_base::{PublicKey, codec};
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
+use descent::Trail;
 pub use lineage::Branch;
+use losing::FirstLost;
 use retaining::FirstRetain;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use state::State;
 
 use crate::calls::{Doomed, Refusal};
+use crate::days::Span;
 use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
-use crate::tidemark::Lost;
 use crate::{FirstOrders, Hold, Loss, Pruned, Totals};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,8 +60,8 @@ pub enum Command {
     },
     /// A new day, or the first on which the shard works after a loss.
     Date(Day),
-    /// A mark knows of receipts that the shard lacks.
-    Lost(Lost),
+    /// Only in what release 0.6 left in a replica's write-ahead log.
+    FirstLost(FirstLost),
     Hold {
         name: String,
         hold: Hold,
@@ -74,8 +77,10 @@ pub enum Command {
     PruneShared(Pruned, Vec<Branch>),
     /// A random name for the log since its last loss, unless it has one.
     Name(u64),
-    /// On this day, no endpoint knew of a loss that is not on record.
-    Witnessed(Day),
+    /// Only in what release 0.6 left in a replica's write-ahead log. It does nothing.
+    FirstRoll(Day),
+    /// Written by a restore: the spans of the head that the witnesses held.
+    Compare(Vec<Span>),
 }
 
 #[derive(Debug)]
@@ -92,6 +97,7 @@ pub struct Log {
     state: State,
     writer: Writer,
     recent: Recent,
+    trail: Trail,
 }
 
 impl Machine for Log {
@@ -105,10 +111,11 @@ impl Machine for Log {
         let open = state.segments.last().filter(|_| state.open);
         let writer = open.map(|segment| Writer::resume(&files, segment)).transpose()?.unwrap_or_default();
         let recent = Recent::read(&files, &state.segments, limits.recent_leaves)?;
-        Ok(Self { limits: *limits, files, state, writer, recent })
+        Ok(Self { limits: *limits, files, state, writer, recent, trail: Trail::default() })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Outcome> {
+        self.trail.note(self.tree());
         match command {
             Command::FirstAppend(append) => self.append(append, None).map(Outcome::Appended),
             Command::Append(append, snapshots) => self.append(append, Some(snapshots)).map(Outcome::Appended),
@@ -141,19 +148,16 @@ impl Machine for Log {
                 self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)
             }
-            Command::Lost(lost) => {
-                self.note_lost(lost);
+            Command::FirstLost(lost) => {
+                self.note_first_lost(lost);
                 Ok(Outcome::Done)
             }
-            Command::Witnessed(today) => {
-                self.state.witnessed = Some(today);
+            Command::FirstRoll(_) => Ok(Outcome::Done),
+            Command::Compare(spans) => {
+                self.note_lacking(spans);
                 Ok(Outcome::Done)
             }
             Command::Date(today) => {
-                if self.is_undated() {
-                    // Earlier releases filed all that it has, and their endpoints kept no marks.
-                    self.state.witnessed = self.state.segments.last().map(|last| last.day);
-                }
                 self.state.date = Some(today);
                 self.state.losses.iter_mut().for_each(|loss| *loss = loss.dated(today));
                 Ok(Outcome::Done)
@@ -163,6 +167,14 @@ impl Machine for Log {
 
     fn save(&self) -> Vec<u8> {
         self.state.encode()
+    }
+
+    fn head(&self) -> Vec<u8> {
+        codec::encode(&self.own_head())
+    }
+
+    fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
+        self.has_passed(&codec::decode(head).map_err(io::Error::other)?)
     }
 }
 
@@ -209,7 +221,7 @@ impl Log {
         &self.files
     }
 
-    pub fn head(&self) -> TreeHead {
+    pub fn tree(&self) -> TreeHead {
         TreeHead { size: self.state.tree.size(), root: self.state.tree.root() }
     }
 
@@ -219,11 +231,6 @@ impl Log {
 
     pub fn totals(&self) -> &Totals {
         &self.state.totals
-    }
-
-    /// Whether no leader has noted a date, as none did before 0.6.
-    pub fn is_undated(&self) -> bool {
-        self.state.date.is_none()
     }
 
     pub fn is_dated(&self, today: Day) -> bool {

@@ -10,11 +10,11 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
+use crate::days::{Filed, Missing};
 use crate::store::{Naming, Segment, Spared, StoredTree};
-use crate::tidemark::{Filed, Missing};
 use crate::{Filter, Loss, Totals};
 
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -34,7 +34,6 @@ pub struct State {
     /// Of the sealed segments.
     pub filed: Filed,
     pub missing: Missing,
-    pub witnessed: Option<Day>,
 }
 
 /// A segment in format 1.
@@ -62,6 +61,8 @@ impl State {
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
             (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
+            // It ends with a day that is of no more use.
+            (4, state) => codec::decode(state).map(|(state, _): (_, Option<Day>)| state).map_err(io::Error::other),
             (3, state) => {
                 let (tree, segments, open, totals, holds, losses, hold_versions, date) =
                     codec::decode(state).map_err(io::Error::other)?;

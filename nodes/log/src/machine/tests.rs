@@ -10,7 +10,7 @@ use alibi_proof::{Borders, Disc, Policy, Timings, Verdict};
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Anchor, Body, Circuits, Claim, Context, Hop, Record, Run, Session, check_signatures};
 use alibi_records::snapshot::{Anchors, CircuitKey, Head, SnapshotId};
-use alibi_replica::{Options, Replica};
+use alibi_replica::{GroupName, Options, Replica, Witnesses};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -48,12 +48,16 @@ impl Machine for Lender {
 
 async fn new_log(limits: Limits) -> Log {
     let (folder, (lend, lent)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let node = alibi_rpc::Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap();
+    let key = Identity::generate();
+    let node = alibi_rpc::Node::bind(&key, ([127, 0, 0, 1], 0).into()).unwrap();
+    let (_witness, network) = alibi_witness::trial(&folder.path().join("witness"), &key).await.unwrap();
     let options = Options {
-        data: folder.path().into(),
+        data: folder.path().join("data"),
         members: vec![node.peer()],
-        oldest_first: false,
-        operator: node.peer().key,
+        operator: key.public(),
+        group: GroupName::Shard(0),
+        witnesses: Witnesses::new(&node, &network).unwrap(),
+        signer: key,
     };
     alibi_replica::create(&options.data, &options.members).unwrap();
     Replica::<Lender>::start(&node, options, lend).await.unwrap().stop().await;
@@ -167,23 +171,23 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
             if rng.random_bool(0.3) {
                 restarting = Log::open(&SMALL, Some(&restarting.save()), restarting.files.clone()).unwrap();
             }
-            heads.push(steady.head());
+            heads.push(steady.tree());
         }
         assert!((&steady.state, files(&steady)) == (&restarting.state, files(&restarting)), "seed {seed}");
         assert!(steady.totals().retries > 100 && steady.state.segments.len() > 10);
 
-        let all = read(&steady, &Filter::default(), steady.head());
+        let all = read(&steady, &Filter::default(), steady.tree());
         let found: BTreeSet<_> = all.iter().map(|(.., record)| record.run.id()).collect();
         assert!(saved.iter().all(|(run, day)| found.contains(run) || pruned_days.contains(day)));
         assert!(found.iter().all(|run| saved.contains_key(run)));
         for old in heads.into_iter().step_by(7) {
             let mut view = steady.view(Arc::default());
             // A checkpoint that ends inside a pruned tile can be proved up to that tile only.
-            let Ok(proof) = view.consistency(old.size, steady.head().size) else {
-                assert!(view.consistency(old.size - old.size % TILE_LEAVES, steady.head().size).is_ok());
+            let Ok(proof) = view.consistency(old.size, steady.tree().size) else {
+                assert!(view.consistency(old.size - old.size % TILE_LEAVES, steady.tree().size).is_ok());
                 continue;
             };
-            assert!(steady.head().extends(&old, &proof));
+            assert!(steady.tree().extends(&old, &proof));
             let filter = Filter { from: Some(Day(102)), ..story(rng.random_range(0..5)) };
             let taken = |(leaf, context, record): &&(u64, Context, Record)| {
                 *leaf < old.size && filter.takes_day(record.day) && filter.matcher().takes_session(&context.session)
@@ -226,10 +230,10 @@ async fn an_index_finds_exactly_what_a_scan_does() {
             let runs: Vec<_> = (0..30).map(draw).collect();
             log.apply(append(&log, Day(batch / 40), &runs)).unwrap();
         }
-        let all = read(&log, &Filter::default(), log.head());
+        let all = read(&log, &Filter::default(), log.tree());
         add_indexes(&mut log, &mut rng);
         assert!(log.state.segments.iter().filter(|segment| segment.indexed).count() > 5);
-        assert!(read(&log, &Filter::default(), log.head()) == all && all.len() == 3000);
+        assert!(read(&log, &Filter::default(), log.tree()) == all && all.len() == 3000);
 
         let mut found = 0;
         for _ in 0..60 {
@@ -244,7 +248,7 @@ async fn an_index_finds_exactly_what_a_scan_does() {
             let scanned = all
                 .iter()
                 .filter(|(_, it, record)| filter.takes_day(record.day) && filter.matcher().takes_session(&it.session));
-            assert!(read(&log, &filter, log.head()).iter().eq(scanned.clone()), "seed {seed}: {filter}");
+            assert!(read(&log, &filter, log.tree()).iter().eq(scanned.clone()), "seed {seed}: {filter}");
             found += scanned.count();
         }
         assert!(found > 10_000);
@@ -261,7 +265,7 @@ async fn no_reader_of_a_growing_segment_waits_for_another() {
         log.apply(append(&log, Day(1), &runs)).unwrap();
         let (done, pages) = mpsc::channel();
         for reader in 0..10 {
-            let (mut view, size, done) = (log.view(dictionaries.clone()), log.head().size, done.clone());
+            let (mut view, size, done) = (log.view(dictionaries.clone()), log.tree().size, done.clone());
             std::thread::spawn(move || done.send(view.page(&story(reader % 5), size, Cursor::default()).unwrap()).ok());
         }
         for _ in 0..10 {
@@ -297,9 +301,9 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
     let some = Snapshots { heads: snapshots.heads[..2].into(), ..snapshots.clone() };
     log.apply(Command::AddSnapshots { segment: 0, snapshots: some, last: false }).unwrap();
     log.apply(Command::AddSnapshots { segment: 0, snapshots, last: true }).unwrap();
-    let scanned = read(&log, &story(1), log.head());
+    let scanned = read(&log, &story(1), log.tree());
     add_indexes(&mut log, &mut rng);
-    assert!(log.state.segments[0].indexed && scanned.len() == 101 && read(&log, &story(1), log.head()) == scanned);
+    assert!(log.state.segments[0].indexed && scanned.len() == 101 && read(&log, &story(1), log.tree()) == scanned);
 }
 
 fn prunable(log: &Log, before: Day) -> Vec<Doomed> {
@@ -346,7 +350,7 @@ fn hold(log: &mut Log, name: &str, version: u64, filter: Option<Filter>) {
 }
 
 fn days_left(log: &Log) -> Vec<u16> {
-    read(log, &Filter::default(), log.head()).iter().map(|(.., record)| record.day.0).collect()
+    read(log, &Filter::default(), log.tree()).iter().map(|(.., record)| record.day.0).collect()
 }
 
 #[tokio::test]
@@ -362,13 +366,13 @@ async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
 #[tokio::test]
 async fn a_prune_of_the_trees_end_never_makes_a_reader_skip_what_is_kept() {
     let mut log = log_of_days(&[(1, 1), (2, 3)]).await;
-    let fixed = log.head();
+    let fixed = log.tree();
     hold(&mut log, "case", 1, Some(story(1)));
     prunable(&log, Day(9)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
     let first_day = Filter { to: Some(Day(1)), ..story(1) };
     let page = log.view(Arc::default()).page(&first_day, fixed.size, Cursor::default());
     assert!(matches!(page, Err(ReadError::OutOfRange)), "she is told to begin again");
-    assert_eq!(read(&log, &first_day, log.head()).len(), 1);
+    assert_eq!(read(&log, &first_day, log.tree()).len(), 1);
 }
 
 #[tokio::test]
@@ -407,7 +411,7 @@ async fn a_read_passes_over_a_pruned_segment_only_if_all_that_it_seeks_was_held(
     holds.into_iter().enumerate().for_each(|(number, filter)| hold(&mut log, &number.to_string(), 1, Some(filter)));
     prunable(&log, Day(5)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
     assert_eq!(days_left(&log), [2, 9], "a hold keeps a label in another case");
-    let is_whole = |filter| log.view(Arc::default()).page(&filter, log.head().size, Cursor::default()).is_ok();
+    let is_whole = |filter| log.view(Arc::default()).page(&filter, log.tree().size, Cursor::default()).is_ok();
     assert_eq!([of(&["story-1", "story-2"]), by(&[7, 8]), both].map(is_whole), [true; 3]);
     let open = [Filter::default(), of(&["story-1", "story-4"]), by(&[7, 9]), story(0), story(3)];
     assert_eq!(open.map(is_whole), [false; 5]);
@@ -421,9 +425,9 @@ async fn a_restore_that_repeats_a_prune_still_knows_which_held_stories_it_spared
     prunable(&pruned, Day(5)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
     hold(&mut pruned, "too late", 1, Some(story(4)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    carrying_out(&orders, 0).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+    carrying_out(&orders, 0, Vec::new()).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
     assert_eq!(days_left(&copy), [2, 9]);
-    let is_whole = |filter| copy.view(Arc::default()).page(&filter, copy.head().size, Cursor::default()).is_ok();
+    let is_whole = |filter| copy.view(Arc::default()).page(&filter, copy.tree().size, Cursor::default()).is_ok();
     assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
 }
 
@@ -433,7 +437,8 @@ async fn log_of(clients: &[u8]) -> Log {
     for (place, &client) in clients.iter().enumerate() {
         let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
         let commands = match client {
-            0 => [carrying_out(&Orders::default(), 0), vec![Command::Name(clients[place + 1].into())]].concat(),
+            0 => [carrying_out(&Orders::default(), 0, Vec::new()), vec![Command::Name(clients[place + 1].into())]]
+                .concat(),
             _ => vec![append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])],
         };
         commands.into_iter().for_each(|command| drop(log.apply(command).unwrap()));
@@ -448,7 +453,7 @@ async fn restored_after_pruning(copy: &[u8]) -> Log {
     hold(&mut pruned, "later", 1, Some(story(1)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
     let mut log = log_of(copy).await;
-    carrying_out(&orders, 0).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    carrying_out(&orders, 0, Vec::new()).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
     log
 }
 
@@ -465,7 +470,7 @@ async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
 #[should_panic(expected = "a known issue")]
 async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back() {
     let log = restored_after_pruning(&[1, 6]).await;
-    let left = Vec::from_iter(read(&log, &Filter::default(), log.head()).iter().map(|it| it.1.session.client.0[0]));
+    let left = Vec::from_iter(read(&log, &Filter::default(), log.tree()).iter().map(|it| it.1.session.client.0[0]));
     assert!(left.contains(&6));
     assert_eq!(left, [6], "a known issue");
 }
@@ -511,7 +516,7 @@ async fn runs_of_one_claim_take_under_96_bytes_and_come_back_over_many_pages() {
     log.apply(Command::AddIndex { segment, offset: 0, bytes, last: true }).unwrap();
     assert!(log.stored_bytes() <= 96 * 220_000, "{} bytes", log.stored_bytes());
     assert_eq!(log.stored_bytes(), files(&log).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
-    assert_eq!(read(&log, &Filter::default(), log.head()).len(), 220_000);
+    assert_eq!(read(&log, &Filter::default(), log.tree()).len(), 220_000);
 }
 
 #[tokio::test]
@@ -519,7 +524,7 @@ async fn no_damaged_message_or_state_causes_a_panic() {
     let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
     let runs: Vec<_> = (0..200).map(|n| (context(n % 4, 0), run(&context(n % 4, 0), &mut rng))).collect();
     log.apply(append(&log, Day(1), &runs)).unwrap();
-    let (circuits, mut view, head) = (Circuits::default(), log.view(Arc::default()), log.head());
+    let (circuits, mut view, head) = (Circuits::default(), log.view(Arc::default()), log.tree());
     let submit =
         Submit { contexts: vec![runs[0].0.clone().into()], runs: vec![runs[0].1.clone()], ..Submit::default() };
     let request = Read { filter: story(1).into(), size: head.size, cursor: Cursor::default() };

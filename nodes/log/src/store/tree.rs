@@ -57,6 +57,10 @@ impl StoredTree {
         TreeHead { size: tree.size(), root: tree.root() }
     }
 
+    pub fn whole_tiles(&self) -> TreeHead {
+        self.0.head_above(TILE_LEVEL)
+    }
+
     /// The root of its first so many leaves, which must be whole tiles.
     pub fn root_of_tiles(files: &Files, size: u64) -> io::Result<Hash> {
         Reader::new(files).root(0..size)

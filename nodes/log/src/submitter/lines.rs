@@ -5,8 +5,8 @@
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_base::{Hash, InUse, Peer, PublicKey};
@@ -17,29 +17,22 @@ use alibi_rpc::Node;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::marks::{Kept, Marks};
 use super::{TRIAL_PAUSE, Waiting};
 use crate::calls::{Submit, Trial};
 use crate::intake::IDLE_CIRCUIT;
-use crate::witness::Witness;
 
 /// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
 pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
 /// The other shards that an endpoint may use. With more, a log that is slow everywhere would be sent ever more lines.
 const STAND_INS: usize = 2;
 const CALL_TIME: Duration = Duration::from_secs(8);
-/// The least time between two calls that bear witness, and how much longer an idle line waits.
-const WITNESS_PAUSE: Duration = Duration::from_millis(250);
-const WITNESS_IDLE: Duration = Duration::from_millis(750);
 const REMEMBERED_CONTEXTS: usize = 65_536;
 
 pub struct Lines {
     node: Node,
     directory: Follower,
-    marks: Arc<Marks>,
     known: Mutex<HashMap<u16, Arc<Line>>>,
     /// Each endpoint ranks the other shards its own way, so that no one of them takes all of a dead one's load.
     ranking: RandomState,
@@ -55,23 +48,11 @@ pub struct Line {
     opened: Instant,
     answered: Mutex<Instant>,
     is_down: AtomicBool,
-    saved: Notify,
-    marks: Arc<Kept>,
 }
 
 impl Lines {
-    pub fn new(node: Node, directory: Follower, marks: Arc<Marks>) -> Self {
-        Self { node, directory, marks, known: Mutex::default(), ranking: RandomState::default() }
-    }
-
-    /// Opens a line to each shard whose mark an earlier run kept, as soon as the roster has that shard.
-    pub async fn reopen(lines: Weak<Self>, mut shards: Vec<u16>) {
-        while !shards.is_empty()
-            && let Some(lines) = lines.upgrade()
-        {
-            shards.retain(|&shard| lines.to(shard).is_err());
-            sleep(WITNESS_PAUSE).await;
-        }
+    pub fn new(node: Node, directory: Follower) -> Self {
+        Self { node, directory, known: Mutex::default(), ranking: RandomState::default() }
     }
 
     pub fn to(&self, shard: u16) -> Result<Arc<Line>, NotSaved> {
@@ -99,11 +80,8 @@ impl Lines {
             opened: Instant::now(),
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
-            saved: Notify::new(),
-            marks: self.marks.of(shard),
         };
         let line = place.insert(Arc::new(line));
-        tokio::spawn(Line::bear_witness(Arc::downgrade(line)));
         if on_trial {
             line.put_on_trial();
         }
@@ -156,7 +134,7 @@ impl Lines {
 impl Line {
     async fn save(&self, batch: &[Waiting]) -> Vec<Result<Saved, NotSaved>> {
         self.sent.enter_period(self.opened.elapsed().div_duration_f32(IDLE_CIRCUIT) as u32);
-        let (mut call, mut attached) = (Submit { seats: self.marks.seats(), ..Submit::default() }, HashSet::default());
+        let (mut call, mut attached) = (Submit::default(), HashSet::default());
         // One oversized context would have the whole batch refused.
         let mut add = |Waiting { context, run, .. }: &Waiting| {
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
@@ -171,11 +149,6 @@ impl Line {
         };
         let added: Vec<_> = batch.iter().map(&mut add).collect();
         let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
-        if let Ok((_, reached)) = &outcomes {
-            self.marks.add(reached.clone()).await;
-        }
-        self.saved.notify_one();
-        let outcomes = outcomes.map(|(answers, _)| answers);
         let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); call.runs.len()]).into_iter();
         let settle = |context: Result<Hash, NotSaved>| {
             let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
@@ -189,25 +162,9 @@ impl Line {
         added.into_iter().map(settle).collect()
     }
 
-    /// Keeps the shard's newest mark, and shows it to the shard, which thus learns if all of its disks have gone back.
-    async fn bear_witness(line: Weak<Self>) {
-        let mut checked = None;
-        while let Some(line) = line.upgrade() {
-            let shown = line.marks.all();
-            let witness = Witness(shown.values().map(|reached| reached.mark.clone()).collect());
-            if let Ok(new) = line.group().call(&witness, CALL_TIME).await
-                && (checked.replace(new.mark.clone()).as_ref() != Some(&new.mark) || shown.len() > 1)
-            {
-                line.marks.replace(&shown, new);
-            }
-            sleep(WITNESS_PAUSE).await;
-            let _ = timeout(WITNESS_IDLE, line.saved.notified()).await;
-        }
-    }
-
     /// A write that stores nothing, under the newest snapshot.
-    pub async fn trial(&self, client: Option<PublicKey>, patience: Duration) -> Result<(), NotSaved> {
-        let trial = Trial { snapshot: self.directory.view().snapshot(), client };
+    pub async fn trial(&self, client: Option<PublicKey>, opening: bool, patience: Duration) -> Result<(), NotSaved> {
+        let trial = Trial { snapshot: self.directory.view().snapshot(), client, opening };
         self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
     }
 
@@ -230,7 +187,7 @@ impl Line {
         let line = Arc::downgrade(self);
         let trials = async move {
             while let Some(line) = line.upgrade() {
-                if line.trial(None, SHARD_SILENCE).await.is_ok() {
+                if line.trial(None, false, SHARD_SILENCE).await.is_ok() {
                     return line.is_down.store(false, Relaxed);
                 }
                 sleep(TRIAL_PAUSE).await;

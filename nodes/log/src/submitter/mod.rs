@@ -1,10 +1,8 @@
 //! An endpoint's way into the log.
 
 mod lines;
-mod marks;
 
 use std::collections::hash_map::Entry;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use self::lines::Lines;
 pub use self::lines::SHARD_SILENCE;
-use self::marks::Marks;
 use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 
@@ -38,10 +35,12 @@ pub struct Submitter {
     instance: PublicKey,
     directory: Follower,
     lines: Arc<Lines>,
-    /// By the shard that the runs should go to.
-    queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
+    queues: Arc<Mutex<HashMap<Lane, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
 }
+
+/// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
+type Lane = (u16, bool);
 
 /// When a trial ended, for whom, and how.
 type Tried = (Instant, PublicKey, Result<(), NotSaved>);
@@ -58,12 +57,8 @@ struct Waiting {
 }
 
 impl Submitter {
-    /// It keeps the shards' marks in the endpoint's `data` folder.
-    pub fn new(node: Node, directory: Follower, data: &Path) -> Self {
-        let (instance, marks) = (node.peer().key, Arc::new(Marks::new(data.join("marks"))));
-        tokio::spawn(Marks::attest(Arc::downgrade(&marks), node.clone(), directory.clone()));
-        let lines = Arc::new(Lines::new(node, directory.clone(), marks.clone()));
-        tokio::spawn(Lines::reopen(Arc::downgrade(&lines), marks.shards()));
+    pub fn new(node: Node, directory: Follower) -> Self {
+        let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone())));
         Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
     }
 
@@ -75,7 +70,7 @@ impl Submitter {
             return Err(NotSaved::Malformed);
         }
         let shard = self.directory.view().roster.shard_for(&self.instance, context.session.shard);
-        let queue = self.queue(shard)?;
+        let queue = self.queue((shard, run.is_opening()))?;
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
@@ -93,11 +88,11 @@ impl Submitter {
         }
     }
 
-    /// Finds out whether a claim under the newest snapshot would be saved in a shard, by a write that stores nothing.
+    /// Finds out whether an opening and a claim would be saved in a shard, by a write that stores nothing.
     pub async fn try_saving(&self, shard: u16, patience: Duration) -> Result<(), NotSaved> {
         let (line, deadline) = (self.lines.to(shard)?, Instant::now() + patience);
         loop {
-            match line.trial(None, deadline - Instant::now()).await {
+            match line.trial(None, true, deadline - Instant::now()).await {
                 Err(NotSaved::Lagging) if Instant::now() + 2 * TRIAL_PAUSE < deadline => sleep(TRIAL_PAUSE).await,
                 outcome => return outcome,
             }
@@ -125,7 +120,8 @@ impl Submitter {
     async fn try_all(&self, client: PublicKey) -> Result<(), NotSaved> {
         let roster = self.directory.view().roster.clone();
         let own = self.lines.to(roster.shard_for(&self.instance, roster.open_shards().first().copied().unwrap_or(0)))?;
-        let trials = self.lines.choices(&own).map(|line| async move { line.trial(Some(client), TRIAL_PATIENCE).await });
+        let trials =
+            self.lines.choices(&own).map(|line| async move { line.trial(Some(client), true, TRIAL_PATIENCE).await });
         let (mut trials, mut outcome) = (tokio::task::JoinSet::from_iter(trials), Err(NotSaved::Unreachable));
         while outcome.is_err()
             && let Some(Ok(next)) = trials.join_next().await
@@ -135,13 +131,13 @@ impl Submitter {
         outcome
     }
 
-    fn queue(&self, number: u16) -> Result<Arc<Queue>, NotSaved> {
+    fn queue(&self, lane: Lane) -> Result<Arc<Queue>, NotSaved> {
         let mut queues = self.queues.lock();
-        let place = match queues.entry(number) {
+        let place = match queues.entry(lane) {
             Entry::Occupied(queue) => return Ok(queue.get().clone()),
             Entry::Vacant(place) => place,
         };
-        let (lines, own) = (self.lines.clone(), self.lines.to(number)?);
+        let (lines, own) = (self.lines.clone(), self.lines.to(lane.0)?);
         let runs = Batcher::start(PACE, move |batch: Vec<Waiting>| {
             let (lines, own) = (lines.clone(), own.clone());
             async move {

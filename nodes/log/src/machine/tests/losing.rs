@@ -1,7 +1,6 @@
-//! Which days a shard records as lost, whatever its dates were and whichever one mark is left.
+//! Which days a shard records as lost, whatever its dates were and whichever copy it is restored from.
 
 use super::*;
-use crate::tidemark::Tidemark;
 
 /// A shard, with the commands from which a copy of any earlier moment can be made.
 struct Shard {
@@ -38,18 +37,14 @@ impl Shard {
         self.apply(append(&self.log, day, &[(context.clone(), run(&context, rng))]));
     }
 
-    fn restore(&mut self) {
-        carrying_out(&Orders::default(), 0).into_iter().for_each(|command| self.apply(command));
-    }
-
-    fn show(&mut self, mark: &Tidemark, today: u16) {
-        let news = |log: &Log| log.standing().compare(mark, Day(today), &mut log.view(Arc::default())).unwrap();
-        news(&self.log).into_iter().for_each(|lost| self.apply(Command::Lost(lost)));
-        assert_eq!(news(&self.log), None, "an endpoint would never be content");
+    /// Restores it in the place of a shard whose head had these spans.
+    fn restore(&mut self, spans: &[Span], today: u16) {
+        carrying_out(&Orders::default(), 0, spans.into()).into_iter().for_each(|command| self.apply(command));
+        self.apply(Command::Date(Day(today)));
     }
 
     fn records(&self) -> BTreeSet<(Day, Hash)> {
-        let all = read(&self.log, &Filter::default(), self.log.head());
+        let all = read(&self.log, &Filter::default(), self.log.tree());
         all.iter().map(|(.., record)| (record.day, record.leaf())).collect()
     }
 
@@ -60,38 +55,23 @@ impl Shard {
 }
 
 #[tokio::test]
-async fn one_mark_shows_each_misdated_day_that_was_lost_and_no_day_between() {
+async fn a_head_shows_each_misdated_day_that_was_lost_and_no_day_between() {
     let shard = Shard::with_days([99, 100, 465, 7, 100]).await;
     let mut old = shard.after(2).await;
-    old.show(&shard.log.tidemark(), 100);
+    old.restore(&shard.log.spans(), 100);
     assert_eq!(old.failing(), [7, 100, 465]);
-}
-
-#[tokio::test]
-async fn a_restore_that_is_not_yet_dated_hides_no_misdated_day() {
-    let shard = Shard::with_days([100, 105, 100]).await;
-    let mut restored = shard.after(1).await;
-    restored.restore();
-    restored.show(&shard.log.tidemark(), 100);
-    restored.apply(Command::Date(Day(100)));
-    assert_eq!(restored.failing(), [100, 105]);
 }
 
 #[tokio::test]
 async fn a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_first() {
     let (shard, mut rng) = (Shard::with_days([1, 6]).await, StdRng::seed_from_u64(1));
-    let restored_on = async |day| {
-        let mut copy = shard.after(2).await;
-        copy.restore();
-        copy.apply(Command::Date(Day(day)));
-        copy
-    };
-    let mut first = restored_on(8).await;
+    let mut first = shard.after(2).await;
+    first.restore(&shard.log.spans(), 8);
     first.save(Day(8), &mut rng);
-    // The last two have gone back to after the first restore, one of them under a wrong date.
-    for (day, failing) in [(8, vec![6, 7, 8]), (6, Vec::from_iter(6..=20)), (90, Vec::from_iter(6..=90))] {
-        let mut second = restored_on(day).await;
-        second.show(&first.log.tidemark(), 20);
+    // The last two take effect under wrong dates.
+    for (day, failing) in [(8, vec![6, 7, 8]), (6, vec![6, 8]), (90, Vec::from_iter(6..=90))] {
+        let mut second = shard.after(2).await;
+        second.restore(&first.log.spans(), day);
         assert_eq!(second.failing(), failing);
     }
 }
@@ -100,39 +80,29 @@ async fn a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_
 async fn a_newer_copy_brings_back_the_days_that_an_older_one_had_lost() {
     let shard = Shard::with_days(1..=9).await;
     let (mut older, mut newer) = (shard.after(2).await, shard.after(9).await);
-    older.restore();
-    older.show(&shard.log.tidemark(), 10);
-    older.apply(Command::Date(Day(10)));
-    newer.restore();
-    newer.apply(Command::Date(Day(10)));
-    newer.show(&older.log.tidemark(), 10);
+    older.restore(&shard.log.spans(), 10);
+    newer.restore(&older.log.spans(), 10);
     assert_eq!((older.failing(), newer.failing()), (Vec::from_iter(2..=10), vec![9, 10]));
 }
 
 #[tokio::test]
-async fn a_mark_from_before_a_loss_that_is_on_record_fails_no_later_day() {
-    let shard = Shard::with_days([1, 3, 3, 4]).await;
-    let mut old = shard.after(1).await;
-    old.show(&shard.log.tidemark(), 4);
-    old.show(&shard.after(2).await.log.tidemark(), 90);
-    assert_eq!(old.failing(), [3, 4]);
-}
-
-#[tokio::test]
-async fn a_mark_stays_small_and_is_exact_for_its_last_days() {
+async fn a_head_stays_small_and_is_exact_for_its_last_days() {
     let shard = Shard::with_days(1..=1000).await;
-    let mark = shard.log.tidemark();
-    assert!(codec::encode(&mark).len() < 2000);
-    for (kept, may_fail) in [(940, 941), (500, 440)] {
+    let spans = shard.log.spans();
+    assert!(codec::encode(&spans).len() < 2000);
+    for (kept, may_fail) in [(940, 940), (500, 440)] {
         let mut old = shard.after(kept).await;
-        old.show(&mark, 1000);
+        old.restore(&spans, 1000);
         let failing = old.failing();
-        assert!(failing.ends_with(&Vec::from_iter(kept as u16 + 1..=1000)) && failing[0] >= may_fail, "{failing:?}");
+        assert!(failing.ends_with(&Vec::from_iter(kept as u16..=1000)) && failing[0] >= may_fail, "{failing:?}");
     }
 
     // Earlier releases kept no spans.
     let earlier = State { filed: Default::default(), ..shard.log.state.clone() };
-    assert_eq!(Log::open(&SMALL, Some(&earlier.encode()), shard.log.files.clone()).unwrap().tidemark(), mark);
+    assert_eq!(Log::open(&SMALL, Some(&earlier.encode()), shard.log.files.clone()).unwrap().spans(), spans);
+    let whole = shard.log.own_head().whole_tiles;
+    assert_eq!(whole.size, shard.log.tree().size / TILE_LEAVES * TILE_LEAVES);
+    assert_eq!(shard.log.view(Arc::default()).root(0..whole.size).unwrap(), whole.root);
 }
 
 #[tokio::test]
@@ -141,18 +111,47 @@ async fn known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day
     let shard = Shard::with_days(1..=200).await;
     for kept in [130, 100, 99] {
         let mut old = shard.after(kept).await;
-        old.show(&shard.log.tidemark(), 200);
-        assert_eq!(old.failing().first(), Some(&(kept as u16 + 1)), "a known issue");
+        old.restore(&shard.log.spans(), 200);
+        assert_eq!(old.failing().first(), Some(&(kept as u16)), "a known issue");
     }
 }
 
 #[tokio::test]
-async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_restores_and_old_disks() {
+async fn a_shard_descends_from_its_own_heads_alone_after_a_restart_and_a_prune() {
+    let (mut shard, other) = (Shard::with_days([1, 2, 2, 3]).await, Shard::with_days([1, 4]).await);
+    let (earlier, later) = (shard.after(2).await.log.head(), Shard::with_days([1, 2, 2, 3, 3]).await.log.head());
+    let reopened = |log: &Log| Log::open(&SMALL, Some(&log.save()), log.files.clone()).unwrap();
+    for log in [&shard.log, &reopened(&shard.log)] {
+        let heads = [&earlier, &log.head(), &later, &other.log.head()];
+        assert_eq!(heads.map(|head| log.descends_from(head).unwrap()), [true, true, false, false]);
+    }
+    let (Segment { leaves, day, .. }, holds) = (shard.log.segments()[1].clone(), shard.log.holds_mark());
+    shard.apply(Command::Prune { doomed: Doomed { leaves, day, holds }, operator: PublicKey([0; 32]), today: Day(3) });
+    let unheld = reopened(&shard.log);
+    assert!(unheld.descends_from(&earlier).unwrap());
+    shard.apply(Command::Hold { name: "case".into(), hold: Hold { version: 1, filter: None } });
+    assert!(!unheld.descends_from(&shard.log.head()).unwrap());
+}
+
+#[tokio::test]
+async fn the_losses_that_release_0_6_recorded_stay() {
+    let (mut shard, span) = (Shard::with_days([1, 9]).await, Shard::with_days([4]).await.log.spans()[0]);
+    let (lost, roll) =
+        ((8_u32, [span].as_slice(), [Loss { from: Some(Day(6)), to: Day(7) }].as_slice(), true), (14_u32, 9_u16));
+    [codec::encode(&lost), codec::encode(&roll)].iter().for_each(|it| shard.apply(codec::decode(it).unwrap()));
+    assert_eq!(shard.failing(), [4, 6, 7]);
+
+    let saved = shard.log.state.encode();
+    let fourth = [&[4], &saved[1..], &codec::encode(&Some(Day(9)))].concat();
+    assert_eq!(State::decode(&fourth).unwrap(), shard.log.state);
+}
+
+#[tokio::test]
+async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_and_restores() {
     for seed in 0..12 {
         let (mut rng, mut shard, mut today) = (StdRng::seed_from_u64(seed), Shard::of(&[]).await, 500);
-        let (mut saved, mut disks, mut marks) = (BTreeSet::new(), vec![Vec::new()], Vec::new());
+        let (mut saved, mut disks) = (BTreeSet::new(), vec![Vec::new()]);
         for _ in 0..8 {
-            // Going back takes no mark away, but the shard may save for long before it sees one.
             for _ in 0..rng.random_range(0..50) {
                 today += rng.random_range(0..3);
                 let day = if rng.random_bool(0.2) { rng.random_range(0..2000) } else { today };
@@ -160,17 +159,12 @@ async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_restore
                 disks.push(shard.commands.clone());
             }
             saved.extend(shard.records());
-            if rng.random_bool(0.7) {
-                marks.drain(..).for_each(|mark| shard.show(&mark, today));
-                let failing = shard.failing();
-                let missed = saved.difference(&shard.records()).find(|(day, _)| !failing.contains(&day.0)).copied();
-                assert_eq!(missed, None, "seed {seed}");
-            }
-            marks.push(shard.log.tidemark());
+            let spans = shard.log.spans();
             shard = Shard::of(disks.choose(&mut rng).unwrap()).await;
-            if rng.random_bool(0.4) {
-                shard.restore();
-            }
+            shard.restore(&spans, if rng.random_bool(0.4) { rng.random_range(0..2000) } else { today });
+            let failing = shard.failing();
+            let missed = saved.difference(&shard.records()).find(|(day, _)| !failing.contains(&day.0)).copied();
+            assert_eq!(missed, None, "seed {seed}");
         }
     }
 }

@@ -1,0 +1,68 @@
+//! Holding the log to what its witnesses remember.
+
+use std::time::{Duration, SystemTime};
+
+use alibi_log::calls::{Consistency, Refusal};
+use alibi_log::{Head, Loss, Shards};
+use alibi_records::Network;
+use alibi_records::receipts::Day;
+use alibi_records::receipts::tree::TreeHead;
+use anyhow::{Context, ensure};
+
+use crate::pages::Pinned;
+
+/// Fails unless a shard is at its register's epoch, and extends every head that a witness reported for that.
+pub async fn check(shards: &Shards, network: &Network, now: &Pinned) -> anyhow::Result<()> {
+    let (Some(held), shard) = (shards.register(now.shard), now.shard) else { return Ok(()) };
+    ensure!(
+        now.checkpoint.is_of(held.epoch),
+        "log shard {shard} is not at the epoch that its witnesses gave, {}: if it was restored just now, audit again",
+        held.epoch
+    );
+    for head in held.heads() {
+        let Head { tree, whole_tiles, .. } =
+            Head::decode(head).context("a witness holds a head that cannot be read")?;
+        ensure!(
+            extends(shards, network, now, tree, whole_tiles).await?,
+            "log shard {shard} has lost or rewritten records: a witness saw {} with root {:.16}, and its {} now do not \
+             start with those",
+            tree.size,
+            tree.root,
+            now.tree.size
+        );
+    }
+    Ok(())
+}
+
+/// The days of which only a lost set of witnesses knew.
+pub fn forgotten(shards: &Shards) -> Option<Loss> {
+    let founded = SystemTime::UNIX_EPOCH + Duration::from_secs(shards.witnesses.founded?);
+    Some(Loss { from: None, to: Day::of(founded) })
+}
+
+pub async fn extends(
+    shards: &Shards,
+    network: &Network,
+    now: &Pinned,
+    before: TreeHead,
+    whole_tiles: TreeHead,
+) -> anyhow::Result<bool> {
+    let prove = async |old: TreeHead| {
+        let (_, proof) = shards.read(now.shard, &Consistency { old: old.size, new: now.tree.size }).await?;
+        anyhow::Ok(now.tree.extends(&old, &proof))
+    };
+    if before.size > now.tree.size {
+        return Ok(false);
+    }
+    let proved = prove(before).await;
+    match proved.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        Some(Refusal::Pruned(record))
+            if record.is_signed(network)
+                && record.pruned.shard == now.shard
+                && record.pruned.leaves.contains(&whole_tiles.size) =>
+        {
+            prove(whole_tiles).await
+        }
+        _ => proved,
+    }
+}

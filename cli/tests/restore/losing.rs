@@ -1,0 +1,202 @@
+//! A shard whose disks all go back stops until it is restored, and no audit passes over what it lost.
+
+use std::fs;
+
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
+use crate::replaced::AUDIT;
+use crate::switch;
+
+pub const LOST: &str = "may have lost receipts";
+const ENDPOINT: u16 = 7400;
+const LYON: &str = "45.76,4.84";
+
+impl Network {
+    /// Restarts all of the first shard's replicas on copies of a backup, which is what an old disk would hold.
+    pub fn put_shard_on(&mut self, backup: &str) {
+        for name in self.stop("log") {
+            let data = self.home_of(&name).join("data");
+            fs::remove_dir_all(&data).unwrap();
+            self.copy(&self.path(backup), data.to_str().unwrap());
+            self.start_node(&name);
+        }
+    }
+
+    /// The first shard is on old disks, and gives `eve` no audit. The operator restores it from one of them.
+    #[track_caller]
+    pub fn own_up(&mut self) {
+        self.run(&AUDIT).fails(1, "have the operator restore it");
+        self.stop("log");
+        self.restore(&[self.home_of("log-7100").to_str().unwrap()]);
+    }
+
+    /// Saves a receipt, backs up, and saves another once `between` has run.
+    fn save_one_to_lose(&mut self, between: impl FnOnce()) {
+        self.add_editor("eve");
+        self.send("ana", "harbour", "kept").ok();
+        self.run(&["admin", "backup", "backup"]).ok();
+        between();
+        self.send("ana", "harbour", "lost").ok();
+    }
+
+    #[track_caller]
+    fn shows_the_loss(&mut self) {
+        self.own_up();
+        let (ran, receipts) = self.audit("harbour");
+        ran.fails(1, LOST);
+        assert_eq!(receipts, 1);
+    }
+
+    pub fn await_directory(&self) {
+        eventually("the directory", || self.run(&["admin", "members"]).out.find("tower").ok_or(()));
+    }
+}
+
+#[test]
+fn an_audit_fails_after_all_of_a_shards_disks_go_back() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.save_one_to_lose(|| ());
+    assert_eq!(network.audit("harbour").0.code, Some(0));
+
+    network.put_shard_on("backup/log-0");
+    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+    network.send("ana", "harbour", "refused").fails(1, "log");
+    network.shows_the_loss();
+
+    // The second time, the record of the first loss goes too.
+    network.put_shard_on("backup/log-0");
+    network.shows_the_loss();
+    network.await_status("receipts: 1 Proved");
+    network.join("bo");
+    (0..2).for_each(|_| drop(network.send("bo", "harbour", "later").ok()));
+    network.audit("harbour").0.fails(1, LOST);
+}
+
+/// No disk but the witness's knows how far the shard had come, whatever becomes of the bureau.
+fn the_directory_and_the_bureau_go_back_too(surveyed_at: Option<&str>) {
+    let mut network = Network::start();
+    network.join("ana");
+    network.save_one_to_lose(|| ());
+    network.kill("endpoint-7400");
+    fs::remove_dir_all(network.home_of("endpoint-7400").join("data")).ok();
+    network.stop("directory");
+    network.put_shard_on("backup/log-0");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_directory();
+    match surveyed_at {
+        Some(place) => drop(network.run(&["admin", "resurvey", BUREAU, place]).ok()),
+        None => network.start_node("endpoint-7400"),
+    }
+    network.shows_the_loss();
+}
+
+#[test]
+fn an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back() {
+    the_directory_and_the_bureau_go_back_too(None);
+}
+
+#[test]
+fn it_fails_though_the_bureau_is_down_and_was_surveyed_elsewhere() {
+    the_directory_and_the_bureau_go_back_too(Some(LYON));
+}
+
+#[test]
+fn it_fails_though_the_bureau_is_down_and_was_surveyed_again_at_its_own_place() {
+    the_directory_and_the_bureau_go_back_too(Some(PLACE));
+}
+
+#[test]
+fn an_audit_fails_after_a_loss_of_the_last_moments_receipt_which_neither_the_directory_nor_the_bureau_can_tell_of() {
+    let (mut network, switch) = switch::start();
+    network.save_one_to_lose(|| switch.cut(&LOG_PORTS, &DIRECTORY_PORTS));
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    network.put_shard_on("backup/log-0");
+    switch.heal();
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    network.shows_the_loss();
+}
+
+#[test]
+fn a_replica_that_lagged_vouches_for_no_others_that_went_back() {
+    let (mut network, switch) = switch::start();
+    let [lagging, others @ ..] = LOG_PORTS;
+    network.save_one_to_lose(|| {
+        switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
+        switch.cut(&[lagging], &[others[0], others[1], ENDPOINT]);
+        switch.cut(&others, &[lagging]);
+    });
+    network.kill("endpoint-7400");
+    let names = others.map(|port| format!("log-{port}"));
+    names.iter().for_each(|name| network.kill(name));
+    switch.heal();
+    for name in &names {
+        let data = network.home_of(name).join("data");
+        fs::remove_dir_all(&data).unwrap();
+        network.copy(&network.path("backup/log-0"), data.to_str().unwrap());
+        network.start_node(name);
+    }
+    network.shows_the_loss();
+}
+
+impl Network {
+    fn start_and_catch_up(&mut self, name: &str) {
+        let times = |network: &Self| network.log_of(name).matches("caught up").count();
+        let before = times(self);
+        self.start_node(name);
+        eventually("it catches up", || (times(self) > before).then_some(()).ok_or(()));
+    }
+}
+
+#[test]
+fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn_or_all_at_once() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    network.send("ana", "harbour", "hello").ok();
+    network.kill("endpoint-7400");
+
+    // The second stops before the first has heard from it.
+    network.kill("log-7100");
+    switch.cut(&[7101], &[7100]);
+    switch.cut(&DIRECTORY_PORTS, &[7101]);
+    network.start_and_catch_up("log-7100");
+    network.kill("log-7101");
+    switch.heal();
+    network.start_and_catch_up("log-7101");
+    network.run(&AUDIT).ok();
+
+    network.stop("log").iter().for_each(|name| network.start_node(name));
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.run(&AUDIT).ok();
+}
+
+#[test]
+fn a_restore_says_that_it_lacks_a_hold_which_only_the_lost_disks_and_a_lost_folder_had() {
+    let mut network = Network::start();
+    network.run(&["retention", "hold", "first", "--story", "sued"]).ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let orders = network.path("alibi-network/orders");
+    let old_orders = fs::read(&orders).unwrap();
+    network.run(&["retention", "hold", "second", "--story", "harbour"]).ok();
+    network.stop("log");
+    let restore = ["admin", "restore", "backup", "--group", "log-0"];
+    assert!(!network.run(&restore).ok().contains("had a hold"));
+    fs::write(&orders, old_orders).unwrap();
+    assert!(network.run(&restore).ok().contains("had a hold"));
+}
+
+#[test]
+fn a_damaged_copy_is_refused_before_the_shard_is_fenced() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.save_one_to_lose(|| ());
+    let path = network.path("backup/log-0/files/0.runs");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[0] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let replicas = network.stop("log");
+    assert_ne!(network.run(&["admin", "restore", "backup", "--group", "log-0"]).code, Some(0));
+    replicas.iter().for_each(|name| network.start_node(name));
+    assert!(network.run(&AUDIT).ok().contains("2 Proved"));
+}

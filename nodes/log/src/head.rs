@@ -1,0 +1,26 @@
+//! What the witnesses keep of a shard.
+
+use alibi_base::codec;
+use alibi_records::receipts::tree::TreeHead;
+use serde::{Deserialize, Serialize};
+
+use crate::days::Span;
+
+/// How far a shard had come. It says nothing of any reporter or story.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// What a checkpoint of that moment says. The log signs one only once the witnesses hold as much.
+    pub tree: TreeHead,
+    /// The same tree up to its last whole tile. Once the leaves after that are pruned, no more can be proved.
+    pub whole_tiles: TreeHead,
+    /// By these a restore tells which days its copy lacks.
+    pub(crate) spans: Vec<Span>,
+    /// And by this sum of the holds' versions, whether it lacks a change of one.
+    pub(crate) hold_changes: u64,
+}
+
+impl Head {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes).ok()
+    }
+}

@@ -1,0 +1,54 @@
+//! A shard's head, and whether one that the witnesses hold is of its own past.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use alibi_records::receipts::tree::{Nodes, TreeHead};
+
+use super::Log;
+use crate::Head;
+use crate::store::ReadError;
+
+/// Some seconds of commands at full speed, which is more than the witnesses lag.
+const REMEMBERED: usize = 4096;
+
+/// The latest trees. Working out a root that ends within a tile would read its segment's contexts.
+#[derive(Default)]
+pub struct Trail(VecDeque<TreeHead>);
+
+impl Trail {
+    pub fn note(&mut self, tree: TreeHead) {
+        if self.0.back() != Some(&tree) {
+            self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
+            self.0.push_back(tree);
+        }
+    }
+}
+
+impl Log {
+    pub(super) fn own_head(&self) -> Head {
+        Head {
+            tree: self.tree(),
+            whole_tiles: self.state.tree.whole_tiles(),
+            spans: self.spans(),
+            hold_changes: self.state.hold_versions.values().sum(),
+        }
+    }
+
+    pub(super) fn has_passed(&self, head: &Head) -> io::Result<bool> {
+        if head.tree.size > self.tree().size || head.hold_changes > self.state.hold_versions.values().sum() {
+            return Ok(false);
+        }
+        if let Some(own) = self.trail.0.iter().copied().chain([self.tree()]).rfind(|own| own.size == head.tree.size) {
+            return Ok(own == head.tree);
+        }
+        let mut view = self.view(Arc::default());
+        let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
+        match has(head.tree) {
+            Err(ReadError::Pruned(_)) => has(head.whole_tiles),
+            other => other,
+        }
+        .map_err(io::Error::other)
+    }
+}
