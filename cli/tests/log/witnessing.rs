@@ -6,8 +6,7 @@ use super::*;
 async fn with_no_quorum_of_witnesses_claims_are_saved_and_nothing_else_is_confirmed() {
     let mut room = Newsroom::start().await;
     room.rig.home("operator", &room.rig.operator).unwrap();
-    let (mut open, mut late) =
-        (room.reporter("open", never(&["RU"])).await, room.reporter("late", never(&["RU"])).await);
+    let (mut open, late) = (room.reporter("open", never(&["RU"])).await, room.reporter("late", never(&["RU"])).await);
     room.rig.witnesses.remove(&0);
     room.save(&open.open()).await;
     room.alibi("retention hold first --home operator --story open", 0);

@@ -90,11 +90,7 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let (contexts, runs) = cases.iter().map(|(signed, _)| (signed.context.clone(), signed.run.clone())).unzip();
     let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();
     let node = Node::caller(&room.endpoint.0, leader.address).unwrap();
-    let (answers, _) = node
-        .call(leader, &Submit { contexts, runs, ..Submit::default() }, Duration::from_secs(30))
-        .await
-        .unwrap()
-        .unwrap();
+    let answers = node.call(leader, &Submit { contexts, runs }, Duration::from_secs(30)).await.unwrap().unwrap();
     let answers: Vec<_> = answers.into_iter().map(|answer| answer.map(drop)).collect();
     assert_eq!(answers, cases.each_ref().map(|(_, answer)| *answer));
 
@@ -102,7 +98,7 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let totals = operator.call(leader, &GetStatus, Duration::from_secs(30)).await.unwrap().unwrap().totals;
     assert_eq!((totals.runs, totals.proved, totals.retries), (2, 2, 1));
 
-    let crowd = Submit { runs: vec![cases[9].0.run.clone(); Submit::MOST + 1], ..Submit::default() };
+    let crowd = Submit { runs: vec![cases[9].0.run.clone(); Submit::MOST + 1] };
     assert!(node.call(leader, &crowd, Duration::from_secs(30)).await.unwrap().is_err());
     room.rig.admin().remove(vec![reporter.identity.public()]).await.unwrap();
     let revoked = async || room.submit(&reporter.run(room.snapshot, [true])).await.err();

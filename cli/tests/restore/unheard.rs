@@ -62,7 +62,7 @@ pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network 
 
 #[test]
 fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() {
-    let mut network = restore_after_adding_a_shard(|network| {
+    let network = restore_after_adding_a_shard(|network| {
         let first = ["log-7100", "log-7101", "log-7102"];
         first.iter().for_each(|name| network.kill(name));
         network.start_node("log-7120");

@@ -160,8 +160,7 @@ pub fn downs() -> Vec<Vec<u8>> {
 pub fn calls() -> Vec<Vec<u8>> {
     let (contexts, runs) = (vec![RECEIPT.context.clone().into()], vec![RECEIPT.record.run.clone()]);
     let note = codec::decode(&codec::encode(&RECEIPT.checkpoint)).unwrap();
-    let calls =
-        [Call::Submit(Submit { contexts, runs, ..Submit::default() }), Call::Checkpoint(note), Call::Survey(timings())];
+    let calls = [Call::Submit(Submit { contexts, runs }), Call::Checkpoint(note), Call::Survey(timings())];
     calls.iter().map(codec::encode).collect()
 }
 

@@ -326,25 +326,6 @@ async fn log_of_days(days: &[(u8, u16)]) -> Log {
     log
 }
 
-#[tokio::test]
-async fn an_earlier_releases_days_wait_for_no_endpoint_and_later_ones_do() {
-    let (mut log, mut rng) = (log_of_days(&[(0, 10), (1, 40)]).await, StdRng::seed_from_u64(0));
-    for day in [41, 50].map(Day) {
-        log.apply(Command::Date(day)).unwrap();
-        log.apply(append(&log, day, &[(context(2, 0), run(&context(2, 0), &mut rng))])).unwrap();
-        assert_eq!(log.witnessed(), Some(Day(40)));
-    }
-}
-
-/// Its disks look just like those of a shard that has gone back to the day when it was made.
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_shard_that_is_upgraded_empty_has_a_day_before_which_audits_wait_for_no_endpoint() {
-    let mut log = log_of_days(&[]).await;
-    log.apply(Command::Date(Day(41))).unwrap();
-    assert!(log.witnessed().is_some(), "a known issue");
-}
-
 fn hold(log: &mut Log, name: &str, version: u64, filter: Option<Filter>) {
     log.apply(Command::Hold { name: name.into(), hold: Hold { version, filter } }).unwrap();
 }

@@ -136,8 +136,7 @@ async fn a_shard_descends_from_its_own_heads_alone_after_a_restart_and_a_prune()
 #[tokio::test]
 async fn the_losses_that_release_0_6_recorded_stay() {
     let (mut shard, span) = (Shard::with_days([1, 9]).await, Shard::with_days([4]).await.log.spans()[0]);
-    let (lost, roll) =
-        ((8_u32, [span].as_slice(), [Loss { from: Some(Day(6)), to: Day(7) }].as_slice(), true), (14_u32, 9_u16));
+    let (lost, roll) = ((8_u32, vec![span], vec![Loss { from: Some(Day(6)), to: Day(7) }], true), (14_u32, 9_u16));
     [codec::encode(&lost), codec::encode(&roll)].iter().for_each(|it| shard.apply(codec::decode(it).unwrap()));
     assert_eq!(shard.failing(), [4, 6, 7]);
 
