@@ -98,7 +98,7 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let totals = operator.call(leader, &GetStatus, Duration::from_secs(30)).await.unwrap().unwrap().totals;
     assert_eq!((totals.runs, totals.proved, totals.retries), (2, 2, 1));
 
-    let crowd = Submit { runs: vec![cases[9].0.run.clone(); Submit::MOST + 1] };
+    let crowd = Submit { runs: vec![cases[9].0.run.clone(); Submit::MOST + 1], ..Submit::default() };
     assert!(node.call(leader, &crowd, Duration::from_secs(30)).await.unwrap().is_err());
     room.rig.admin().remove(vec![reporter.identity.public()]).await.unwrap();
     let revoked = async || room.submit(&reporter.run(room.snapshot, [true])).await.err();
