@@ -1,6 +1,5 @@
 //! Saved receipts need nothing from the directory, and a snapshot's number may have been used twice.
 
-use alibi_base::Home;
 use alibi_logbench::REPLICAS;
 use alibi_records::receipts::SNAPSHOT_LOST;
 
@@ -24,20 +23,15 @@ impl Newsroom {
 async fn receipts_of_both_histories_recheck_after_the_directory_goes_back() {
     let mut room = Newsroom::start().await;
     let (client, first) = (room.rig.enrol("reporter", Role::Client).await.unwrap(), room.endpoint.1.clone());
-    let (data, old) = (Home::new(room.rig.path().join("directory-0")).data(), room.rig.path().join("old-disk"));
-    room.rig.directories.clear();
-    assert!(std::process::Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
-    room.rig.start_directory(0).unwrap();
+    room.copy_disks();
 
     room.restart_endpoint(&first).await;
     let (mut early, forgotten) = (room.session(client.clone(), 0, "early", never(&["RU"])), room.snapshot);
     let saved = early.run(forgotten, [true, true]);
     room.save(&saved).await;
 
-    room.rig.directories.clear();
     room.rig.logs.clear();
-    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(old, data)).unwrap();
-    room.rig.start_directory(0).unwrap();
+    room.roll_back();
     (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
     assert_says(&room.alibi("audit --home editor", 1), "2 Proved");
 

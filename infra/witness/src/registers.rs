@@ -56,7 +56,8 @@ impl Registers {
     pub fn write(&mut self, caller: PublicKey, write: Write, network: &Network) -> Outcome {
         let Write { group, epoch, moved, pass, barred, swap } = write;
         let signers = if group == GroupName::Directory { &network.snapshot_keys } else { &network.log_keys };
-        let has_pass = || pass.zip(signers.last()).is_some_and(|(pass, signer)| pass.is_by(signer, group, caller));
+        // The last is the spare, and the one before it is in use.
+        let has_pass = || pass.is_some_and(|pass| signers.iter().rev().take(2).any(|it| pass.is_by(it, group, caller)));
         let held = self.groups.get(&group).map(|slot| &slot.held);
         if let Some(moved) = moved.filter(|moved| held.is_none_or(|held| held.epoch < moved.epoch)) {
             let is_signed = network.operator_keys.last().is_some_and(|key| moved.is_by(key, &self.standing.set, group));

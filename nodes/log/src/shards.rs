@@ -23,6 +23,8 @@ const WITNESS_TIME: Duration = Duration::from_secs(10);
 pub struct Shards {
     /// Each with its register, unless it has yet to write one.
     shards: Vec<(Group, Option<Held>)>,
+    /// The one that the witnesses name.
+    pub directory: Group,
     /// Those that gave the registers.
     pub witnesses: WitnessSet,
 }
@@ -36,7 +38,9 @@ impl Shards {
         loop {
             let reading = read_registers(&node, &network).await;
             let mut registers = reading.as_ref().map(Reading::groups).unwrap_or_default();
-            let listed = listed_shards(&node, &network, &mut registers).await;
+            let directory = registers.remove(&GroupName::Directory).map(|held| held.voters());
+            let directory = Group::new(&node, &directory.unwrap_or(network.directory_peers()));
+            let listed = listed_shards(&node, &directory, registers).await;
             let known = reading.as_ref().ok().map(|reading| &reading.set).or(network.witnesses.as_ref());
             let is_newer = |set: &WitnessSet| {
                 known.is_none_or(|known| (known.founded, known.generation) < (set.founded, set.generation))
@@ -48,7 +52,7 @@ impl Shards {
             match told.filter(|set| is_newer(set) && network.operator_keys.iter().any(|key| set.is_by(key))) {
                 Some(set) => network.witnesses = Some(set),
                 None if known.is_none() && listed.is_err() => return Err(listed.err().expect("it has failed")),
-                None => return Ok(Self { witnesses: reading?.set, shards: listed? }),
+                None => return Ok(Self { witnesses: reading?.set, shards: listed?, directory }),
             }
         }
     }
@@ -77,11 +81,10 @@ async fn read_registers(node: &Node, network: &Network) -> anyhow::Result<Readin
 
 async fn listed_shards(
     node: &Node,
-    network: &Network,
-    registers: &mut BTreeMap<GroupName, Held>,
+    directory: &Group,
+    mut registers: BTreeMap<GroupName, Held>,
 ) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
-    let directory = registers.remove(&GroupName::Directory).map_or(network.directory_peers(), |held| held.voters());
-    let listed = Group::new(node, &directory).call_any(&GetLogShards, DIRECTORY_TIME).await;
+    let listed = directory.call_any(&GetLogShards, DIRECTORY_TIME).await;
     let listed = listed.context("cannot find the log (is this key enrolled, and the directory up?)")?;
     let shard = |(shard, listed)| {
         let held = registers.remove(&GroupName::Shard(shard));

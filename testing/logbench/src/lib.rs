@@ -9,4 +9,4 @@ mod rig;
 
 pub use process::{Process, cpu_seconds_of_ended_children};
 pub use reporter::{Reporter, Signed};
-pub use rig::{REPLICAS, Rig, eventually};
+pub use rig::{REPLICAS, Rig, WITNESSES, eventually};
