@@ -1,6 +1,5 @@
 //! What an operator does to a log that is in use.
 
-use std::process::Command;
 use std::time::SystemTime;
 
 use alibi_base::files;
