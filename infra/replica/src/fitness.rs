@@ -8,10 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::Peer;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::Unavailable;
+use crate::barring::Reaches;
 use crate::member::Member;
 use crate::raft::Raft;
 use crate::recovery::{Ask, Report};
@@ -22,6 +25,9 @@ use crate::store::watchdog::STALLED_AFTER;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const HAND_OVER_TIME: Duration = Duration::from_secs(2);
+const REACH_EVERY: Duration = Duration::from_secs(1);
+/// One miss may be a pause of the leader's own.
+const MOST_MISSES: u32 = 2;
 
 pub(crate) struct Fitness {
     pub disk: Arc<Disk>,
@@ -59,6 +65,35 @@ impl Member {
                 tracing::warn!(to = %heir.address, "this replica hands over the lead, since {why}");
                 let _ = raft.trigger().transfer_leader(heir.key).await;
                 sleep(HAND_OVER_TIME).await;
+            }
+        }
+    }
+
+    /// A leader's own calls may get their replies although its listed address leads nowhere. It then keeps its majority,
+    /// and no caller can reach it by any way.
+    pub async fn hand_over_when_unreachable(&self, raft: &Raft) {
+        let mut misses = 0;
+        loop {
+            sleep(REACH_EVERY).await;
+            let (Some(own), true) = (self.roll.member(&self.roll.own), self.leads(raft)) else {
+                misses = 0;
+                continue;
+            };
+            let ask = async |peer| self.node.call(peer, &Reaches(own), 3 * REACH_EVERY).await.ok();
+            let mut answers: FuturesUnordered<_> = self.roll.others().into_iter().map(ask).collect();
+            let mut is_missed = false;
+            while let Some(answer) = answers.next().await {
+                is_missed = answer.map_or(is_missed, |reaches| !reaches);
+                if answer == Some(true) {
+                    break;
+                }
+            }
+            misses = if is_missed { misses + 1 } else { 0 };
+            if misses >= MOST_MISSES
+                && let Some(heir) = self.heir(false).await
+            {
+                tracing::warn!(to = %heir.address, "this replica hands over the lead, since no other can call it");
+                let _ = raft.trigger().transfer_leader(heir.key).await;
             }
         }
     }

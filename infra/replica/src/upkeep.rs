@@ -61,6 +61,7 @@ impl Member {
                     self.measure_disk(),
                     self.catch_up(),
                     self.hand_over_when_unfit(raft),
+                    self.hand_over_when_unreachable(raft),
                     self.witness_unasked(),
                     self.remove_the_barred(),
                     self.ask_when_lonely(epoch),

@@ -211,6 +211,11 @@ impl Cluster {
         self.links.cut(self.listens[host], one_way);
     }
 
+    /// Its address leads nowhere, but it still has a way out and back.
+    pub fn unlist(&self, host: usize) {
+        self.links.unlist(self.listens[host]);
+    }
+
     pub fn cut_between(&self, one: usize, other: usize) {
         self.links.cut_link(self.listens[one], self.listens[other]);
         self.links.cut_link(self.listens[other], self.listens[one]);

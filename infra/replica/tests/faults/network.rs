@@ -25,6 +25,8 @@ pub struct Links {
 struct Lost {
     from: HashSet<SocketAddr>,
     to: HashSet<SocketAddr>,
+    /// Those that no call reaches, although their own calls get replies.
+    unlisted: HashSet<SocketAddr>,
     /// From the first port to the second.
     between: HashSet<(u16, u16)>,
 }
@@ -43,6 +45,10 @@ impl Links {
         }
     }
 
+    pub fn unlist(&self, node: SocketAddr) {
+        self.lost.lock().unlisted.insert(node);
+    }
+
     pub fn cut_link(&self, from: SocketAddr, to: SocketAddr) {
         self.lost.lock().between.insert((from.port(), to.port()));
     }
@@ -50,6 +56,7 @@ impl Links {
     pub fn heal(&self, node: SocketAddr) {
         let mut lost = self.lost.lock();
         lost.to.remove(&node);
+        lost.unlisted.remove(&node);
         lost.from.remove(&node);
         lost.between.retain(|&(from, to)| ![from, to].contains(&node.port()));
     }
@@ -65,7 +72,7 @@ impl Links {
                     let back = slot.insert(bind().await).clone();
                     tokio::spawn(links.clone().carry_replies(back, front.clone(), caller));
                 }
-                if let Some(due) = links.due(caller, real) {
+                if let Some(due) = links.due(caller, real).filter(|_| !links.lost.lock().unlisted.contains(&real)) {
                     let _ = flights.send((due, backs[&caller].clone(), real, packet[..len].into()));
                 }
             }

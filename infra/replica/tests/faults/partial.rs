@@ -38,3 +38,13 @@ async fn a_read_leaves_a_replica_that_has_fallen_silent() {
         cluster.settle(0..3).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_can_call_and_cannot_be_called_hands_over() {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    let leader = cluster.settle(0..3).await;
+    cluster.unlist(leader);
+    history.fill(&cluster.group(), 3, 1).await;
+    cluster.heal(leader);
+    history.check(&cluster, 0..3).await;
+}
