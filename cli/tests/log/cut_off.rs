@@ -43,10 +43,7 @@ impl Switchboard {
         rig.directory.refresh().await.unwrap();
         for number in 0..REPLICAS {
             rig.start_log(0, number).unwrap();
-            let called = async || {
-                (dbg!(board.callers.lock().unwrap().iter().map(|l| l.caller).collect::<Vec<_>>()).len() == number + 2)
-                    .then_some(())
-            };
+            let called = async || (board.callers.lock().unwrap().len() == number + 2).then_some(());
             eventually("a replica's first call", called).await.unwrap();
         }
         rig.leader(0).await.unwrap();

@@ -69,7 +69,7 @@ impl Reading {
 
     /// No disk can go back behind a tree that the witnesses hold, so no two checkpoints of one epoch contradict each other.
     pub async fn latest(self: Arc<Self>) -> Reply<Checkpoint> {
-        if self.replica.status().phase == Phase::Behind {
+        if matches!(self.replica.status().phase, Phase::Behind | Phase::Divided) {
             return Ok(Err(Refusal::Behind(self.shard)));
         }
         let (epoch, tree) = (self.replica.epoch(), self.replica.read_witnessed(Log::tree).await?);
