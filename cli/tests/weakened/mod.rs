@@ -1,5 +1,6 @@
 //! Each deliberate bug here breaks a promise in the simulator, and the judge finds that.
 
+mod anchors;
 mod clients;
 mod echo;
 mod madrid;

@@ -5,6 +5,7 @@ use alibi_world::{Action, Event, Node, Place, Policy, Relay};
 
 use super::madrid::*;
 use super::{catches, crosses, has, hijacked_one_way, simulate};
+use crate::lab_run::broken;
 use crate::{PATIENT, lisbon_to_paris};
 
 #[test]
@@ -12,16 +13,20 @@ fn the_detour_counted_twice() {
     crosses("DoubledDetour", &hijacked_one_way());
 }
 
-/// The relays stand in Madrid and claim Bermuda. A first stage that is judged from there has room for the detour.
+/// The relays stand in Madrid, claim the Azores, and add the delay that this would take. When the hijack starts they
+/// stop adding it, and the detour hides in the time that their lie allows. Without the bug they are not believed.
 #[test]
 fn a_claimed_place_in_the_first_stage() {
-    let mut world = hijacked_one_way();
+    let mut world = lisbon_to_paris(&["CN"], 3, 6.0);
     world.relays.retain(|relay| !relay.landmark);
     world.settings.infrastructure.landmarks = 0;
-    for relay in &mut world.relays {
-        (relay.place, relay.claimed) = (MADRID, Place::new(32.29, -64.78));
+    for (index, relay) in world.relays.iter_mut().enumerate() {
+        (relay.place, relay.claimed, relay.added_delay_ms) = (MADRID, Place::new(37.74, -25.67), 4.0);
+        world.events.push(Event { at_s: 2.0, action: Action::Delay { node: Node::Relay(index), ms: 0.0 } });
     }
-    crosses("ClaimedPositions", &world);
+    world.events.push(hijack(2.0, 6.0, "CN", Node::Endpoint(0), None));
+    assert!(has(&simulate(&world, "ClaimedPositions"), Fault::CrossedForbidden));
+    assert_eq!(broken(&simulate(&world, "")), [""; 0]);
 }
 
 /// Every relay slows down by degrees, so that each client's round trips creep past its bound.

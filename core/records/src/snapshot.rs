@@ -129,6 +129,7 @@ impl Entry {
     /// Only a steady landmark may end a stage.
     pub fn is_steady(&self) -> bool {
         matches!(self.kind, Kind::Landmark { steady: true, .. } | Kind::Endpoint { steady: true, .. })
+            || alibi_base::planted::planted(alibi_base::planted::Fault::UnsteadyCarries) && self.surveyed().is_some()
     }
 
     pub fn endpoint_name(&self) -> Option<&str> {

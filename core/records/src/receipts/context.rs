@@ -92,7 +92,7 @@ impl Context {
 
     /// The circuit's landmarks, from entry to exit.
     pub fn landmarks(&self) -> impl Iterator<Item = &Anchor> {
-        self.hops.iter().filter_map(Hop::landmark)
+        self.hops.iter().filter(|hop| !super::planted::is_claim(hop)).filter_map(Hop::landmark)
     }
 
     /// Those, and then its endpoint.
@@ -111,7 +111,8 @@ impl Context {
     /// The times that this circuit must meet under a policy, which need not be its own.
     pub fn terms(&self, borders: &Borders, policy: &Policy) -> Result<Limits, Reason> {
         let Some(client) = self.position() else {
-            let anchors = Vec::from_iter(self.anchors().map(|anchor| anchor.disc));
+            let anchors = super::planted::claimed_entry(&self.hops).into_iter().chain(self.anchors());
+            let anchors = Vec::from_iter(anchors.map(|anchor| anchor.disc));
             return Terms::new(borders, policy, &anchors).map(Limits::Stages);
         };
         let landmark = |hop: &Hop| Some(released::Landmark { disc: hop.landmark()?.disc, steady: hop.is_steady() });
