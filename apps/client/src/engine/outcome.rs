@@ -10,7 +10,7 @@ use super::outbox::Mark;
 use super::state::Core;
 use crate::Event;
 use crate::attempt::{Flight, Left};
-use crate::chooser::Ending;
+use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::standby;
 use crate::turn::{Action, Turn};
@@ -25,6 +25,7 @@ impl Core {
         }
         let session = self.session.as_mut().expect("a clearance has a session");
         let owed = proving.gate.passed(&proving.course, session);
+        self.streams.leaving(&flight.attempt.offer.request, circuit.endpoint, at);
         let sent = Event::Sent {
             tag: flight.attempt.offer.tag,
             id: owed.id(),
