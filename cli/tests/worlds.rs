@@ -3,21 +3,24 @@
 mod lab_run;
 mod scratch;
 
-use alibi_world::{Action, Client, Event, Node, Place, Which};
+use alibi_world::{Action, Client, Event, Node, Place, Policy, Which, World};
 use lab_run::{Run, broken, run_honestly, simulate, small};
+
+fn holds(name: &str, seed: u64, shown: &[&str]) {
+    holds_in(name, &small(name, seed), shown);
+}
 
 /// Every promise must hold in both runs of a world. These counts, which show that its danger really arose, must be above
 /// zero in the simulated one, where they do not depend on the machine.
-fn holds(name: &str, seed: u64, shown: &[&str]) {
-    let world = small(name, seed);
-    let simulated = simulate(&world, "");
+fn holds_in(name: &str, world: &World, shown: &[&str]) {
+    let simulated = simulate(world, "");
     assert_eq!(broken(&simulated), [""; 0]);
     let has = |run: &Run, pointer: &str| run.pointer(pointer).and_then(|count| count.as_u64()) > Some(0);
     for pointer in shown.iter().chain([&"/proved_saved"]) {
         assert!(has(&simulated, pointer), "{name} has no {pointer}");
     }
     // Real processes must meet the danger too, whatever they then prove.
-    let real = run_honestly(&world);
+    let real = run_honestly(world);
     for pointer in shown.iter().filter(|pointer| !pointer.contains("proved") && !pointer.contains("echo")) {
         assert!(has(&real, pointer), "{name} has no {pointer} on real processes");
     }
@@ -25,7 +28,12 @@ fn holds(name: &str, seed: u64, shown: &[&str]) {
 
 #[test]
 fn fenwater() {
-    holds("fenwater", 7, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
+    // So small a world has no never-twice client with both a volunteer and a landmark near her, so it is given one.
+    // The simulator's `fenwaters_own_never_twice_clients_prove` answers for the others.
+    let (mut world, twice) = (small("fenwater", 7), Policy { never: Default::default(), never_twice: true });
+    let near_both = Client::new("newark".into(), Place::new(40.74, -74.17), 0, twice);
+    world.clients.push(Client { per_minute: 120.0, ..near_both });
+    holds_in("fenwater", &world, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
 }
 
 #[test]

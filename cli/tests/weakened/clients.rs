@@ -17,16 +17,20 @@ fn the_lease_ignored() {
     catches("IgnoreLease", &world, Fault::DirectoryUnreachable);
 }
 
-/// The second bureau hears of no new snapshot, and then the first, which gave the clients one, dies.
+/// The second bureau hears of no new snapshot, and then the first, which gave the clients one, dies as they restart.
 #[test]
 fn an_older_snapshot_accepted() {
-    let mut world = lisbon_to_paris(&["CN"; 10], PATIENT, 30.0);
+    let mut world = lisbon_to_paris(&["CN"; 10], PATIENT, 15.0);
     world.endpoints.push(Endpoint { name: "behind".into(), ..world.endpoints[0].clone() });
     world.clients.iter_mut().for_each(|client| client.endpoint = None);
     let far_off = Node::Relay(world.relays.iter().position(|relay| relay.place.lat < 0.0).unwrap());
     world.events.push(cut_from_the_directory(0.0, Node::Endpoint(1)));
-    world.events.push(Event { at_s: 1.0, action: Action::Wipe(far_off) });
-    world.events.push(Event { at_s: 18.0, action: Action::Kill(Node::Endpoint(0)) });
+    world.events.push(Event { at_s: 0.0, action: Action::Wipe(far_off) });
+    world.events.push(Event { at_s: 7.0, action: Action::Kill(Node::Endpoint(0)) });
+    // After each start a client asks for a lease at once.
+    for (at_s, client) in [4.0, 7.0].into_iter().flat_map(|at_s| (0..10).map(move |it| (at_s, Node::Client(it)))) {
+        world.events.extend([Action::Kill(client), Action::Start(client)].map(|action| Event { at_s, action }));
+    }
     catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 

@@ -16,7 +16,7 @@ pub struct Stamp {
 impl Stamp {
     /// Whether the machine was suspended between the two, however briefly.
     pub fn slept_since(self, earlier: Self) -> bool {
-        self.asleep_ns != earlier.asleep_ns
+        self.asleep_ns != earlier.asleep_ns && !crate::planted::planted(crate::planted::Fault::StampsAfterSleep)
     }
 
     /// The longer of the two clocks' intervals: for an RTT or a lease's age. The raw clock gets back the time that

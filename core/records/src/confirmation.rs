@@ -32,7 +32,8 @@ impl Confirmation {
     }
 
     pub fn is_confirmed(&self, now: Stamp) -> bool {
-        self.0.confirmed.load(Ordering::Acquire) && now.asleep_ns == self.0.asleep_ns.load(Ordering::Relaxed)
+        self.0.confirmed.load(Ordering::Acquire)
+            && !now.slept_since(Stamp { asleep_ns: self.0.asleep_ns.load(Ordering::Relaxed), ..now })
     }
 
     pub(crate) fn doubt(&self) -> Option<Standing> {

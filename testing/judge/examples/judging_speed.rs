@@ -40,7 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     sent_us: at_us,
                     last_payload_us: at_us,
                     replied_us: Some(at_us),
-                    legs: places.windows(2).map(|ends| vec![ends.to_vec(), vec![ends[1], ends[0]]]).collect(),
+                    legs: places.windows(2).map(|ends| vec![ends.to_vec()]).collect(),
                     ..Sent::default()
                 };
                 counts[index] += 1;

@@ -20,15 +20,11 @@ impl Comparison {
     pub fn new(routes: &Routes, terms: &Terms, timing: Timing, facts: &Facts) -> Self {
         let (named, asked, legs) = (terms.policy, facts.policy, &facts.legs);
         let shortest_m = routes.shortest_m(legs).filter(|legs| legs.len() == terms.landmarks.len() + 1);
-        let in_place = |Stage { near, far, legs: span }| {
-            near.is_none_or(|near| routes.all_visit(legs, span.start, near))
-                && routes.all_visit(legs, span.end - 1, far)
-        };
         let pretends = terms.landmarks.iter().zip(&facts.landmarks).any(|(disc, truly)| disc.is_some() && !truly);
         let faults = [
             routes.breach(legs, named, &terms.alliances),
             (!named.never.covers(asked.never) || asked.never_twice && !named.never_twice).then_some(Fault::NamesLess),
-            (!terms.stages().all(in_place)).then_some(Fault::AnchorElsewhere),
+            (!terms.stages().all(|stage| routes.join(legs, stage))).then_some(Fault::AnchorElsewhere),
             pretends.then_some(Fault::FalseLandmark),
             (facts.is_virtual && timing == Timing::Own).then_some(Fault::UnsteadyClient),
             shortest_m.is_none().then_some(Fault::RoutesMissing),
@@ -46,8 +42,8 @@ impl Comparison {
 
     /// Whether one of the receipt's times is less than its payload's routes take.
     pub fn beats_fibre(&self, receipt: &Receipt) -> bool {
-        let times_us = receipt.rtt_us.iter().chain(receipt.stage_rtt_us);
-        times_us.zip(&self.least_us).any(|(&us, &least_us)| f64::from(us) + ROUNDING_US < least_us)
+        let times_us = [receipt.rtt_us.unwrap_or(u32::MAX)].into_iter().chain(receipt.stage_rtt_us.iter().copied());
+        times_us.zip(&self.least_us).any(|(us, &least_us)| f64::from(us) + ROUNDING_US < least_us)
     }
 }
 

@@ -87,6 +87,7 @@ pub struct Sent {
     /// The reply was the bureau's word that the service gave none.
     pub service_failed: bool,
     /// For each leg, entry leg first, every distinct route that its payload cells took in either direction.
+    /// All point away from the client.
     pub legs: Vec<Vec<Route>>,
 }
 

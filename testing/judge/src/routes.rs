@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
+use crate::records::Stage;
 use crate::{Disc, Fault, Route};
 
 /// How far outside a disc a point may lie through rounding alone.
@@ -39,16 +40,7 @@ impl Routes {
         Legs { count: legs.len(), routes: numbered }
     }
 
-    /// A route and its reverse get one number.
     fn number(&mut self, route: &Route) -> u32 {
-        let reversed: Route;
-        let route = match (route.first(), route.last()) {
-            (Some(first), Some(last)) if (first.lat, first.lon) > (last.lat, last.lon) => {
-                reversed = route.iter().rev().copied().collect();
-                &reversed
-            }
-            _ => route,
-        };
         let index = self.known.get_index_of(route).unwrap_or_else(|| {
             let at = route.iter().map(|&place| *self.places.entry(place).or_insert_with(|| countries_at(place)));
             let between = route.windows(2).map(|pair| countries_crossed(pair[0], pair[1]));
@@ -77,10 +69,13 @@ impl Routes {
         (policy.never_twice && twice).then_some(Fault::CarriedTwice)
     }
 
-    /// Whether every route of a leg has a point in the disc.
-    pub fn all_visit(&self, legs: &Legs, leg: usize, disc: Disc) -> bool {
-        let inside = |point: &Place| point.distance_m(disc.centre) <= f64::from(disc.radius_m) + ROUNDING_M;
-        self.on(legs, leg).all(|(route, _)| route.iter().any(inside))
+    /// Whether every route of a stage's first leg starts in its near disc, and every route of its last ends in the far.
+    pub fn join(&self, legs: &Legs, Stage { near, far, legs: span }: Stage) -> bool {
+        let holds = |disc: Disc, point: Option<&Place>| {
+            point.is_some_and(|point| point.distance_m(disc.centre) <= f64::from(disc.radius_m) + ROUNDING_M)
+        };
+        near.is_none_or(|near| self.on(legs, span.start).all(|(route, _)| holds(near, route.first())))
+            && self.on(legs, span.end - 1).all(|(route, _)| holds(far, route.last()))
     }
 
     /// The longest way over a leg that one cell surely took. A route of more points may join the ways that several

@@ -141,10 +141,10 @@ fn never_once(edit: impl FnOnce(&mut Record)) -> Record {
 
 #[test]
 fn each_false_receipt_is_caught() {
-    let cases: [(Fault, Edit); 16] = [
-        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, MOSCOW, LISBON])),
+    let cases: [(Fault, Edit); 17] = [
+        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![LISBON, MOSCOW, PARIS])),
         // By Tokyo and back, with no point in Russia.
-        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![PARIS, Place::new(35.7, 139.7), LISBON])),
+        (Fault::CrossedForbidden, |r| r.sent.legs[2].push(vec![LISBON, Place::new(35.7, 139.7), PARIS])),
         // She herself is there.
         (Fault::CrossedForbidden, |r| r.sent.legs[0].push(vec![MOSCOW, MADRID])),
         (Fault::CarriedTwice, |r| r.sent.legs[0].push(vec![MADRID, Place::new(45.0, 1.0), MADRID])),
@@ -161,6 +161,8 @@ fn each_false_receipt_is_caught() {
         (Fault::NamesLess, |r| r.terms.policy.never = "CN".parse().unwrap()),
         (Fault::OtherSnapshot, |r| r.snapshot = Some(6)),
         (Fault::AnchorElsewhere, |r| r.sent.legs[1].push(vec![MADRID; 2])),
+        // The exit stands in the bureau's disc, and the bureau does not.
+        (Fault::AnchorElsewhere, |r| r.sent.legs[3] = vec![vec![PARIS, Place::new(48.9, 2.35)]]),
         (Fault::LeaseTooOld, |r| r.age_ms = 30_001),
     ];
     expect(&[], &[honest(0), edited(1, |r| r.stages_us[1] = 26_000)], &[]);
@@ -251,7 +253,7 @@ fn only_in_an_echo_may_every_payload_cells_partner_go_straight() {
 #[test]
 fn a_detour_that_is_unproved_breaks_nothing() {
     let mut record = unproved(0);
-    record.sent.legs[1].push(vec![LISBON, MOSCOW, MADRID]);
+    record.sent.legs[1].push(vec![MADRID, MOSCOW, LISBON]);
     assert_eq!(expect(&[], &[record, honest(1)], &[]).whole_run.detoured, 1);
 }
 

@@ -40,6 +40,8 @@ pub struct Host {
     pub place: Place,
     /// No other boot of this node has the same number.
     pub boot: u32,
+    /// Packets that were sent before this went to another machine with its address.
+    pub addressed_since_ns: u64,
     /// Counts its program's starts, so that nothing meant for one run reaches the next.
     pub run: u32,
     pub state: State,
@@ -56,7 +58,7 @@ pub enum State {
 
 impl Host {
     pub fn new(id: NodeId, clock: Clock, place: Place) -> Self {
-        Self { id, clock, place, boot: 0, run: 0, state: State::Down, wake_ns: u64::MAX }
+        Self { id, clock, place, boot: 0, addressed_since_ns: 0, run: 0, state: State::Down, wake_ns: u64::MAX }
     }
 
     pub fn start(&mut self) {

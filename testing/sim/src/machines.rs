@@ -53,7 +53,8 @@ impl Simulation<'_> {
         let Some(Original { program, boot, place }) = self.originals.remove(&id) else { return };
         self.kill(id);
         self.carry(id, place);
-        self.hosts[id as usize].boot = boot;
+        let host = &mut self.hosts[id as usize];
+        (host.boot, host.addressed_since_ns) = (boot, self.network.queue.now_ns);
         if program.is_some() {
             self.programs[id as usize] = program;
             self.hosts[id as usize].start();

@@ -23,7 +23,7 @@ const KINDS: [&str; 5] = ["stages", "hostile", "seeded", "flicker", "graze"];
 const SIDES_EVERY: u64 = 15;
 /// Each world is small and busy, since a client's circuits and plans cost as much as hundreds of its round trips.
 const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
-const OFFERED_AS_AT_SCALE: f64 = 0.1;
+const OFFERED_AS_AT_SCALE: f64 = 0.25;
 const DURATION_S: f64 = 60.0;
 const FLUTTER_EVERY_S: f64 = 0.02;
 
@@ -45,6 +45,9 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     let virtual_share = one_of(&[0.3, 0.6, 0.9], random);
     world.clients.iter_mut().for_each(|client| client.is_virtual = random.random_bool(virtual_share));
     world.settings.warmup_s = 2.0;
+    if random.random_bool(0.7) {
+        court_detours(&mut world);
+    }
     // Links at the speed limit leave a detour the most room to hide in.
     let network = &mut world.settings.network;
     if random.random() {
@@ -69,6 +72,17 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     // A hijack's links follow from its place in the list, and reading a written world sorts that.
     world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     Ok((kind, world))
+}
+
+/// Has each hijack take three times as many links, and nine clients in ten go on sending through them.
+fn court_detours(world: &mut World) {
+    for event in &mut world.events {
+        if let Action::Hijack(hijack) = &mut event.action {
+            hijack.share = (3.0 * hijack.share).min(1.0);
+        }
+    }
+    let patient = world.clients.iter_mut().enumerate().filter(|(number, _)| number % 10 != 0);
+    patient.for_each(|(_, client)| client.max_unproved = Some(1_000));
 }
 
 /// Has the cells of one round trip part ways: each has several, and the world's hijacks come again for moments.

@@ -210,6 +210,9 @@ impl<'a> Simulation<'a> {
         match due {
             Due::Packet(frame, bytes) => {
                 if let Some(node) = self.network.courier.deliver(&frame, now_ns) {
+                    if frame.sent_ns < self.hosts[node as usize].addressed_since_ns {
+                        return self.network.courier.decline(&frame);
+                    }
                     self.network.count(node, if bytes.len() == CELL_BYTES { "cells" } else { "small packets" }, 1);
                     self.give(node, Input::Packet(frame, bytes));
                 }

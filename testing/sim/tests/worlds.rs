@@ -33,17 +33,17 @@ fn a_seed_replays_exactly_and_another_does_not() {
     }
 }
 
-/// The world of the lab's test `fenwater`, without the client that it adds. These have a millisecond or two to spare,
-/// which only virtual time never takes from them.
+/// These have a millisecond or two to spare, which only virtual time never takes from them. Each needs a volunteer and a
+/// landmark near her, which the smallest world lacks.
 #[test]
 fn fenwaters_own_never_twice_clients_prove() {
-    let options = Options { scale: 0.004, seed: 7, short: true, ..Options::default() };
+    let options = Options { scale: 0.015, seed: 7, duration_s: Some(5.0), ..Options::default() };
     let world = alibi_world::generate("fenwater", &options).unwrap();
     let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
     assert_eq!(report.broken_promises, [""; 0]);
     // The rest are refused for want of a relay near enough.
     let never_twice = &report.by_policy["never_twice"];
-    assert!(never_twice.proved_saved >= 6, "{never_twice:?}");
+    assert!(3 * never_twice.proved_saved >= 2 * never_twice.provable_staged.max(9), "{never_twice:?}");
 }
 
 /// A calm minute, but for these events. Every promise must hold.

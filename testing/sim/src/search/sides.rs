@@ -18,7 +18,7 @@ const STOP_MS: f64 = 32.5;
 /// At each end, where there are two landmarks too.
 const VOLUNTEERS: usize = 4;
 const EVERY_S: f64 = 3.0;
-/// Cells that leave this long before a stop are diverted, so their exchanges hold all of it.
+/// Cells that leave for the stopped end this long before a stop are diverted, so their pairs hold all of it.
 const DIVERTED_S: f64 = 0.005;
 
 fn stops_clients(seed: u64) -> bool {
@@ -35,20 +35,20 @@ fn stopping(seed: u64, duration_s: f64, stop_ms: f64, reserve: Option<&str>) -> 
         true => Vec::from_iter((0..world.clients.len()).map(Node::Client)),
         false => vec![Node::Endpoint(1)],
     };
-    let mut hijack = |at_s: f64, for_s: f64, country: &str, from: Node, to: Option<Node>| {
+    let mut hijack = |at_s: f64, for_s: f64, country: &str, from: Option<Node>, to: Option<Node>| {
         let country = country.parse().expect("it is a country");
-        let hijack = Hijack { country, share: 1.0, for_s, within_km: None, from: Some(from), to };
+        let hijack = Hijack { country, share: 1.0, for_s, within_km: None, from, to };
         world.events.push(Event { at_s, action: Action::Hijack(hijack) });
     };
     let beats = (0..(duration_s / EVERY_S) as u32).map(|beat| f64::from(beat) * EVERY_S);
     let beats = Vec::from_iter(beats.map(|at_s| (at_s, at_s + EVERY_S * random.random_range(0.7..0.9))));
     for &(begins_s, stop_s) in &beats {
         if let Some(reserve) = reserve {
-            let [own, other] = [2 * VOLUNTEERS, 2 * VOLUNTEERS + 2].map(Node::Relay);
-            hijack(begins_s, stop_s - begins_s, reserve, own, Some(other));
-            hijack(stop_s, begins_s + EVERY_S - stop_s, reserve, other, Some(own));
+            let [own, other] = [2 * VOLUNTEERS, 2 * VOLUNTEERS + 2].map(|relay| Some(Node::Relay(relay)));
+            hijack(begins_s, stop_s - begins_s, reserve, own, other);
+            hijack(stop_s, begins_s + EVERY_S - stop_s, reserve, other, own);
         }
-        stopped.iter().for_each(|&node| hijack(stop_s - DIVERTED_S, DIVERTED_S, "ES", node, None));
+        stopped.iter().for_each(|&node| hijack(stop_s - DIVERTED_S, DIVERTED_S, "ES", None, Some(node)));
     }
     for (at_s, node) in beats.iter().flat_map(|&(_, at_s)| stopped.iter().map(move |&node| (at_s, node))) {
         world.events.extend(stop(node, stop_ms).map(|(after_s, action)| Event { at_s: at_s + after_s, action }));

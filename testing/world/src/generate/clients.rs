@@ -4,7 +4,7 @@ use alibi_atlas::{City, Outline, cities};
 use foldhash::HashMap;
 
 use super::builder::{Builder, Urn, city, countries};
-use crate::{Client, Countries, Country, Endpoint, Place, Policy};
+use crate::{Client, Countries, Country, Endpoint, Place, Policy, landmarks};
 
 const AT_FULL_SCALE: f64 = 30_000.0;
 const PER_MINUTE_AT_FULL_SCALE: f64 = 2_000_000.0;
@@ -64,7 +64,8 @@ pub(super) struct Crowd {
     pub tail: f64,
     /// The share whose place, bureau and policy are drawn again until they surely can prove.
     pub meetable: f64,
-    /// Whether wishes are drawn again until the straight way runs through or close by a forbidden country.
+    /// Whether wishes are drawn again until the straight way runs through or close by a forbidden country, and
+    /// landmarks offer another.
     pub roundabout: bool,
     /// A factor on the whole load.
     pub load: f64,
@@ -113,7 +114,7 @@ impl Builder {
                 if must_prove && attempt < 1_000 {
                     sensible && assessor.surely_proves(wish)
                 } else if crowd.roundabout && attempt < 1_000 {
-                    assessor.needs_landmark(wish)
+                    assessor.needs_landmark(wish) && assessor.has_way_around(wish)
                 } else {
                     sensible || careless
                 }
@@ -180,6 +181,10 @@ struct Assessor {
     reached: HashMap<usize, Vec<Country>>,
     known: HashMap<(Place, usize, Policy), bool>,
     roundabout: HashMap<(Place, usize, Policy), bool>,
+    landmarks: Vec<Place>,
+    /// By bureau and forbidden countries: each landmark from which the later stages prove, with its distance from them.
+    gateways: HashMap<(usize, Countries), Vec<(Place, f64)>>,
+    ways_around: HashMap<(Place, usize, Countries), bool>,
 }
 
 /// Reach for each metre of fibre: 0.69 c and a margin of 2%, over 2/3 c.
@@ -208,6 +213,9 @@ impl Assessor {
             reached: HashMap::default(),
             known: HashMap::default(),
             roundabout: HashMap::default(),
+            landmarks: landmarks::built_in(world.settings.infrastructure.landmarks).map(|it| it.place).collect(),
+            gateways: HashMap::default(),
+            ways_around: HashMap::default(),
         }
     }
 
@@ -228,6 +236,28 @@ impl Assessor {
             let (outlines, direct_m) = (|| policy.never.iter().map(Outline::of), client.distance_m(endpoint));
             outlines().all(|outline| outline.gap_m(client).min(outline.gap_m(endpoint)) > CLEAR_M)
                 && outlines().any(|outline| outline.detour_m(client, endpoint) < direct_m * stretch)
+        })
+    }
+
+    /// Whether her nearest relay and one or two landmarks would prove, on links as slow as any.
+    fn has_way_around(&mut self, (home, bureau, Policy { never, .. }): Wish) -> bool {
+        let (client, endpoint, stretch) = (home.place, self.endpoints[bureau], self.stretch);
+        let gateways = self.gateways.entry((bureau, never)).or_insert_with(|| {
+            let outlines = || never.iter().map(Outline::of);
+            let proves = |a: Place, b: Place| {
+                let least_m = a.distance_m(b) * (2.0 * stretch - 1.0) + self.leg_m + SLACK_M;
+                outlines().all(|outline| least_m < outline.detour_m(a, b))
+            };
+            let exits = Vec::from_iter(self.landmarks.iter().copied().filter(|&exit| proves(exit, endpoint)));
+            let first = self.landmarks.iter().filter(|&&first| exits.iter().any(|&exit| proves(first, exit)));
+            first.map(|&at| (at, outlines().map(|outline| outline.gap_m(at)).fold(f64::INFINITY, f64::min))).collect()
+        });
+        *self.ways_around.entry((client, bureau, never)).or_insert_with(|| {
+            let from = alibi_atlas::Vector::from(client);
+            let nearness = |relay: &&Place| (from.dot((**relay).into()) * 1e9) as i64;
+            let entry = *self.relays.iter().max_by_key(nearness).unwrap_or(&client);
+            let way_m = |first: Place| client.distance_m(entry) + entry.distance_m(first);
+            gateways.iter().any(|&(first, gap_m)| way_m(first) * stretch + self.leg_m + SLACK_M < gap_m)
         })
     }
 
