@@ -66,3 +66,8 @@ before the bureau dropped out for its trial. The upgrade test caught it. The com
 
 On virtual time, with 200 µs between siblings, one reboot gives a disc of 31 km, and each further step of a chain adds 30 km. Paris timed
 only from Frankfurt gets between 700 and 800 km.
+
+On real processes, five sites with Internet-like delays were rebooted in turn, each with its own boot id, on a busy machine, while four
+reporters kept sending. That was one run. None of 339 sends failed, the longest wait was 2 s, and nobody gave a command. Anchors with a
+sibling ended with discs of 60 to 173 km. Landmarks alone at their sites ended with 709 km (London), 1,222 km (Milan) and 2,500 km
+(Madrid), which is true and of little use. So the manual asks for two anchors at each site.
