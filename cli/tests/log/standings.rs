@@ -1,8 +1,12 @@
 //! The directory's standings, with no surveyor but the test.
 
-use alibi_directory::{Fault, Finding};
+use alibi_directory::surveys::{Boot, Dispatch, Progress};
+use alibi_directory::{Fault, Finding, Follower};
+use alibi_onion::NodeKeys;
+use alibi_onion::survey::Pass;
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
+use alibi_records::snapshot::CircuitKey;
 
 use super::*;
 
@@ -38,4 +42,25 @@ async fn an_anchor_whose_revocation_was_not_recorded_is_barred_by_the_old_snapsh
     eventually("its drop", is_dropped).await.unwrap();
     assert!(rig.register(&identity, point(PARIS)).await.unwrap_err().to_string().contains("revoked"));
     assert_eq!(rig.directory.view().anchors.count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_machine_with_an_anchor_s_identity_cannot_speak_for_its_listed_run() {
+    let Newsroom { rig, endpoint: (identity, entry), .. } = Newsroom::start().await;
+    let node = alibi_rpc::Node::caller(&identity, rig.network.directory[0].address).unwrap();
+    let (directory, keys) = (Follower::start(&node, &rig.network), NodeKeys::new(&identity, &mut rand::rng()));
+    let dispatch = |run| Dispatch {
+        run,
+        boot: Boot::new("a clone's", Default::default()),
+        is_first_boot: true,
+        pass: Pass::of(&keys),
+        number: 0,
+        progress: Progress::Tried,
+        timings: Vec::new(),
+        conflicts: Vec::new(),
+    };
+    let own = dispatch(CircuitKey(keys.circuit_key()));
+    let surveys = eventually("its own word", async || directory.confer(&keys, &own).await.ok()).await.unwrap();
+    assert_eq!(surveys.get(&entry.key).unwrap().run.unwrap().circuit_key, entry.circuit_key);
+    assert!(directory.confer(&keys, &dispatch(entry.circuit_key)).await.is_err());
 }

@@ -130,3 +130,46 @@ pub fn answer(keys: &NodeKeys, datagram: &[u8], load: impl FnOnce() -> Load) -> 
     let bond = (pass == Pass::of(keys)).then(|| Bond::new(keys, timer))??;
     Some(Answer { nonce, circuit_key: bond.seal(Bond::ANSWER, &nonce), load: Load::default() }.encode())
 }
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Identity;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    /// Runs of one identity, as a clone's would be.
+    fn runs() -> [NodeKeys; 3] {
+        [0, 1, 2].map(|seed| NodeKeys::new(&Identity::from_seed([1; 32]), &mut StdRng::seed_from_u64(seed)))
+    }
+
+    #[test]
+    fn a_seal_opens_only_for_its_purpose_its_message_and_its_direction() {
+        let [one, other, third] = runs();
+        let bond = |own, other: &NodeKeys| Bond::new(own, other.circuit_key()).unwrap();
+        let (seal, opener) = (bond(&one, &other).seal("this", &7), bond(&other, &one));
+        assert!(opener.opens("this", &7, &seal));
+        assert!(!opener.opens("that", &7, &seal) && !opener.opens("this", &8, &seal));
+        assert!(!bond(&one, &other).opens("this", &7, &seal), "it was sent back to its maker");
+        assert!(!opener.opens("this", &7, &bond(&third, &other).seal("this", &7)));
+    }
+
+    #[test]
+    fn no_changed_bit_of_a_challenge_or_its_answer_answers_another_nonce() {
+        let [timer, target, _] = runs();
+        let bond = Bond::new(&timer, target.circuit_key()).unwrap();
+        let answered = |bytes: &[u8]| Answer::decode(bytes).filter(|it| bond.is_answered_by(it)).map(|it| it.nonce);
+        let challenge = bond.challenge(Pass::of(&target), 5);
+        let reply = answer(&target, &challenge, Load::default).unwrap();
+        assert_eq!(answered(&reply), Some(5));
+        for bit in 0..8 * SURVEY_BYTES {
+            let [mut challenge, mut reply] = [challenge, reply];
+            [&mut challenge, &mut reply].into_iter().for_each(|bytes| bytes[bit / 8] ^= 1 << (bit % 8));
+            assert!(answered(&reply).is_none_or(|nonce| nonce == 5), "bit {bit}");
+            let asked = parse_header(&challenge).map(|(_, LinkId(nonce))| nonce);
+            let got = answer(&target, &challenge, Load::default).and_then(|reply| answered(&reply));
+            assert!(got.is_none() || got == asked, "bit {bit}");
+        }
+    }
+}
