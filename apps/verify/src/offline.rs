@@ -27,6 +27,7 @@ const LINES_A_BATCH: usize = 256;
 const NAMED: usize = 20;
 
 /// Where the verifier's trust in the keys comes from. A bundle's own copy proves nothing: anyone can make keys.
+#[expect(clippy::large_enum_variant, reason = "there is one for each file")]
 pub enum Trust {
     Network(Network),
     /// One bundle's [`Sealed::fingerprint`].
