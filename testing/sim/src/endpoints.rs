@@ -61,6 +61,7 @@ impl Endpoint {
             capacity: u32::MAX,
             endorsement: Endorsement::new(&identity, &member.key),
         };
+        let mut registrar = Registrar::new(&scenery.network, identity, descriptor, random);
         Self {
             id,
             key: member.key,
@@ -68,8 +69,8 @@ impl Endpoint {
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
             circuit_key: keys.circuit_key(),
             reception: Reception::new(member.key, keys.clone(), random),
-            registrar: Registrar::new(&scenery.network, identity, descriptor, random),
-            survey: Survey::new(member, keys, planners.starts, random),
+            survey: Survey::new(member, keys, registrar.hold(), planners.starts, random),
+            registrar,
             summary: Summary::default(),
         }
     }
@@ -80,6 +81,7 @@ impl Endpoint {
 
     /// Returns its next deadline.
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
+        self.reception.stand(self.survey.is_confirmed(now));
         match input {
             host::Input::Packet(frame, bytes) => self.receive(now, frame, bytes, simulation),
             host::Input::Feed(feed) => self.follow(now, &feed),
