@@ -16,6 +16,8 @@ const FIBRE_M_PER_US: f64 = 199.86;
 /// What routes between data centres take, as `factor × t^power` for `t` ms of straight fibre: the fastest tenth, and the
 /// median. Both fit WonderNetwork's pings of July 2020 within a fifth, from 100 to 16,000 km.
 const REAL_ROUTES: [(f64, f64); 2] = [(3.0, 0.85), (6.2, 0.72)];
+/// A route under 100 km long is taken for one of 100 km.
+const SHORTEST_FITTED_MS: f64 = 1.0;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -226,7 +228,8 @@ fn fibre_us(ends: &[Location]) -> u32 {
 }
 
 fn on_real_routes(max_rtt_us: u32, fibre_us: u32) -> String {
-    let [fast_ms, usual_ms] = REAL_ROUTES.map(|(factor, power)| factor * (f64::from(fibre_us) / 1000.0).powf(power));
+    let fibre_ms = (f64::from(fibre_us) / 1000.0).max(SHORTEST_FITTED_MS);
+    let [fast_ms, usual_ms] = REAL_ROUTES.map(|(factor, power)| factor * fibre_ms.powf(power));
     let prospect = match f64::from(max_rtt_us) / 1000.0 {
         limit_ms if limit_ms > usual_ms => "most would do",
         limit_ms if limit_ms > fast_ms => "it needs a faster route than most",

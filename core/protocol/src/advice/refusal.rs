@@ -37,7 +37,7 @@ pub enum Cause {
     SlowLastMile {
         adds_us: u32,
     },
-    /// Her quickest relay is this far off. Without her town, pings cannot tell distance from a slow connection.
+    /// Her quickest relay is this far off. Unless they bear out her town, pings cannot tell distance from a slow connection.
     FarFromRelays {
         rtt_us: u32,
     },
@@ -73,7 +73,7 @@ impl Cause {
             }
             Self::TooFewRelays => "tell the operator where more relays are needed",
             Self::NoLandmarkNearClient | Self::NoLandmarkNearEndpoint => "tell the operator where they are needed",
-            Self::FarFromRelays { .. } => "name your town with `alibi position` to learn which",
+            Self::FarFromRelays { .. } => "try a wired connection, or tell the operator where a relay is needed",
             Self::UnsteadyEndpoint => "tell the operator",
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",

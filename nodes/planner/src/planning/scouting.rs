@@ -107,6 +107,17 @@ impl<'a> Scouts<'a> {
         }
     }
 
+    /// The first few of these places that have a volunteer for her, each in an area of its own.
+    fn nearest(&self, places: &[usize]) -> Vec<usize> {
+        let mut afresh = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new() };
+        let is_taken = |&place: &usize| {
+            let before = afresh.chosen.len();
+            afresh.take(place, 0.0);
+            afresh.chosen.len() > before
+        };
+        places.iter().copied().filter(is_taken).take(NEAREST).collect()
+    }
+
     /// Checks her town by the relays nearest to it. Failing that, it lays a mesh over all the places that her pings allow,
     /// which grows finer as her fastest ping falls.
     fn find_her(&mut self) {
@@ -120,18 +131,11 @@ impl<'a> Scouts<'a> {
         let mesh_us =
             fixes.first().map_or(WIDEST_MESH_US, |fix| MESH_SHARE * fix.rtt_us).clamp(FINEST_MESH_US, WIDEST_MESH_US);
         if her.basis != Basis::Nothing {
-            let mut nearest = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new() };
-            for &place in &places {
-                if nearest.chosen.len() < NEAREST {
-                    nearest.take(place, 0.0);
-                    if nearest.covered.last().is_some_and(|last| last.area == all[place].spot.area) {
-                        self.take(place, if her.is_her_town() { 0.0 } else { SAME_ROUTE * mesh_us });
-                    }
-                }
-            }
-            if her.is_her_town() && (fixes.is_empty() || !self.chosen.is_empty()) && request.pings.len() < NEAREST {
-                return;
-            }
+            let apart_us = if her.is_her_town() { 0.0 } else { SAME_ROUTE * mesh_us };
+            self.nearest(&places).into_iter().for_each(|place| self.take(place, apart_us));
+        }
+        if her.is_her_town() && !self.chosen.is_empty() && request.pings.len() < NEAREST {
+            return;
         }
         for place in places.into_iter().filter(|&place| fixes.iter().all(|fix| fix.allows(&all[place].spot))) {
             self.take(place, mesh_us);

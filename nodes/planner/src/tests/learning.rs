@@ -178,7 +178,7 @@ fn never_twice_takes_a_steady_landmark_at_each_end_and_a_refusal_says_which_is_m
         network.answer(&Request::new(goal(LISBON, &[], true)))
     };
     let [hers, theirs] = [landmark(200, LISBON), landmark(201, PARIS)];
-    assert_eq!(refusal(answer(&[hers.clone()])).cause, Cause::NoLandmarkNearEndpoint);
+    assert_eq!(refusal(answer(std::slice::from_ref(&hers))).cause, Cause::NoLandmarkNearEndpoint);
     assert_eq!(refusal(answer(&[unsteady_landmark(200, LISBON), theirs.clone()])).cause, Cause::NoLandmarkNearClient);
     let Answer::Plan(plan) = answer(&[hers.clone(), theirs.clone()]) else { panic!("no plan") };
     assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[1..] == [&hers, &theirs]));
