@@ -35,6 +35,19 @@ pub fn start_with(service: SocketAddr) -> (Network, Switch) {
     (network, switch)
 }
 
+impl Network {
+    /// Starts a node in a new boot of its machine, in which it stays through later starts.
+    pub fn boot(&mut self, name: &str) {
+        let (home, boot) = (self.home_of(name).display().to_string(), rand::random::<u64>().to_string());
+        let before = std::mem::replace(&mut self.environment, Box::new(|_| Vec::new()));
+        self.environment = Box::new(move |arguments| {
+            let own = arguments.contains(&&*home).then(|| (alibi_survey::REBOOTS_VARIABLE, boot.clone()));
+            before(arguments).into_iter().chain(own).collect()
+        });
+        self.start_node(name);
+    }
+}
+
 /// Nodes go by their ports.
 #[derive(Clone)]
 pub struct Switch {
