@@ -163,7 +163,7 @@ fn dead_replicas_are_replaced() {
     assert_eq!(audited(&network, "harbour"), 2);
 
     // The backup is older than both replacements.
-    let nodes = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
+    let nodes = network.names().into_iter().filter(|name| !name.starts_with("volunteer") && name != common::WITNESS);
     let (replicas, others): (Vec<_>, Vec<_>) =
         nodes.partition(|name| name.starts_with("log") || name.starts_with("directory"));
     replicas.iter().chain(&others).for_each(|name| network.kill(name));
@@ -215,7 +215,8 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     network.run(&["admin", "change-keys"]).ok();
     assert_ne!(fs::read(network.home_of("log-7100").join("signing.key")).unwrap(), signing_key);
 
-    let nodes: Vec<String> = network.names().into_iter().filter(|name| !name.starts_with("volunteer")).collect();
+    let nodes: Vec<String> =
+        network.names().into_iter().filter(|name| !name.starts_with("volunteer") && name != common::WITNESS).collect();
     for name in &nodes {
         network.kill(name);
         network.start_node(name);
