@@ -8,10 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::Peer;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::Unavailable;
+use crate::barring::Reaches;
 use crate::member::Member;
 use crate::raft::Raft;
 use crate::recovery::{Ask, Report};
@@ -22,6 +25,9 @@ use crate::store::watchdog::STALLED_AFTER;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const HAND_OVER_TIME: Duration = Duration::from_secs(2);
+const REACH_EVERY: Duration = Duration::from_secs(1);
+/// One miss may be a pause of the leader's own.
+const MOST_MISSES: u32 = 2;
 
 pub(crate) struct Fitness {
     pub disk: Arc<Disk>,
@@ -52,12 +58,42 @@ impl Member {
         loop {
             sleep(LOOK_EVERY).await;
             if self.leads(raft)
-                && let Some(why) = self.fitness.flaw()
-                && let Some(heir) = self.heir().await
+                && let (flaw, is_cut_off) = (self.fitness.flaw(), !self.roll.reaches_witnesses())
+                && let Some(why) = flaw.or(is_cut_off.then_some("it cannot reach the witnesses"))
+                && let Some(heir) = self.heir(flaw.is_none()).await
             {
                 tracing::warn!(to = %heir.address, "this replica hands over the lead, since {why}");
                 let _ = raft.trigger().transfer_leader(heir.key).await;
                 sleep(HAND_OVER_TIME).await;
+            }
+        }
+    }
+
+    /// A leader's own calls may get their replies although its listed address leads nowhere. It then keeps its majority,
+    /// and no caller can reach it by any way.
+    pub async fn hand_over_when_unreachable(&self, raft: &Raft) {
+        let mut misses = 0;
+        loop {
+            sleep(REACH_EVERY).await;
+            let (Some(own), true) = (self.roll.member(&self.roll.own), self.leads(raft)) else {
+                misses = 0;
+                continue;
+            };
+            let ask = async |peer| self.node.call(peer, &Reaches(own), 3 * REACH_EVERY).await.ok();
+            let mut answers: FuturesUnordered<_> = self.roll.others().into_iter().map(ask).collect();
+            let mut is_missed = false;
+            while let Some(answer) = answers.next().await {
+                is_missed = answer.map_or(is_missed, |reaches| !reaches);
+                if answer == Some(true) {
+                    break;
+                }
+            }
+            misses = if is_missed { misses + 1 } else { 0 };
+            if misses >= MOST_MISSES
+                && let Some(heir) = self.heir(false).await
+            {
+                tracing::warn!(to = %heir.address, "this replica hands over the lead, since no other can call it");
+                let _ = raft.trigger().transfer_leader(heir.key).await;
             }
         }
     }
@@ -86,13 +122,17 @@ impl Member {
         (voters.len(), join_all(others.map(ask)).await.into_iter().flatten().collect())
     }
 
-    /// The fit voter with the longest log, if a majority's disks take commands.
-    async fn heir(&self) -> Option<Peer> {
+    /// The fit voter with the longest log, if a majority's disks take commands. One that reaches the witnesses comes first.
+    async fn heir(&self, must_reach_witnesses: bool) -> Option<Peer> {
         let (voters, reports) = self.ask_voters().await;
-        let reports: Vec<_> = reports.into_iter().filter(|(report, _)| report.history == self.roll.history()).collect();
+        let reports: Vec<_> = reports.into_iter().filter(|(report, _)| report.epoch == self.roll.epoch()).collect();
         let writing = reports.iter().filter(|(report, _)| report.takes_commands).count();
         let has_majority = 2 * (writing + usize::from(self.disk.takes_commands())) > voters;
-        let fit = reports.iter().filter(|(report, _)| report.is_fit).map(|(report, peer)| (report.last, *peer));
-        fit.max().map(|(_, peer)| peer).filter(|_| has_majority)
+        let fit =
+            reports.iter().filter(|(report, _)| report.is_fit && (report.reaches_witnesses || !must_reach_witnesses));
+        fit.map(|(report, peer)| (report.reaches_witnesses, report.last, *peer))
+            .max()
+            .map(|(.., peer)| peer)
+            .filter(|_| has_majority)
     }
 }

@@ -6,7 +6,9 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
+use alibi_records::witness::EntryId;
 use bytes::Bytes;
+use openraft::async_runtime::watch::WatchReceiver;
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{Config, EntryPayload, SnapshotPolicy, alias};
@@ -57,12 +59,13 @@ impl fmt::Debug for Command {
 }
 
 pub(crate) fn config() -> Config {
-    Config {
-        // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 0.85 to 1.1 s of
-        // silence, or eight missed heartbeats. That leaves time for one split vote within 2 s.
+    let config = Config {
+        // Replicas may be 200 ms apart. A candidate gives up a round after a drawn timeout, so the shortest covers two
+        // round trips: a handshake, and the call. A follower stands after the leader's lease (the longest timeout) plus a
+        // drawn timeout: 1.15 to 1.4 s of silence.
         heartbeat_interval: 100,
-        election_timeout_min: 300,
-        election_timeout_max: 550,
+        election_timeout_min: 450,
+        election_timeout_max: 700,
         // A replica that comes back, or was merely slow, cannot depose a leader that the others still hear.
         enable_pre_vote: Some(true),
         // A leader that the others hear but that cannot hear them falls silent, so that they can replace it.
@@ -76,11 +79,34 @@ pub(crate) fn config() -> Config {
         max_payload_entries: 4096,
         backoff: Some("50ms".into()),
         ..Config::default()
+    };
+    config.validate().expect("these settings are fixed, and every test starts with them")
+}
+
+/// Returns once Raft has stopped by itself, for a panic or an error of storage.
+pub(crate) async fn fatal_error(raft: &Raft) -> String {
+    let mut metrics = raft.metrics();
+    loop {
+        if let Err(fatal) = &metrics.borrow_watched().running_state {
+            return fatal.to_string();
+        }
+        if metrics.changed().await.is_err() {
+            // A panic leaves no word in the metrics, but any call then gives it.
+            return raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into());
+        }
     }
 }
 
 pub(crate) fn log_id(term: u64, index: u64) -> LogId {
     LogId::new(term.into(), index)
+}
+
+pub(crate) fn log_id_of(entry: EntryId) -> LogId {
+    log_id(entry.term, entry.index)
+}
+
+pub(crate) fn entry_id(id: LogId) -> EntryId {
+    EntryId { term: term_of(id), index: id.index }
 }
 
 pub(crate) fn term_of(id: LogId) -> u64 {
@@ -117,4 +143,10 @@ pub(crate) fn nodes(members: &Members) -> impl Iterator<Item = Peer> {
 
 pub(crate) fn voters(members: &Members) -> impl Iterator<Item = Peer> {
     nodes(members).filter(|peer| members.voter_ids().any(|voter| voter == peer.key))
+}
+
+/// The voters, and during a change the next voters too.
+pub(crate) fn sets(members: &Members) -> Vec<Vec<Peer>> {
+    let peers = |set: &BTreeSet<PublicKey>| nodes(members).filter(|peer| set.contains(&peer.key)).collect();
+    members.membership().get_joint_config().iter().map(peers).collect()
 }

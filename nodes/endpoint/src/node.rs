@@ -59,7 +59,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             key: identity.public(),
             circuit_key: keys.circuit_key(),
             started,
-            log: Submitter::new(node.clone(), directory.clone(), &home.data()),
+            log: Submitter::new(node.clone(), directory.clone()),
             planners: Planners::new(node.clone(), directory.clone()),
             teller: Teller::start(home, identity.clone(), &network, directory.clone()),
             directory,
