@@ -5,7 +5,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::{Timing, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
-use alibi_records::receipts::ClaimId;
+use alibi_records::receipts::{Attempts, ClaimId};
 
 use crate::Refusal;
 
@@ -53,6 +53,8 @@ pub enum Event {
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
     /// An idle stream has something to fetch.
     Bell { stream: u64 },
+    /// What the log has of her other sessions for this one's item, once that was asked for.
+    Attempts(Attempts),
     /// Payload can leave now.
     Ready(Outlook),
     /// Payload cannot leave, and a short wait will not help. The client keeps trying.

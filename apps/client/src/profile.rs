@@ -7,6 +7,7 @@ use std::sync::Arc;
 use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::{Bureau, Contacts};
+use alibi_records::receipts::ItemTag;
 
 #[derive(Debug, Clone)]
 pub struct Profile {
@@ -25,6 +26,8 @@ pub struct Profile {
     /// The Unproved round trips after which the whole session sends no more.
     pub stop_after: Option<u32>,
     pub story: Option<String>,
+    /// The file that the session carries, by which the log can later find it among the attempts at that.
+    pub item: Option<ItemTag>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,
 }

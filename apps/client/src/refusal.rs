@@ -37,6 +37,10 @@ pub enum Refusal {
          invitation finds it too, and keeps your key"
     )]
     BureauSilent,
+    #[error(
+        "the bureau answers, but its inbox does not show that it can store anything; try again later, or choose another bureau"
+    )]
+    InboxDown,
     #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]
     RelayVersion(Mismatch),
     #[error("{0}; ask the network's operator")]

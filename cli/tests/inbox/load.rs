@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use alibi_base::{Hash, codec};
-use alibi_inbox::upload::{Answer, Ask, Manifest, PIECE_BYTES, frame, greeting, measure};
+use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, PIECE_BYTES, frame, measure};
 use rand::prelude::*;
 
 use crate::common::eventually;
@@ -41,7 +41,7 @@ pub fn file(address: &str, bytes: Vec<u8>) -> io::Result<Item> {
     let (mut connection, (size, sha256)) = (TcpStream::connect(address)?, measure(&bytes[..])?);
     let manifest = Manifest { name: "año 1.bin".into(), size, sha256 };
     connection.set_nodelay(true)?;
-    connection.write_all(&greeting(1))?;
+    connection.write_all(MARK)?;
     let mut ask = |ask: Ask| {
         let mut length = [0; 4];
         connection.write_all(&frame(&ask)).and_then(|()| connection.read_exact(&mut length))?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey};
-use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
+use alibi_records::receipts::{Attempts, Context, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,13 @@ pub enum Up {
     TryLog,
     /// Asks for contacts with their proof, which is several times as long.
     VouchedContacts,
+    /// Asks what the log has of her sessions for this item, but for her `own`. No answer comes unless every shard gives one.
+    Attempts {
+        item: ItemTag,
+        own: SessionId,
+    },
+    /// Asks whether this bureau's inbox would store a message now. Nothing is stored.
+    TryInbox,
 }
 
 /// From the endpoint.
@@ -61,6 +68,11 @@ pub enum Down {
     },
     LogTried(Result<(), NotSaved>),
     VouchedContacts(Box<VouchedContacts>),
+    Attempts(Attempts),
+    /// A bureau that lists no inbox has none that is down.
+    InboxTried {
+        is_down: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod invitation;
 mod moment;
 pub mod service;
 pub mod signpost;
+pub mod upload;
 mod vouched;
 
 pub use contacts::{Bureau, Contact, Contacts, MixedContacts, VouchedContacts};

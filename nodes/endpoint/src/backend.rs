@@ -28,6 +28,7 @@ pub struct Backend {
     pub teller: Arc<Teller>,
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
+    pub inbox: crate::inboxes::Trial,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
     /// As the newest `network.toml` names them.
@@ -58,6 +59,8 @@ impl Backend {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
+            Question::Attempts(question) => Down::Attempts(self.log.attempts(question).await?),
+            Question::TryInbox => Down::InboxTried { is_down: self.inbox.is_down().await },
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_log::FindAttempts;
 use alibi_planner::Report;
 use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
@@ -40,6 +41,8 @@ pub enum Question {
         run: Run,
     },
     TryLog(PublicKey),
+    Attempts(FindAttempts),
+    TryInbox,
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
@@ -71,6 +74,10 @@ pub(crate) fn answer(
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
+        Up::Attempts { item, own } => {
+            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own }))
+        }
+        Up::TryInbox => later(caller, 0, Question::TryInbox),
         Up::Claims(claims) => save(directory, caller, claims),
     }
 }

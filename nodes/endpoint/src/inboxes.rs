@@ -3,16 +3,45 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use alibi_directory::Examine;
 use alibi_protocol::service::INBOX_IS_WELL;
 use alibi_stream::FarEnd;
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::config::{INBOX, Service};
 use crate::services::{call_plain, connect};
 
 /// Time for a forwarder to find that its server is down.
 const FORWARDING: Duration = Duration::from_millis(300);
+/// A trial writes to the inbox's stores, so reporters share one for this long.
+const TRIAL_LASTS: Duration = Duration::from_millis(500);
+
+/// Tries the service that a reporter's `send` goes to, when she asks.
+pub struct Trial {
+    inbox: BTreeMap<String, Service>,
+    /// When the last one ended, and whether the inbox was down.
+    last: Mutex<Option<(Instant, bool)>>,
+}
+
+impl Trial {
+    pub fn new(services: &BTreeMap<String, Service>) -> Self {
+        let inbox = services.get(INBOX).map(|service| (INBOX.to_owned(), service.clone()));
+        Self { inbox: inbox.into_iter().collect(), last: Mutex::default() }
+    }
+
+    pub async fn is_down(&self) -> bool {
+        let mut last = self.last.lock().await;
+        match *last {
+            Some((ended, is_down)) if ended.elapsed() < TRIAL_LASTS => is_down,
+            _ => {
+                let is_down = any_is_down(&self.inbox, Examine::TRYING).await;
+                last.insert((Instant::now(), is_down)).1
+            }
+        }
+    }
+}
 
 /// Whether any of the inboxes among these services fails to show, within `patience`, that it is at work.
 pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
@@ -94,7 +123,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let service = Service { address: listener.local_addr().unwrap().to_string(), protocol: Protocol::Plain };
         std::thread::spawn(move || forward(listener.accept()?.0));
-        let is_down = any_is_down(&[("inbox".into(), service)].into(), alibi_directory::Examine::TRYING).await;
+        let is_down = any_is_down(&[("inbox".into(), service)].into(), Examine::TRYING).await;
         assert!(is_down, "the forwarder takes the connection and waits, as a working service does");
     }
 }

@@ -65,6 +65,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             directory,
             streams: Streams::new(Handle::current()),
             stored: crate::stored::Stored::start(home, &config.services),
+            inbox: crate::inboxes::Trial::new(&config.services),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
             replicas: network.directory.clone().into(),

@@ -13,8 +13,8 @@ use alibi_base::{Home, codec};
 use alibi_directory::StoresFound;
 use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Condition, Roll};
-use alibi_inbox::upload::{Answer, MAX_FRAME_BYTES};
 use alibi_protocol::service::{Failure, INBOX_STORED};
+use alibi_protocol::upload::{Answer, MAX_FRAME_BYTES};
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -206,7 +206,7 @@ async fn socket_pair() -> io::Result<(TcpStream, TcpStream)> {
 
 #[cfg(test)]
 mod tests {
-    use alibi_inbox::upload::frame;
+    use alibi_protocol::upload::frame;
 
     use super::*;
 

@@ -18,7 +18,7 @@ use crate::item::Name;
 use crate::partial::{self, FILE_PREFIX, MANIFEST, file_name, unless_gone};
 use crate::store::{Folders, make_folder, refusal, set_aside, sync};
 use crate::stores::Stores;
-use crate::upload::{Answer, Manifest, UploadId, measure};
+use alibi_protocol::upload::{Answer, Manifest, UploadId, measure};
 
 /// A longer wait for a check would eat into the round trip's proof, so the sender asks again.
 const WAIT: Duration = Duration::from_millis(150);

@@ -9,12 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
-use crate::attempts;
 use crate::check::{self, Check};
 use crate::partial::{self, unless_gone};
 use crate::store::Folders;
 use crate::stores::Stores;
-use crate::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, Tag, UploadId};
+use alibi_protocol::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
 
 const MAX_RANGES: usize = 128;
 /// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
@@ -37,14 +36,7 @@ type Checks = HashMap<UploadId, Arc<Check>>;
 /// One connection of a sender's. It is told the outcome only of a check that was running while it asked.
 #[derive(Default)]
 pub struct Visit {
-    tag: Tag,
     awaited: Mutex<Option<(UploadId, Arc<Check>)>>,
-}
-
-impl Visit {
-    pub fn new(tag: Tag) -> Self {
-        Self { tag, ..Self::default() }
-    }
 }
 
 impl Files {
@@ -60,7 +52,7 @@ impl Files {
         let mut awaited = visit.awaited.lock();
         let check = match awaited.take() {
             Some((awaited, check)) if awaited == id => check,
-            _ => match unless_gone(self.check_if_whole(id, manifest, visit.tag))? {
+            _ => match unless_gone(self.check_if_whole(id, manifest))? {
                 Some(Ok(check)) => check,
                 Some(Err(answer)) => return Ok(answer),
                 None => return Ok(Answer::Unknown),
@@ -73,14 +65,14 @@ impl Files {
     }
 
     /// The file's check, or the answer if it is not ready for one.
-    fn check_if_whole(&self, id: UploadId, manifest: Manifest, tag: Tag) -> io::Result<Result<Arc<Check>, Answer>> {
+    fn check_if_whole(&self, id: UploadId, manifest: Manifest) -> io::Result<Result<Arc<Check>, Answer>> {
         let mut checks = self.checks.lock();
         if let Some(check) = checks.get(&id) {
             return Ok(Ok(check.clone()));
         }
         check::recover(&self.folders, id)?;
         if !self.folders.stored(id).exists()
-            && let Some(answer) = self.prepare(id, &manifest, tag, &checks)?
+            && let Some(answer) = self.prepare(id, &manifest, &checks)?
         {
             return Ok(Err(answer));
         }
@@ -96,7 +88,7 @@ impl Files {
     }
 
     /// Makes room for an upload, and says what it lacks. `None` if it has every piece.
-    fn prepare(&self, id: UploadId, manifest: &Manifest, tag: Tag, checks: &Checks) -> io::Result<Option<Answer>> {
+    fn prepare(&self, id: UploadId, manifest: &Manifest, checks: &Checks) -> io::Result<Option<Answer>> {
         let folder = self.folders.upload(id);
         let found = partial::find(&folder, manifest)?;
         let is_new = found.is_none();
@@ -106,21 +98,10 @@ impl Files {
             if let Some(lack) = self.make_room(&folder, lacking, checks)? {
                 return Ok(Some(Answer::Refused(lack.into())));
             }
-            if is_new { partial::begin(&folder, manifest, tag) } else { partial::touch(&folder) }?;
+            if is_new { partial::begin(&folder, manifest) } else { partial::touch(&folder) }?;
         }
         pieces.truncate(MAX_RANGES);
         Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking }))
-    }
-
-    /// An upload's first note needs room as the upload does, or notes alone could take what is kept for messages.
-    pub fn attempts(&self, id: UploadId, visit: &Visit) -> io::Result<Answer> {
-        let checks = self.checks.lock();
-        if !attempts::path(&self.folders, id).exists()
-            && let Some(lack) = self.make_room(&self.folders.upload(id), 0, &checks)?
-        {
-            return Ok(Answer::Refused(lack.into()));
-        }
-        attempts::note(&self.folders, id, visit.tag).map(Answer::Attempts)
     }
 
     /// Gives up stale uploads until this one's `bytes` fit, or else says what is lacking.

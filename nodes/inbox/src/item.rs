@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::partial::file_name;
-use crate::upload::{Manifest, UploadId};
+use alibi_protocol::upload::{Manifest, UploadId};
 
 pub const MESSAGES: &str = "messages";
 pub const FILES: &str = "files";

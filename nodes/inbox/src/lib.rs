@@ -4,7 +4,6 @@
 //! learns nothing of who sent what, and knows nothing of circuits or proofs.
 
 mod abandoned;
-mod attempts;
 mod check;
 mod files;
 mod item;
@@ -13,7 +12,6 @@ pub mod roll;
 mod server;
 mod store;
 mod stores;
-pub mod upload;
 
 pub use alibi_stream::Guests;
 pub use files::Visit;

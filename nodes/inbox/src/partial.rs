@@ -8,10 +8,10 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use alibi_base::files;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::store::make_folder;
-use crate::upload::{Answer, Manifest, PIECE_BYTES, Tag};
+use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES};
 
 /// It is written last, so a folder without one holds nothing.
 pub const MANIFEST: &str = "manifest.toml";
@@ -20,12 +20,11 @@ pub const MARKS: &str = "pieces";
 pub const FILE_PREFIX: &str = "file-";
 const SHOWN_NAME_BYTES: usize = 160;
 
-#[derive(Serialize, Deserialize)]
+/// Earlier releases wrote a `tag` beside the manifest's fields, which this passes over.
+#[derive(Deserialize)]
 struct Begun {
     #[serde(flatten)]
     manifest: Manifest,
-    #[serde(default)]
-    tag: Tag,
 }
 
 /// The pieces that the upload lacks. `None` unless all its parts are there.
@@ -39,12 +38,8 @@ pub fn find(folder: &Path, manifest: &Manifest) -> io::Result<Option<Vec<Range<u
     unless_gone(found()).map(Option::flatten)
 }
 
-pub fn begun_by(folder: &Path) -> io::Result<Option<Tag>> {
-    unless_gone(read_begun(folder).map(|begun| begun.tag))
-}
-
 /// Begins the upload anew, whatever is left of it.
-pub fn begin(folder: &Path, manifest: &Manifest, tag: Tag) -> io::Result<()> {
+pub fn begin(folder: &Path, manifest: &Manifest) -> io::Result<()> {
     discard(folder)?;
     make_folder(folder)?;
     // A writer opens the marks first, so if those are new, so is its file.
@@ -53,7 +48,7 @@ pub fn begin(folder: &Path, manifest: &Manifest, tag: Tag) -> io::Result<()> {
         file.set_len(length)?;
         file.sync_all()?;
     }
-    files::write_toml(&folder.join(MANIFEST), &Begun { manifest: manifest.clone(), tag })
+    files::write_toml(&folder.join(MANIFEST), manifest)
 }
 
 /// Makes it count as under way.
@@ -75,7 +70,7 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 
 pub fn write_piece(folder: &Path, index: u64, bytes: &[u8]) -> io::Result<Answer> {
     let open = |name: &str| File::options().read(true).write(true).open(folder.join(name));
-    let (marks, Begun { manifest, .. }) = (open(MARKS)?, read_begun(folder)?);
+    let (marks, Begun { manifest }) = (open(MARKS)?, read_begun(folder)?);
     let span = manifest.span(index..index.saturating_add(1));
     if span.is_empty() || span.end - span.start != bytes.len() as u64 {
         return Ok(Answer::Refused("a piece does not fit the file".into()));

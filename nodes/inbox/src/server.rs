@@ -14,8 +14,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::upload::{Ask, MARK, Tag, frame, read_frame};
 use crate::{Store, Visit, roll};
+use alibi_protocol::upload::{Ask, MARK, frame, read_frame};
 
 const MAX_REQUEST_BYTES: u64 = 1 << 16;
 const MAX_CONNECTIONS: usize = 512;
@@ -110,14 +110,14 @@ impl Crowd {
     }
 }
 
-/// Reads an upload's tag, its first ask and what has come behind that. A message, or the start of a roll call, is left in `heard`.
-async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Tag, Ask, Vec<u8>)>> {
+/// Reads an upload's first ask and what has come behind that. A message, or the start of a roll call, is left in `heard`.
+async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Ask, Vec<u8>)>> {
     let mut request = connection.take(MAX_REQUEST_BYTES + 1);
     while request.read_buf(heard).await? > 0 && !heard.starts_with(roll::MARK) {
-        if let Some((tag, mut rest)) = heard.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk)
+        if let Some(mut rest) = heard.strip_prefix(MARK)
             && let Ok(ask) = read_frame(&mut rest).await
         {
-            return Ok(Some((Tag::from_be_bytes(*tag), ask, rest.to_vec())));
+            return Ok(Some((ask, rest.to_vec())));
         }
     }
     Ok(None)
@@ -157,13 +157,13 @@ async fn converse(
 
 async fn take_upload(
     mut connection: TcpStream,
-    (tag, mut ask, unread): (Tag, Ask, Vec<u8>),
+    (mut ask, unread): (Ask, Vec<u8>),
     store: Arc<Store>,
     crowd: &Crowd,
 ) -> io::Result<()> {
     connection.set_nodelay(true)?;
     let ((reader, mut writer), (begun, mut answers)) = (connection.split(), mpsc::channel(WRITES));
-    let (mut reader, visit) = (unread.as_slice().chain(reader), Arc::new(Visit::new(tag)));
+    let (mut reader, visit) = (unread.as_slice().chain(reader), Arc::new(Visit::default()));
     let read = async {
         loop {
             let (store, visit) = (store.clone(), visit.clone());

@@ -12,7 +12,7 @@ use anyhow::Context;
 use crate::files::{Files, Visit};
 use crate::item::{FILES, Name};
 use crate::stores::Stores;
-use crate::upload::{Answer, Ask, Manifest, UploadId};
+use alibi_protocol::upload::{Answer, Ask, Manifest, UploadId};
 
 pub const FORMAT: &str = "1";
 /// Only an inbox's own folder has this.
@@ -29,10 +29,6 @@ impl Folders {
 
     pub fn all_checked(&self) -> PathBuf {
         self.0.join("checked")
-    }
-
-    pub fn all_begun(&self) -> PathBuf {
-        self.0.join("begun")
     }
 
     pub fn files(&self) -> PathBuf {
@@ -97,7 +93,6 @@ impl Store {
         let answer = match ask {
             Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
-            Ask::Attempts(id) => self.files.attempts(id, visit),
         };
         answer.unwrap_or_else(refusal)
     }

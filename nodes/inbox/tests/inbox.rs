@@ -7,11 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, codec};
-use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, greeting, measure};
 use alibi_inbox::{Guests, Store, Visit, serve};
+use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, measure};
 use tokio::runtime::Runtime;
-
-const TAG: u32 = 7;
 
 struct Inbox {
     address: SocketAddr,
@@ -37,7 +35,7 @@ impl Inbox {
 
     fn ask(&self, ask: &Ask) -> Answer {
         let mut connection = TcpStream::connect(self.address).unwrap();
-        connection.write_all(&greeting(TAG)).unwrap();
+        connection.write_all(MARK).unwrap();
         let answers = std::iter::repeat_with(|| {
             let mut length = [0; 4];
             connection.write_all(&frame(ask)).and_then(|()| connection.read_exact(&mut length)).unwrap();
@@ -306,11 +304,6 @@ fn uploads_under_way_are_promised_no_more_room_than_the_disk_has() {
     };
     (most + 2..most + 4).for_each(book);
     assert_eq!(inbox.offer(&large(0)), Answer::Refused("its disk has no room for the file".into()));
-
-    // With more than the whole disk promised, no new upload gets even a note.
-    (most + 4..2 * most + 6).for_each(book);
-    assert!(matches!(inbox.ask(&Ask::Attempts(manifest("small", b"x").id(&Hash::ZERO))), Answer::Refused(_)));
-    assert!(!folder.path().join("begun").exists());
 }
 
 #[test]
@@ -330,30 +323,15 @@ fn silent_connections_make_room_for_a_message() {
 }
 
 #[test]
-fn an_upload_that_began_before_there_were_tags_resumes() {
-    let folder = tempfile::tempdir().unwrap();
-    let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a", &[1; 40_000]));
-    alibi_base::files::write_toml(&abandon(&inbox, folder.path(), "a", 2).join("manifest.toml"), &manifest).unwrap();
-    assert_eq!(inbox.ask(&Ask::Attempts(manifest.id(&Hash::ZERO))), Answer::Attempts(vec![0, TAG]));
-    assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, .. }));
-    assert_eq!(inbox.piece(&manifest, 1, &[1; 7360]), Answer::Taken);
-    stored(inbox.offer(&manifest));
-}
-
-#[test]
-fn an_upload_names_every_attempt_although_its_pieces_are_lost() {
-    let (folder, id) = (tempfile::tempdir().unwrap(), manifest("a", b"x").id(&Hash::ZERO));
-    let attempts = |tag| {
-        let (store, visit) = (Store::open(folder.path()).unwrap(), Visit::new(tag));
-        store.answer(Ask::Offer { secret: Hash::ZERO, manifest: manifest("a", b"x") }, &visit);
-        let answer = store.answer(Ask::Attempts(id), &visit);
-        fs::remove_dir_all(folder.path().join("partial")).unwrap();
-        answer
-    };
-    assert_eq!([1, 2, 1].map(attempts), [vec![1], vec![1, 2], vec![1, 2]].map(Answer::Attempts));
-    for damaged in [&b""[..], b"12345"] {
-        fs::write(folder.path().join("begun").join(id.to_string()), damaged).unwrap();
-        assert_eq!(attempts(1), Answer::Attempts(vec![!1, 1]));
+fn an_earlier_releases_upload_resumes_with_or_without_its_tag() {
+    for tag in ["", "tag = 7\n"] {
+        let folder = tempfile::tempdir().unwrap();
+        let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a", &[1; 40_000]));
+        let path = abandon(&inbox, folder.path(), "a", 2).join("manifest.toml");
+        fs::write(path, toml::to_string(&manifest).unwrap() + tag).unwrap();
+        assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, .. }));
+        assert_eq!(inbox.piece(&manifest, 1, &[1; 7360]), Answer::Taken);
+        stored(inbox.offer(&manifest));
     }
 }
 

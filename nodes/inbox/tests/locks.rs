@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
-use alibi_inbox::upload::{Ask, Manifest, measure};
 use alibi_inbox::{Store, Visit};
+use alibi_protocol::upload::{Ask, Manifest, measure};
 
 #[test]
 fn the_lock_that_a_check_waits_for_is_on_a_file_that_is_open_for_writing() {

@@ -4,6 +4,7 @@
 //! result to the same files. What a receipt is, and how it is judged, is left to `alibi_records::receipts`; believing what
 //! is read back is left to `alibi-audit`.
 
+mod attempts;
 mod batch;
 mod calendar;
 pub mod calls;
@@ -26,6 +27,7 @@ mod submitter;
 mod upkeep;
 
 pub use alibi_records::receipts::Filter;
+pub use attempts::FindAttempts;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
 pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::attempts::{FindAttempts, Finder};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, FindPrunable, Followed, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain,
@@ -183,6 +184,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
+    let finder = Finder::new(log.clone());
+    node.serve(endpoint(), move |_, call: FindAttempts| finder.clone().find(call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

@@ -58,7 +58,7 @@ impl Reading {
         }
     }
 
-    fn share_of(&self, reader: PublicKey) -> Arc<Semaphore> {
+    pub fn share_of(&self, reader: PublicKey) -> Arc<Semaphore> {
         let mut shares = self.shares.lock();
         shares.retain(|_, share| share.strong_count() > 0);
         let share =

@@ -4,9 +4,9 @@ use std::fs;
 use std::hint::black_box;
 
 use alibi_base::{Hash, Home, PublicKey};
-use alibi_inbox::upload::{Answer, Ask, measure};
 use alibi_places::{PolicyText, describe, locate};
 use alibi_protocol::Invitation;
+use alibi_protocol::upload::{Answer, Ask, measure};
 use alibi_records::receipts::Day;
 use alibi_verify::{Trust, verify_file};
 use serde_json::Value;

@@ -5,11 +5,11 @@ use std::io::Read;
 use std::sync::LazyLock;
 
 use alibi_base::{Hash, Identity, PublicKey, codec};
-use alibi_inbox::upload::{Ask, Manifest, measure};
 use alibi_log::calls::Submit;
 use alibi_planner::{Map, Planning};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_protocol::advice::{Feedback, Goal, Heard, Outcome, Timing};
+use alibi_protocol::upload::{Ask, Manifest, measure};
 use alibi_protocol::{Claims, Down, Invitation, Lease, Moment, Up};
 use alibi_records::Network;
 use alibi_records::receipts::{Checkpoint, Context, Listing, Record};
@@ -136,7 +136,8 @@ pub fn ups() -> Vec<Vec<u8>> {
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run });
-    vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims)]
+    let attempts = Up::Attempts { item: alibi_records::receipts::ItemTag([1; 16]), own: RECEIPT.context.session.id() };
+    vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims), codec::encode(&attempts)]
 }
 
 pub fn downs() -> Vec<Vec<u8>> {
@@ -154,7 +155,7 @@ pub fn downs() -> Vec<Vec<u8>> {
         anchors,
         unlisted: Vec::new(),
     };
-    [plan, Down::Lease(lease.into())].iter().map(codec::encode).collect()
+    [plan, Down::Lease(lease.into()), Down::Attempts(Default::default())].iter().map(codec::encode).collect()
 }
 
 pub fn calls() -> Vec<Vec<u8>> {

@@ -168,7 +168,8 @@ impl Endpoint {
                 return self.reception.answer(waiting, &contacts);
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
-            Question::TryLog(_) => unreachable!("no world runs a doctor"),
+            Question::TryLog(_) | Question::TryInbox => unreachable!("no world runs a doctor"),
+            Question::Attempts(_) => unreachable!("no world sends a file"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
                 Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
                 None if now < asked + read_patience(&self.survey.follower, asked) => {

@@ -11,7 +11,7 @@ use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
-use alibi_records::receipts::ClaimId;
+use alibi_records::receipts::{Attempts, ClaimId};
 use anyhow::Context;
 use foldhash::HashMap;
 use tokio::sync::{broadcast, oneshot, watch};
@@ -122,6 +122,7 @@ enum Order {
     Offer(Request, Waiters),
     Pace(Duration),
     KeepTo(String),
+    Attempts(oneshot::Sender<Attempts>),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -134,9 +135,9 @@ impl Client {
         Self::start_with(reporter, profile, |_, _| {})
     }
 
-    /// As [`Self::start`], but it is ready only once the log too has passed a trial, which stores nothing.
+    /// As [`Self::start`], but it is ready only once the log and the inbox too have passed a trial, which stores nothing.
     pub fn examine(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
-        Self::start_with(reporter, profile, Driver::try_log)
+        Self::start_with(reporter, profile, Driver::examine)
     }
 
     fn start_with(
@@ -167,6 +168,7 @@ impl Client {
             driver,
             id,
             waiters: HashMap::default(),
+            attempts: None,
             bells: bells.clone(),
         };
         std::thread::Builder::new().name("client".into()).spawn(move || {
@@ -214,6 +216,13 @@ impl Client {
     /// From now on, nothing goes to any bureau but this.
     pub fn keep_to(&self, bureau: String) {
         self.order(Order::KeepTo(bureau));
+    }
+
+    /// What the log has of her other sessions for this one's item. It waits for as long as any shard is out of reach.
+    pub(crate) async fn attempts(&self) -> Option<Attempts> {
+        let (answer, answered) = oneshot::channel();
+        self.order(Order::Attempts(answer));
+        answered.await.ok()
     }
 
     /// Changes with each new circuit, and each new reason for having none.
@@ -285,6 +294,7 @@ struct Worker {
     town: Follower,
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
+    attempts: Option<oneshot::Sender<Attempts>>,
     sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
@@ -311,6 +321,10 @@ impl Worker {
                     }
                     Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
+                    Ok(Order::Attempts(answer)) => {
+                        self.attempts = Some(answer);
+                        self.driver.seek_attempts(self.id);
+                    }
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),
@@ -328,6 +342,9 @@ impl Worker {
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
                     self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                }
+                if let Event::Attempts(attempts) = event {
+                    self.attempts.take().map(|waiter| waiter.send(attempts));
                 }
                 pass_on(event, &mut self.waiters, told, &self.bells);
             })?;

@@ -198,6 +198,7 @@ impl Reporter {
             max_unproved,
             stop_after,
             story,
+            item: None,
             local_ip: None,
         })
     }

@@ -164,9 +164,9 @@ impl Driver {
         self.seats[client.0 as usize].tells_of_kept = true;
     }
 
-    /// Call it before the first [`Self::poll`]. See [`Core::try_log`].
-    pub(crate) fn try_log(&mut self, client: ClientId) {
-        self.seats[client.0 as usize].core.try_log();
+    /// Call it before the first [`Self::poll`]. See [`Core::examine`].
+    pub(crate) fn examine(&mut self, client: ClientId) {
+        self.seats[client.0 as usize].core.examine();
     }
 
     /// The claims of such clients that have reached the disk since the last call.
@@ -239,6 +239,11 @@ impl Driver {
             *source = Source::machine(*relay);
         }
         self.order(client, |core, now, shared| core.confirm(hint, now, shared));
+    }
+
+    /// See [`Core::seek_attempts`].
+    pub(crate) fn seek_attempts(&mut self, client: ClientId) {
+        self.order(client, |core, _, _| core.seek_attempts());
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].

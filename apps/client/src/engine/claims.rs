@@ -1,18 +1,12 @@
 //! Signing claims, sending them to the log, and taking its answers.
 
-use std::time::Duration;
-
-use alibi_base::Stamp;
 use alibi_onion::LinkId;
-use alibi_protocol::Up;
-use alibi_records::receipts::{NotSaved, Saved};
+use alibi_records::receipts::Saved;
 
 use super::outbox::Chance;
-use super::state::{Core, Phase, Trial};
+use super::state::{Core, Phase};
 use crate::Event;
 use crate::turn::Turn;
-
-const TRIAL_EVERY: Duration = Duration::from_secs(1);
 
 impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
@@ -59,24 +53,5 @@ impl Core {
             }
             turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
         }
-    }
-
-    /// Has it not be ready until the log has passed a trial. Otherwise only an offer finds out, by opening a session.
-    pub fn try_log(&mut self) {
-        self.trial = Some(Trial { trouble: NotSaved::Unreachable, ask_at: Stamp::default() });
-    }
-
-    pub(super) fn ask_for_trial(&mut self, turn: &mut Turn) {
-        let control = self.control();
-        if let Some((trial, control)) = self.trial.as_mut().zip(control)
-            && turn.reached(trial.ask_at)
-        {
-            self.circuits[control].say(&Up::TryLog, turn.now);
-            trial.ask_at = turn.after(TRIAL_EVERY);
-        }
-    }
-
-    pub(super) fn log_tried(&mut self, outcome: Result<(), NotSaved>) {
-        self.trial = self.trial.take().zip(outcome.err()).map(|(trial, trouble)| Trial { trouble, ..trial });
     }
 }

@@ -133,7 +133,9 @@ impl Core {
                 }
                 self.outbox.not_saved(run, why, turn);
             }
-            Down::LogTried(outcome) => self.log_tried(outcome),
+            Down::LogTried(outcome) => self.questions.log_tried(outcome),
+            Down::InboxTried { is_down } => self.questions.inbox_tried(self.circuits[id].endpoint, is_down),
+            Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
                 self.take_contacts(contacts, turn)

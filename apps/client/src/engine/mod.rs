@@ -15,6 +15,7 @@ mod orders;
 mod outbox;
 mod outcome;
 mod payload;
+mod questions;
 mod run;
 mod state;
 #[cfg(test)]

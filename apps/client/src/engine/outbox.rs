@@ -61,6 +61,8 @@ struct Draft {
 struct Signed {
     claim: SignedClaim,
     marks: Vec<Mark>,
+    /// Whether an earlier run of the program signed it.
+    is_inherited: bool,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
     /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
@@ -69,7 +71,7 @@ struct Signed {
 
 impl Signed {
     fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
-        Self { claim, marks, is_refused: false, since: None }
+        Self { claim, marks, is_inherited: false, is_refused: false, since: None }
     }
 
     fn is_behind(&self, now: Stamp) -> bool {
@@ -118,7 +120,8 @@ impl Outbox {
     pub fn new(kept: &Kept) -> Self {
         let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
         let restored = runs.filter_map(|(_, bytes)| SignedClaim::restore(bytes));
-        let queued = VecDeque::from_iter(restored.map(|claim| Signed::new(claim, Vec::new())));
+        let queued =
+            VecDeque::from_iter(restored.map(|claim| Signed { is_inherited: true, ..Signed::new(claim, Vec::new()) }));
         Self {
             drafts: Vec::new(),
             claims: queued.iter().map(|signed| signed.claim.run().claims().len()).sum(),
@@ -135,6 +138,10 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed)).any(|signed| signed.is_inherited)
     }
 
     /// Why it has no room for claims, if it has none. A log that is down is sat out until the outbox is full. But while

@@ -51,7 +51,9 @@ impl Core {
 
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
-        self.session_bar(turn).or_else(|| {
+        let active = self.circuits.in_role(Role::Active).map(|id| self.circuits[id].endpoint);
+        let inbox = active.filter(|&endpoint| self.questions.is_inbox_down(endpoint)).map(|_| Refusal::InboxDown);
+        self.session_bar(turn).or(inbox).or_else(|| {
             match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
@@ -90,9 +92,7 @@ impl Core {
         if !self.offers.waiting.is_empty() && self.session.as_ref().and_then(|session| session.as_open(now)).is_none() {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
-        if let Some(trial) = &self.trial {
-            return Err(Refusal::NotOpened(trial.trouble));
-        }
+        self.questions.trouble(circuit.endpoint).map_or(Ok(()), Err)?;
         let full = self.outbox.full(self.traffic.allowance.is_swamped(turn.now), turn.now);
         full.map_or(Ok(id), |why| Err(Refusal::OutboxFull(why)))
     }

@@ -46,7 +46,7 @@ impl Core {
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);
-            self.ask_for_trial(turn);
+            self.ask_questions(turn);
             self.keep_control(turn);
             if !self.drain(turn) {
                 break;

@@ -6,11 +6,11 @@ use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
-use alibi_records::receipts::NotSaved;
 use serde::de::DeserializeOwned;
 
 use super::offers::Offers;
 use super::outbox::Outbox;
+use super::questions::Questions;
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
@@ -44,7 +44,7 @@ pub struct Core {
 
     pub(super) offers: Offers,
     pub(super) outbox: Outbox,
-    pub(super) trial: Option<Trial>,
+    pub(super) questions: Questions,
     pub(super) traffic: Traffic,
 
     pub(super) circuits: Circuits,
@@ -79,12 +79,6 @@ pub enum Phase {
     Closed,
 }
 
-/// A trial of the log that has not passed yet.
-pub struct Trial {
-    pub trouble: NotSaved,
-    pub ask_at: Stamp,
-}
-
 fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
     codec::decode(kept.get(&slot)?).ok()
 }
@@ -117,7 +111,7 @@ impl Core {
             counts: Counts::new(profile.max_unproved, profile.stop_after),
             offers: Offers::default(),
             outbox: Outbox::new(kept),
-            trial: None,
+            questions: Questions::default(),
             traffic: Traffic::new(&profile.identity.public(), now),
             circuits: Circuits::default(),
             dialer,

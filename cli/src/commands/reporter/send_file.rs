@@ -2,12 +2,14 @@
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use alibi_client::Outlook;
 use alibi_client::transfer::upload::{Progress, Upload};
 use alibi_client::transfer::{Account, Line};
+use alibi_records::receipts::Attempts;
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -50,45 +52,67 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         running::close(&line).await;
         return Ok(ExitCode::SUCCESS);
     }
-    let (stop, mut meter) = (crate::signals::stop_signal()?, Meter::new(upload.manifest().size));
+    let (mut stop, mut meter) = (pin!(crate::signals::stop_signal()?), Meter::new(upload.manifest().size));
     let stored = tokio::select! {
         stored = upload.send(&line, |progress| meter.show(progress, &line)) => stored,
-        () = stop => Err(anyhow!("interrupted")),
+        () = &mut stop => Err(anyhow!("interrupted")),
     };
     meter.bar.finish_and_clear();
+    let others = match stored {
+        Ok(_) => tokio::select! {
+            others = upload.other_attempts(&line) => others,
+            () = stop => None,
+        },
+        Err(_) => None,
+    };
     let (tally, saved) = running::close(&line).await;
     json.note(json!({ "stored_as": stored.as_ref().ok(), "bureau": line.client().last_bureau(), "saved": saved }));
-    let (account @ Account { unproved, unknown, record_lost, .. }, recorded) = upload.settle(&tally);
-    // The record that stays was written ahead, and counts more than left.
-    recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
-    json.note(json!({ "bytes": account }));
     eprintln!("{}", running::in_words(&tally));
-    eprintln!("Over all attempts at this file, {} bytes went Unproved", HumanCount(unproved));
-    if record_lost {
-        eprintln!(
-            "The record of an earlier attempt is lost, so any of the file may have gone Unproved, and more than once; \
-             an editor's audit shows its receipts"
-        );
-    } else if unknown > 0 {
-        eprintln!("Up to {} more have no known verdict; an editor's audit shows their receipts", HumanCount(unknown));
-    }
     line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
+    let (account, recorded) = upload.settle(&tally, others);
+    recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
+    tell_count(&account, others, json);
     if !json.wanted {
         writeln!(stdout(), "Stored as {path}, and its hash is checked")
             .context("delivered, but where it is stored could not be written")?;
     }
-    if unproved > 0 {
+    if account.unproved > 0 {
         eprintln!(
             "Those bytes were encrypted, and may or may not have crossed a forbidden country. Sending the file again \
              cannot undo that, and an audit of this story will fail on them."
         );
     }
-    anyhow::ensure!(
-        saved && unproved + unknown == 0 && !record_lost,
-        "delivered, but not all of it is Proved and saved"
-    );
+    anyhow::ensure!(saved && account.is_all_proved(), "delivered, but not all of it is Proved and saved");
     Ok(ExitCode::SUCCESS)
+}
+
+fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
+    let mut bytes = json!(account);
+    bytes["record_lost"] = account.gap.is_some().into();
+    json.note(json!({ "bytes": bytes, "earlier": others }));
+    let Attempts { sessions, proved, unproved, missing, .. } = others.unwrap_or_default();
+    if sessions > 0 {
+        let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
+        eprintln!(
+            "Earlier attempts: {sessions}, of whose round trips the log has {proved} as Proved, has {unproved} as Unproved, and lacks {missing}"
+        );
+    }
+    let bound = if unproved > 0 { "up to " } else { "" };
+    match account.gap {
+        None => {
+            eprintln!("Over all attempts at this file, {bound}{} bytes went Unproved", HumanCount(account.unproved))
+        }
+        Some(gap) => eprintln!(
+            "Over the attempts that can be counted, {bound}{} bytes went Unproved\n{gap}. So the whole file has no known \
+             verdict: any of it may have gone Unproved, and more than once",
+            HumanCount(account.unproved)
+        ),
+    }
+    if account.gap.is_none() && account.unknown > 0 {
+        let unknown = HumanCount(account.unknown);
+        eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
+    }
 }
 
 fn forecast(upload: &Upload, outlook: &Outlook) {

@@ -5,6 +5,7 @@
 //! This crate has no I/O. Storing, replicating and fetching records are left to `alibi-log`.
 
 mod answer;
+mod attempts;
 mod checkpoint;
 mod context;
 mod day;
@@ -23,6 +24,7 @@ pub mod tree;
 mod verify;
 
 pub use answer::{NotSaved, Saved};
+pub use attempts::Attempts;
 pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Basis, Context, Hop, ItemTag, Link, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use day::Day;

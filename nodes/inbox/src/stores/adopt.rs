@@ -6,7 +6,7 @@ use std::io;
 use super::{OWN, Stores};
 use crate::item::{FILES, Name};
 use crate::partial::MANIFEST;
-use crate::upload::{Manifest, measure};
+use alibi_protocol::upload::{Manifest, measure};
 
 const NOTE: &str = "This inbox found items that it had no record of, and recorded them.\n";
 

@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use super::medium::Medium;
 use crate::item::{FILES, Name};
 use crate::partial::MANIFEST;
-use crate::upload::Manifest;
+use alibi_protocol::upload::Manifest;
 
 /// A large item is written and read in parts of this size. S3 wants at least 5 MiB.
 const PART_BYTES: u64 = 8 << 20;

@@ -17,7 +17,7 @@ use crate::files::{RESERVED_BYTES, free_bytes};
 use crate::item::{FILES, MESSAGES, Name};
 use crate::partial::{MANIFEST, file_name, unless_gone};
 use crate::store::{make_folder, set_aside, sync};
-use crate::upload::Manifest;
+use alibi_protocol::upload::Manifest;
 
 /// Holds copies of files while they are being made.
 const INCOMING: &str = "incoming";

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use crate::item::Name;
-use crate::upload::Manifest;
+use alibi_protocol::upload::Manifest;
 
 /// Paths are relative to the store. A write is durable when it returns, and a failed one leaves no part of itself.
 pub trait Medium: Send + Sync {

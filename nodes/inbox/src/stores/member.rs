@@ -11,7 +11,7 @@ use super::medium::Medium;
 use crate::item::{KINDS, Name, Verified};
 use crate::partial::unless_gone;
 use crate::store::FORMAT_FILE;
-use crate::upload::Manifest;
+use alibi_protocol::upload::Manifest;
 
 /// Has each item's record: its manifest, written once the item is in this store.
 pub const KEPT: &str = "kept";

@@ -28,7 +28,7 @@ use self::folder::Folder;
 use self::member::Member;
 pub use self::survey::Survey;
 use crate::item::Name;
-use crate::upload::{Manifest, measure};
+use alibi_protocol::upload::{Manifest, measure};
 
 /// A store that takes longer over a trifle counts as silent. `status` allows three seconds for everything.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -1,5 +1,6 @@
 //! The state machine on seeded commands, with segments and generations small enough to turn over often.
 
+mod items;
 mod losing;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,6 +5,7 @@
 
 mod cached;
 pub mod index;
+pub mod items;
 mod parts;
 mod recent;
 mod records;

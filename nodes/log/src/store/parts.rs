@@ -195,6 +195,10 @@ impl Numbering {
         self.numbers.get(context).copied()
     }
 
+    pub fn has(&self, session: &Session) -> bool {
+        self.numbers.contains_key(&Part::Session(session.clone().into()).hash())
+    }
+
     /// Numbers a context, and writes those of its parts that are new.
     pub fn add(&mut self, context: Context, hash: Hash, out: &mut Vec<u8>) -> u32 {
         let Context { session, policy, borders, endpoint_name, endpoint, hops, basis } = context;

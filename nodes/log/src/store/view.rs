@@ -1,6 +1,7 @@
 //! Reading records and proofs, without holding up the writer.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::with_encoding;
+use alibi_records::receipts::{SessionId, with_encoding};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -18,7 +19,7 @@ use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
 use super::{Dictionaries, Naming, Segment, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
-use crate::calls::{Cursor, Page};
+use crate::calls::{Cursor, Page, Stored};
 
 /// A page ends after the tile with which it may take this many bytes; usually it then takes half. Pages are large
 /// because an auditor checks one client's signatures together, and busy logs have tens of thousands of clients.
@@ -94,6 +95,31 @@ impl View {
             cursor = Cursor { leaf: segment.end(), contexts_from: 0 };
         }
         Ok(Page { next: cursor, namesakes, ..Page::default() })
+    }
+
+    /// Hands over the records of these sessions in the segment that has this leaf. It uses no thread but its caller's.
+    pub fn follow(
+        &self,
+        leaf: u64,
+        sessions: BTreeSet<SessionId>,
+        mut take: impl FnMut(SessionId, &Stored),
+    ) -> Result<(), ReadError> {
+        let search = self.search(self.segment_of(leaf)?)?;
+        let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
+        let taken = (0..).zip(contexts).filter(|(_, taken)| *taken).map(|(number, _)| number);
+        let (taken, mut owners) = (BTreeSet::from_iter(taken), HashMap::default());
+        for adjoining in tiles.chunks(MANY_TILES).flat_map(|some| some.chunk_by(|one, next| one + TILE_LEAVES == *next))
+        {
+            let records = search.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
+            for stored in records.iter().filter(|stored| taken.contains(&stored.context)) {
+                let owner = match owners.entry(stored.context) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(place) => *place.insert(search.context(stored.context)?.session.id()),
+                };
+                take(owner, stored);
+            }
+        }
+        Ok(())
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.

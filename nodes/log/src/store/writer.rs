@@ -3,12 +3,12 @@
 use std::io;
 
 use alibi_base::Hash;
-use alibi_records::receipts::{Context, SNAPSHOT_LOST, with_encoding};
+use alibi_records::receipts::{Context, SNAPSHOT_LOST, Session, with_encoding};
 use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Files;
 
 use super::parts::Numbering;
-use super::{Dictionaries, Naming, Rows, Segment, TILE_LEAVES};
+use super::{Dictionaries, Naming, Rows, Segment, TILE_LEAVES, items};
 use crate::calls::Stored;
 
 /// What appending needs in memory. All of it can be rebuilt from the segment's files.
@@ -17,6 +17,8 @@ pub struct Writer {
     numbering: Numbering,
     pub rows: Rows,
     parts: Vec<u8>,
+    /// The new sessions among those parts that name an item.
+    with_items: Vec<Session>,
     runs: Vec<u8>,
     tiles: Vec<u8>,
 }
@@ -39,6 +41,9 @@ impl Writer {
 
     /// A context is added just before its first record, so that readers meet contexts in the order of their numbers.
     pub fn add_context(&mut self, context: Context, hash: Hash) -> u32 {
+        if context.session.item.is_some() && !self.numbering.has(&context.session) {
+            self.with_items.push(context.session.clone());
+        }
         self.numbering.add(context, hash, &mut self.parts)
     }
 
@@ -62,6 +67,7 @@ impl Writer {
     pub fn flush(&mut self, files: &Files, segment: &mut Segment) {
         segment.parts_bytes += self.parts.len() as u64;
         segment.runs_bytes += self.runs.len() as u64;
+        self.with_items.drain(..).for_each(|session| items::note(files, &session, segment.leaves.start));
         let names = [segment.parts_file(), segment.runs_file(), segment.tiles_file()];
         for (name, bytes) in names.iter().zip([&mut self.parts, &mut self.runs, &mut self.tiles]) {
             if !bytes.is_empty() {

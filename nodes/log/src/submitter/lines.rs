@@ -197,7 +197,7 @@ impl Line {
     }
 
     /// The shard's replicas as the roster has them now.
-    fn group(&self) -> Group {
+    pub(super) fn group(&self) -> Group {
         let members = self.directory.view().roster.log_replicas(self.shard);
         let mut known = self.group.lock();
         if known.0 != members && !members.is_empty() {

@@ -1,5 +1,6 @@
 //! An endpoint's way into the log.
 
+mod asking;
 mod lines;
 
 use std::collections::hash_map::Entry;
@@ -37,6 +38,7 @@ pub struct Submitter {
     lines: Arc<Lines>,
     queues: Arc<Mutex<HashMap<Lane, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
+    askers: Arc<asking::Askers>,
 }
 
 /// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
@@ -59,7 +61,7 @@ struct Waiting {
 impl Submitter {
     pub fn new(node: Node, directory: Follower) -> Self {
         let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone())));
-        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
+        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default(), askers: Arc::default() }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it

@@ -46,6 +46,7 @@ impl Reporter {
             max_unproved: self.max_unproved,
             stop_after: None,
             story: None,
+            item: None,
             local_ip: Some(Private(self.address.into())),
         }
     }
@@ -79,7 +80,7 @@ impl Reporter {
             Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
                 What::Replied { tag, intact: false }
             }
-            Event::Bell { .. } | Event::Closed => return None,
+            Event::Bell { .. } | Event::Attempts(_) | Event::Closed => return None,
         })
     }
 

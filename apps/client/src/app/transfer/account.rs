@@ -1,181 +1,85 @@
 //! What became of one file's bytes, over every attempt to send it.
 //!
-//! The record is written ahead: before bytes leave, it already counts them as unknown. So whenever the sender is
-//! killed, no byte that was not Proved can be missing from it.
-//!
-//! An empty file in another folder marks that there is a record. Only that shows its loss if the next attempt goes to
-//! another inbox.
+//! The log counts the earlier attempts, since her home may have been put back. It counts round trips, each of which is
+//! taken to have been full.
 
-use std::fs::{DirBuilder, File};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::fs::File;
+use std::time::{Duration, SystemTime};
 
-use alibi_base::{Home, files};
-use alibi_inbox::upload::{Tag, UploadId};
-use alibi_stream::ENVELOPE_BYTES;
-use anyhow::Context;
-use serde::{Deserialize, Serialize};
+use alibi_records::receipts::{Attempts, Day};
+use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
+use serde::Serialize;
 
+use crate::app::transfer::record::Untagged;
 use crate::app::transfer::{Count, Tally};
 
-const FORMAT: u32 = 1;
-/// How much each write lets leave.
-const ADVANCE_BYTES: u64 = 1_000_000;
+const TRIP_BYTES: u64 = (PIECE_BYTES + ENVELOPE_BYTES) as u64;
+/// A file that is newer than this may be a copy, put back with her home.
+const RECENT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Bytes sent, with their envelopes and repeats.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Account {
+    /// At least this many.
     pub proved: u64,
+    /// At most this many.
     pub unproved: u64,
-    /// At most this many left without a saved verdict coming back.
+    /// At most this many left without a saved verdict, unless there is a gap.
     pub unknown: u64,
-    /// The record of an earlier attempt is lost. `unknown` then has the whole file, any of which may have left more than once.
-    pub record_lost: bool,
+    /// `unknown` then has the whole file, any of which may have left more than once.
+    #[serde(skip)]
+    pub gap: Option<Gap>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Record {
-    format: u32,
-    /// Where the file began to go, and so must end.
-    bureau: Option<String>,
-    #[serde(default = "untagged")]
-    attempts: Vec<Tag>,
-    #[serde(default)]
-    record_lost: bool,
-    bytes: Bytes,
+/// Why the attempts cannot all be counted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Gap {
+    #[error("The log did not say whether there were earlier attempts; the same command asks again")]
+    Unanswered,
+    #[error("The log no longer has all the receipts of an earlier attempt, or they are too many to count")]
+    Partial,
+    #[error("An earlier attempt was cut off before it gave its count")]
+    Unclosed,
+    #[error("The log was restored, and may have lost an attempt from {0} or before")]
+    Restored(Day),
+    #[error("The record of an earlier attempt is lost")]
+    Unrecorded,
 }
 
-/// Release 0.5.0 refuses any other field here, and must still count these after going back to it.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Bytes {
-    proved: u64,
-    unproved: u64,
-    unknown: u64,
-}
-
-/// How an inbox names the attempts of releases that gave them no tag.
-fn untagged() -> Vec<Tag> {
-    vec![Tag::default()]
-}
-
-pub struct AccountFile {
-    path: PathBuf,
-    /// Until it is known to be on disk.
-    mark: Option<PathBuf>,
-    size: u64,
-    pub bureau: Option<String>,
-    /// This attempt's.
-    pub tag: Tag,
-    /// Those that the record counts, with this one.
-    attempts: Vec<Tag>,
-    earlier: Account,
-    /// What may still leave under the record on disk.
-    advanced: u64,
-    has_heard: bool,
-    _lock: File,
-}
-
-impl AccountFile {
-    /// `size` is that of the file that is sent.
-    pub fn open(home: &Home, id: UploadId, size: u64) -> anyhow::Result<Self> {
-        let path = home.path().join("uploads").join(format!("{id}.toml"));
-        let mark = home.data().join("begun").join(id.to_string());
-        for folder in [&path, &mark].map(|file| files::folder_of(file)) {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
-            made.with_context(|| folder.display().to_string())?;
-        }
-        let lock = path.with_extension("lock");
-        let lock = File::create(&lock).with_context(|| lock.display().to_string())?;
-        lock.try_lock().ok().context("another command is sending this file")?;
-        let record = path.exists().then(|| files::read_toml(&path)).transpose()?;
-        let is_lost = record.is_none() && mark.try_exists()?;
-        let (bureau, mut attempts, earlier) = match record {
-            None => (None, Vec::new(), Account::default()),
-            Some(Record { format: FORMAT, bureau, attempts, record_lost, bytes }) => {
-                let Bytes { proved, unproved, unknown } = bytes;
-                (bureau, attempts, Account { proved, unproved, unknown, record_lost })
-            }
-            Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
+impl Account {
+    /// `tally` is this attempt's, and `since` the first day on which there may have been another.
+    pub(super) fn new(size: u64, tally: &Tally, earlier: Option<Attempts>, untagged: Untagged, since: Day) -> Self {
+        let gap = match earlier {
+            None => Some(Gap::Unanswered),
+            Some(Attempts { is_partial: true, .. }) => Some(Gap::Partial),
+            Some(Attempts { unclosed: 1.., .. }) => Some(Gap::Unclosed),
+            _ if untagged.record_lost => Some(Gap::Unrecorded),
+            Some(Attempts { lost_until, .. }) => lost_until.filter(|day| since <= *day).map(Gap::Restored),
         };
-        let tag = rand::random();
-        attempts.push(tag);
-        let mark = Some(mark);
-        let mut file =
-            Self { path, mark, size, bureau, tag, attempts, earlier, advanced: 0, has_heard: false, _lock: lock };
-        if is_lost {
-            file.lacks_an_attempt();
-        }
-        Ok(file)
-    }
-
-    /// Takes the attempts that the inbox has noted. They must be this one, and others of the record's.
-    ///
-    /// A record that names an attempt counts all of it: it was written either at that attempt's end, or with bytes unknown.
-    pub fn compare(&mut self, noted: &[Tag]) {
-        if !noted.contains(&self.tag) || noted.iter().any(|tag| !self.attempts.contains(tag)) {
-            self.lacks_an_attempt();
+        let (Attempts { unproved, missing, .. }, bytes) = (earlier.unwrap_or_default(), untagged.bytes);
+        let sum = |own, untagged, trips| (with_envelopes(own) + untagged).saturating_add(most_bytes(trips));
+        Self {
+            proved: sum(tally.proved, bytes.proved, 0),
+            unproved: sum(tally.unproved, bytes.unproved, unproved),
+            unknown: sum(tally.pending, bytes.unknown + gap.map_or(0, |_| size.max(1)), missing),
+            gap,
         }
     }
 
-    /// Takes what the inbox holds of the file. If that is at first more than was recorded, neither has all the attempts.
-    pub fn found(&mut self, held_bytes: u64) {
-        let Account { proved, unproved, unknown, .. } = self.earlier;
-        if !std::mem::replace(&mut self.has_heard, true) && held_bytes > proved + unproved + unknown {
-            self.lacks_an_attempt();
-        }
+    /// Whether every round trip of every attempt is known to be Proved and saved.
+    pub fn is_all_proved(&self) -> bool {
+        (self.unproved, self.unknown) == (0, 0)
     }
+}
 
-    /// What arrived says nothing of how much it sent, since bytes that are lost are Unproved too.
-    fn lacks_an_attempt(&mut self) {
-        if !std::mem::replace(&mut self.earlier.record_lost, true) {
-            self.earlier.unknown += self.size.max(1);
-        }
-    }
+/// The first day on which she is taken to have had the file. A restore before that lost no attempt at it.
+pub(super) fn had_since(file: &File, now: SystemTime) -> Day {
+    let made = file.metadata().and_then(|it| it.created().or_else(|_| it.modified()));
+    Day::of(made.unwrap_or(SystemTime::UNIX_EPOCH).min(now.checked_sub(RECENT).unwrap_or(now)))
+}
 
-    /// Must succeed before any of the file leaves.
-    pub fn begin_at(&mut self, bureau: String, tally: &Tally) -> io::Result<()> {
-        self.bureau = Some(bureau);
-        self.write(tally, ADVANCE_BYTES)
-    }
-
-    /// Must succeed before a round trip with these bytes leaves.
-    pub fn clear(&mut self, sent_bytes: u64, tally: &Tally) -> io::Result<()> {
-        let bytes = with_envelopes(Count { trips: 1, sent_bytes, received_bytes: 0 });
-        if self.advanced < bytes {
-            self.write(tally, ADVANCE_BYTES.max(bytes))?;
-        }
-        self.advanced -= bytes;
-        Ok(())
-    }
-
-    /// Records the final count of this attempt.
-    pub fn settle(&mut self, tally: &Tally) -> io::Result<()> {
-        self.write(tally, 0)
-    }
-
-    /// Over all attempts, if this one has this tally.
-    pub fn count(&self, tally: &Tally) -> Account {
-        Account {
-            proved: self.earlier.proved + with_envelopes(tally.proved),
-            unproved: self.earlier.unproved + with_envelopes(tally.unproved),
-            unknown: self.earlier.unknown + with_envelopes(tally.pending),
-            record_lost: self.earlier.record_lost,
-        }
-    }
-
-    fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<()> {
-        let Account { proved, unproved, unknown, record_lost } = self.count(tally);
-        let bytes = Bytes { proved, unproved, unknown: unknown + advance };
-        let (bureau, attempts) = (self.bureau.clone(), self.attempts.clone());
-        files::write_toml(&self.path, &Record { format: FORMAT, bureau, attempts, record_lost, bytes })?;
-        // It comes second, or a kill between the two would look like a loss.
-        self.mark.iter().try_for_each(|mark| files::write_if_missing(mark, b""))?;
-        self.mark = None;
-        self.advanced = advance;
-        Ok(())
-    }
+pub(super) fn most_bytes(trips: u64) -> u64 {
+    trips.saturating_mul(TRIP_BYTES)
 }
 
 /// So a round trip that only asks for news counts too.
@@ -185,143 +89,34 @@ fn with_envelopes(count: Count) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-    use std::path::Path;
-
-    use alibi_inbox::upload::{Answer, Ask};
-    use alibi_inbox::{Store, Visit};
-
     use super::*;
 
-    const ID: UploadId = UploadId([1; 16]);
-    const PIECE: u64 = 300_000;
-    const SIZE: u64 = 30_000;
+    const CLEAN: Attempts =
+        Attempts { sessions: 1, unclosed: 0, proved: 5, unproved: 0, missing: 0, is_partial: false, lost_until: None };
 
-    fn open(home: &Path) -> anyhow::Result<AccountFile> {
-        AccountFile::open(&Home::new(home), ID, SIZE)
-    }
-
-    fn record_in(home: &Path) -> PathBuf {
-        home.join(format!("uploads/{ID}.toml"))
+    fn is_all_proved(earlier: Option<Attempts>) -> bool {
+        Account::new(0, &Tally::default(), earlier, Untagged::default(), Day(100)).is_all_proved()
     }
 
     #[test]
-    fn a_kill_at_any_moment_leaves_no_unproved_byte_uncounted() {
-        for pieces in 1..12 {
-            let (home, mut tally) = (tempfile::tempdir().unwrap(), Tally::default());
-            let mut file = open(home.path()).unwrap();
-            assert!(open(home.path()).is_err());
-            for piece in 0..pieces {
-                file.clear(PIECE, &tally).unwrap();
-                [&mut tally.pending, &mut tally.unproved, &mut tally.proved][piece % 3].sent_bytes += PIECE;
-            }
-            drop(file);
-            let account = open(home.path()).unwrap().count(&Tally::default());
-            assert!(account.unproved + account.unknown >= tally.unproved.sent_bytes + tally.pending.sent_bytes);
-            assert!(account.proved <= tally.proved.sent_bytes);
+    fn even_an_empty_file_is_all_proved_only_if_the_log_says_so_of_every_attempt() {
+        for earlier in [Attempts::default(), CLEAN, Attempts { lost_until: Some(Day(99)), ..CLEAN }] {
+            assert!(is_all_proved(Some(earlier)), "{earlier:?}");
         }
+        let flawed = [
+            Attempts { unproved: 1, ..CLEAN },
+            Attempts { missing: u64::MAX, ..CLEAN },
+            Attempts { unclosed: 1, ..CLEAN },
+            Attempts { is_partial: true, ..CLEAN },
+            Attempts { lost_until: Some(Day(100)), ..Attempts::default() },
+        ];
+        assert!(!is_all_proved(None) && !flawed.into_iter().map(Some).any(is_all_proved));
     }
 
     #[test]
-    fn bytes_that_the_record_has_lost_are_unknown() {
-        let home = tempfile::tempdir().unwrap();
-        let mut file = open(home.path()).unwrap();
-        file.found(500);
-        assert_eq!(file.count(&Tally::default()), Account { proved: 0, unproved: 0, unknown: SIZE, record_lost: true });
-    }
-
-    #[test]
-    fn an_upload_that_began_under_a_lost_record_is_unknown_although_nothing_arrived() {
-        let (home, nothing) = (tempfile::tempdir().unwrap(), Tally::default());
-        let mut file = open(home.path()).unwrap();
-        let tag = file.tag;
-        file.settle(&nothing).unwrap();
-        drop(file);
-        for (begun_by, unknown) in [(tag, 0), (!tag, SIZE), (!tag, SIZE)] {
-            let mut file = open(home.path()).unwrap();
-            file.compare(&[begun_by, file.tag]);
-            file.found(0);
-            file.settle(&nothing).unwrap();
-            assert_eq!(file.count(&nothing), Account { unknown, record_lost: unknown > 0, ..Account::default() });
-        }
-    }
-
-    /// Makes an attempt at this inbox, and returns whether it finds an earlier one missing.
-    fn misses_one(home: &Path, inbox: &Path) -> bool {
-        let mut file = open(home).unwrap();
-        let answer = Store::open(inbox).unwrap().answer(Ask::Attempts(ID), &Visit::new(file.tag));
-        let Answer::Attempts(noted) = answer else { panic!("{answer:?}") };
-        file.compare(&noted);
-        file.settle(&Tally::default()).unwrap();
-        file.count(&Tally::default()).record_lost
-    }
-
-    #[test]
-    fn a_record_from_before_a_later_attempt_is_seen_to_lack_it() {
-        let [home, inbox] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (path, attempt) = (record_in(home.path()), || misses_one(home.path(), inbox.path()));
-        assert!(!attempt() && !attempt());
-        let copy = fs::read(&path).unwrap();
-        assert!(!attempt());
-        for _ in 0..2 {
-            fs::write(&path, &copy).unwrap();
-            assert!(attempt() && attempt());
-        }
-    }
-
-    #[test]
-    fn a_record_with_no_tags_covers_the_untagged_attempts_and_an_attempt_that_is_not_noted_is_not_covered() {
-        let home = tempfile::tempdir().unwrap();
-        let record = "format = 1\nbytes = { proved = 5, unproved = 0, unknown = 0 }";
-        fs::create_dir(home.path().join("uploads")).unwrap();
-        fs::write(record_in(home.path()), record).unwrap();
-        let mut file = open(home.path()).unwrap();
-        file.compare(&[0, file.tag]);
-        assert!(!file.earlier.record_lost);
-        file.compare(&[0]);
-        assert!(file.earlier.record_lost);
-    }
-
-    #[test]
-    fn a_lost_record_of_an_attempt_at_another_bureau_is_noticed() {
-        let [home, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        assert!(!misses_one(home.path(), first.path()));
-        fs::remove_dir_all(home.path().join("uploads")).unwrap();
-        assert!(misses_one(home.path(), second.path()) && misses_one(home.path(), second.path()));
-    }
-
-    #[test]
-    fn a_command_that_recorded_nothing_leaves_no_record_to_miss() {
-        let [home, inbox] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        drop(open(home.path()));
-        assert!(!misses_one(home.path(), inbox.path()));
-    }
-
-    /// Only the first bureau and the log still know of that attempt.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
-        let [home, copy, first, second] = [(); 4].map(|()| tempfile::tempdir().unwrap());
-        assert!(!misses_one(home.path(), first.path()));
-        assert!(misses_one(copy.path(), second.path()), "a known issue");
-    }
-
-    /// That release reads these three counts, passes over what is outside `bytes`, and exits 0 only if the last two are 0.
-    #[test]
-    fn a_record_tells_0_5_0_of_unproved_bytes_and_of_a_loss() {
-        let (home, mut tally) = (tempfile::tempdir().unwrap(), Tally::default());
-        tally.unproved.sent_bytes = 7;
-        let mut file = open(home.path()).unwrap();
-        for unknown in [0, SIZE as i64] {
-            file.settle(&tally).unwrap();
-            let record: toml::Table = files::read_toml(&record_in(home.path())).unwrap();
-            let counts = toml::toml! {
-                proved = 0
-                unproved = 7
-                unknown = unknown
-            };
-            assert_eq!((&record["format"], &record["bytes"]), (&1.into(), &counts.into()));
-            file.compare(&[]);
-        }
+    fn a_restore_casts_doubt_on_a_file_that_she_then_had_and_for_a_week_on_any() {
+        let (file, now) = (tempfile::tempfile().unwrap(), SystemTime::now());
+        assert_eq!(had_since(&file, now), Day::of(now - RECENT));
+        assert!(had_since(&file, now + 50 * RECENT) <= Day::of(now + Duration::from_secs(60)));
     }
 }

@@ -16,17 +16,12 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_WAIT: Duration = Duration::from_millis(500);
 
 impl Line {
-    /// Sends a step until it has a reply, or there is no hope of one. Each attempt must first pass `clear`.
-    pub(super) async fn persist<E: From<NoReply>>(
-        &self,
-        request: Request,
-        clear: impl Fn(&Request) -> Result<(), E>,
-    ) -> Result<Reply, E> {
+    /// Sends a step until it has a reply, or there is no hope of one.
+    async fn persist(&self, request: Request) -> Result<Reply, NoReply> {
         // A program that is only connecting is better told at once that payload cannot leave.
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
         let (give_up, mut lost) = (Instant::now() + PATIENCE, 0);
         let why = loop {
-            clear(&request)?;
             match self.attempt(request.clone()).await {
                 Ok(reply) => {
                     // Only a slice is the same for a repeat.
@@ -46,10 +41,9 @@ impl Line {
             && (lost > 0 || why == NoReply::Lost)
         {
             let close = Request::Stream { id, step: Step::Close { clean: false } };
-            clear(&close)?;
             drop(self.attempt(close));
         }
-        Err(why.into())
+        Err(why)
     }
 }
 
@@ -70,7 +64,7 @@ impl Carrier for Line {
     }
 
     async fn call(&self, request: Request) -> Result<Reply, NoReply> {
-        self.persist(request, |_| Ok(())).await
+        self.persist(request).await
     }
 }
 

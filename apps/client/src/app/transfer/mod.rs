@@ -9,10 +9,11 @@ mod headway;
 mod line;
 mod pace;
 pub mod proxy;
+mod record;
 mod size;
 mod tally;
 pub mod upload;
 
-pub use account::Account;
+pub use account::{Account, Gap};
 pub use line::Line;
 pub use tally::{Count, Tally};

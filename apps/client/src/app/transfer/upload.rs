@@ -8,24 +8,25 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Hash, files};
-use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, frame, greeting, measure, read_frame};
-use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
-use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
+use alibi_protocol::service::{Failure, UPLOAD_PORT};
+use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
+use alibi_records::receipts::{Attempts, ItemTag};
+use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::app::transfer::account::AccountFile;
+use crate::app::transfer::account::{had_since, most_bytes};
 use crate::app::transfer::carrying::{News, PATIENCE};
 pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
-use crate::app::transfer::line::Turn;
+use crate::app::transfer::record::Record;
 use crate::app::transfer::{Account, Line, Tally, pace};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
@@ -35,6 +36,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(45);
 /// How long to wait for the endpoint to hear that a stream is over. If it never does, the stream expires.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the log may take to count the earlier attempts.
+const LOG_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Upload {
     file: File,
@@ -42,7 +45,9 @@ pub struct Upload {
     /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
     secret: Hash,
     service: String,
-    account: Arc<Mutex<AccountFile>>,
+    record: Mutex<Record>,
+    /// What the inbox had of the file before this attempt.
+    held_bytes: OnceLock<u64>,
 }
 
 /// Why a stream ended before the file was stored.
@@ -54,15 +59,19 @@ enum Setback {
 impl Upload {
     /// Reads the whole file, for its hash. Nothing is sent.
     ///
-    /// If it is being resumed, the profile is narrowed to the bureau at which it began.
+    /// The profile is made to name the file. If that is being resumed, it is also narrowed to the bureau at which it began.
     pub fn prepare(path: &Path, reporter: &Reporter, profile: &mut Profile, service: String) -> anyhow::Result<Self> {
         let (file, manifest) = read(path)?;
         // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
         let terms = (profile.bureaus.to_string(), &service, &profile.policy, &profile.story);
         let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
-        let account = AccountFile::open(&reporter.home, manifest.id(&secret), manifest.size)?;
-        account.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
-        Ok(Self { file, manifest, secret, service, account: Arc::new(account.into()) })
+        let record = Record::open(&reporter.home, manifest.id(&secret))?;
+        record.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
+        // Under another name, or on their way to another bureau, the same bytes were just as exposed.
+        let item =
+            Hash::of("alibi item 1", &(reporter.identity.seed(), &profile.policy, &profile.story, manifest.sha256));
+        profile.item = item.0.first_chunk().copied().map(ItemTag);
+        Ok(Self { file, manifest, secret, service, record: record.into(), held_bytes: OnceLock::new() })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -97,10 +106,21 @@ impl Upload {
         }
     }
 
-    /// Records the session's final tally, and returns the count over all attempts, which holds even if that fails.
-    pub fn settle(self, tally: &Tally) -> (Account, anyhow::Result<()>) {
-        let mut account = self.account.lock();
-        (account.count(tally), account.settle(tally).context("cannot record what was sent"))
+    /// Asks the log about her other attempts at the file. Call it once the file is stored, so that it also finds those
+    /// that a copy of her home made meanwhile, and before the line is closed.
+    pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
+        timeout(LOG_PATIENCE, line.client().attempts()).await.ok()?
+    }
+
+    /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
+    pub fn settle(self, tally: &Tally, others: Option<Attempts>) -> (Account, anyhow::Result<()>) {
+        let (mut record, held_bytes) = (self.record.into_inner(), self.held_bytes.into_inner().unwrap_or(0));
+        let counted = others.filter(|it| !it.is_partial && it.unclosed == 0);
+        let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
+        let recorded = record.explain(held_bytes.saturating_sub(most_bytes(trips)));
+        let since = had_since(&self.file, SystemTime::now());
+        let account = Account::new(self.manifest.size, tally, others, record.untagged, since);
+        (account, recorded.context("cannot record what was sent"))
     }
 
     async fn keep_trying(&self, line: &Line, told: &watch::Sender<Progress>) -> anyhow::Result<String> {
@@ -121,11 +141,10 @@ impl Upload {
     /// Goes as far as one stream lasts.
     async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
-        let carrier = Recorded { line: line.clone(), account: self.account.clone() };
-        let stream = Stream::open(carrier, &self.service, UPLOAD_PORT).await?;
-        if let Some(bureau) = line.client().last_bureau().filter(|_| self.account.lock().bureau.is_none()) {
+        let stream = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await?;
+        if let Some(bureau) = line.client().last_bureau().filter(|_| self.record.lock().bureau.is_none()) {
             line.client().keep_to(bureau.clone());
-            let recorded = self.account.lock().begin_at(bureau, &line.tally().borrow());
+            let recorded = self.record.lock().begin_at(bureau);
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
         let outcome = tokio::select! {
@@ -140,22 +159,14 @@ impl Upload {
     }
 
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
-        // With each offer, since a copy of her home may be sending the file too.
-        let attempts = Ask::Attempts(self.manifest.id(&self.secret));
-        let offer = [attempts, Ask::Offer { secret: self.secret, manifest: self.manifest.clone() }];
-        let offer = offer.map(|ask| frame(&ask)).concat();
-        let greeting = greeting(self.account.lock().tag);
-        inbox.write_all(&greeting).await?;
+        let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
+        inbox.write_all(MARK).await?;
         let mut wait = Duration::ZERO;
         loop {
             inbox.write_all(&offer).await?;
             match next_answer(&mut inbox).await? {
-                Answer::Attempts(noted) => self.account.lock().compare(&noted),
-                other => return Err(other.into()),
-            }
-            match next_answer(&mut inbox).await? {
                 Answer::Stored(path) => {
-                    self.account.lock().found(self.manifest.size);
+                    self.held_bytes.get_or_init(|| self.manifest.size);
                     return Ok(path);
                 }
                 Answer::Checking(bytes) => {
@@ -165,7 +176,7 @@ impl Upload {
                     sleep(wait).await;
                 }
                 Answer::Missing { pieces, held_bytes } => {
-                    self.account.lock().found(held_bytes);
+                    self.held_bytes.get_or_init(|| held_bytes);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
                 }
                 other => return Err(other.into()),
@@ -212,39 +223,6 @@ async fn next_answer(inbox: &mut (impl AsyncRead + Unpin)) -> Result<Answer, Set
     Ok(timeout(ANSWER_PATIENCE, read_frame(inbox)).await.map_err(|_| Setback::Passing(anyhow!(SILENT)))??)
 }
 
-/// The only way by which an upload's bytes leave.
-#[derive(Clone)]
-struct Recorded {
-    line: Line,
-    account: Arc<Mutex<AccountFile>>,
-}
-
-impl Carrier for Recorded {
-    type Error = Setback;
-    type Turn = Turn;
-
-    fn piece_bytes(&self) -> usize {
-        self.line.piece_bytes()
-    }
-
-    async fn turn(&self, bytes: usize) -> Turn {
-        self.line.turn(bytes).await
-    }
-
-    fn spare_room(&self, turn: &mut Turn) -> usize {
-        self.line.spare_room(turn)
-    }
-
-    async fn call(&self, request: Request) -> Result<Reply, Setback> {
-        let clear = |request: &Request| {
-            let tally = *self.line.tally().borrow();
-            let cleared = self.account.lock().clear(request.cargo().len() as u64, &tally);
-            cleared.context("cannot record what is being sent").map_err(Setback::Final)
-        };
-        self.line.persist(request, clear).await
-    }
-}
-
 impl From<NoReply> for Setback {
     fn from(why: NoReply) -> Self {
         match why {
@@ -256,10 +234,10 @@ impl From<NoReply> for Setback {
     }
 }
 
-impl From<StreamError<Self>> for Setback {
-    fn from(why: StreamError<Self>) -> Self {
+impl From<StreamError<NoReply>> for Setback {
+    fn from(why: StreamError<NoReply>) -> Self {
         match why {
-            StreamError::Carrier(setback) => setback,
+            StreamError::Carrier(why) => why.into(),
             StreamError::Endpoint(why @ (Failure::Unlisted { .. } | Failure::Malformed)) => Self::Final(why.into()),
             StreamError::Endpoint(why) => Self::Passing(why.into()),
             StreamError::Garbled => Self::Final(not_an_inbox()),
@@ -272,7 +250,7 @@ impl From<io::Error> for Setback {
     fn from(why: io::Error) -> Self {
         match why.kind() {
             ErrorKind::InvalidData => Self::Final(not_an_inbox()),
-            _ => StreamError::Program(why).into(),
+            _ => StreamError::<NoReply>::Program(why).into(),
         }
     }
 }
@@ -316,15 +294,14 @@ mod tests {
     async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
         let (folder, manifest) =
             (tempfile::tempdir().unwrap(), Manifest { name: "a".into(), size: 0, sha256: Hash::ZERO });
-        let account = Arc::new(
-            AccountFile::open(&alibi_base::Home::new(folder.path()), manifest.id(&Hash::ZERO), 0).unwrap().into(),
-        );
+        let record = Record::open(&alibi_base::Home::new(folder.path()), manifest.id(&Hash::ZERO)).unwrap().into();
         let upload = Upload {
             file: tempfile::tempfile().unwrap(),
             manifest,
             secret: Hash::ZERO,
             service: String::new(),
-            account,
+            record,
+            held_bytes: OnceLock::new(),
         };
         let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
         assert!(matches!(timeout(PATIENCE / 2, upload.converse(ours, &told)).await, Ok(Err(Setback::Passing(_)))));

@@ -170,6 +170,7 @@ impl Sim {
             max_unproved: Some(3),
             stop_after: None,
             story: None,
+            item: None,
             local_ip: Some(address(CLIENT).ip().into()),
         };
         adjust(&mut profile);

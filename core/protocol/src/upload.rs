@@ -1,4 +1,4 @@
-//! What a file's sender and the inbox say. An upload's connection starts with [`greeting`], and then carries asks one
+//! What a file's sender and the inbox say. An upload's connection starts with [`MARK`], and then carries asks one
 //! way and their answers, in order, the other. An ask may be repeated at any time, on any connection.
 
 use std::io::{self, Read};
@@ -16,7 +16,7 @@ pub const MAX_NAME_BYTES: usize = 3 * 255;
 /// What the inbox writes, and marks as held, at a time.
 pub const PIECE_BYTES: u64 = 32_640;
 /// No text starts with these bytes. The last is the protocol's version.
-pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x03";
+pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x04";
 pub const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
@@ -24,9 +24,6 @@ alibi_base::byte_string!(
     UploadId,
     16
 );
-
-/// Names one attempt at an upload, so that its sender can tell if there was one that her record lacks.
-pub type Tag = u32;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,8 +44,6 @@ pub enum Ask {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
-    /// Has the greeting's attempt noted, and asks for all that are.
-    Attempts(UploadId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +64,6 @@ pub enum Answer {
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,
     Refused(String),
-    Attempts(Vec<Tag>),
 }
 
 impl Manifest {
@@ -86,10 +80,6 @@ impl Manifest {
         let offset = |index: u64| index.saturating_mul(PIECE_BYTES).min(self.size);
         offset(pieces.start)..offset(pieces.end)
     }
-}
-
-pub fn greeting(tag: Tag) -> Vec<u8> {
-    [MARK, &tag.to_be_bytes()].concat()
 }
 
 /// An ask or an answer, after its length.

@@ -1,0 +1,88 @@
+//! What a command has its client ask the endpoint, again and again until the answer will do.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_protocol::Up;
+use alibi_records::receipts::{Attempts, NotSaved};
+
+use super::state::Core;
+use crate::routing::circuit::Role;
+use crate::turn::Turn;
+use crate::{Event, Refusal};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Questions {
+    /// Why the log has not passed its trial yet.
+    log: Option<NotSaved>,
+    tries_inbox: bool,
+    /// The instance that last tried its inbox, and whether that was down.
+    inbox: Option<(PublicKey, bool)>,
+    seeks_attempts: bool,
+    /// When each may next be asked: of the log, of the inbox, and of the attempts.
+    due: [Stamp; 3],
+}
+
+impl Questions {
+    /// What the trials have yet to show, before she is told that she can send to this instance.
+    pub fn trouble(&self, endpoint: PublicKey) -> Option<Refusal> {
+        let inbox = self.tries_inbox && self.inbox != Some((endpoint, false));
+        self.log.map(Refusal::NotOpened).or(inbox.then_some(Refusal::InboxDown))
+    }
+
+    /// Whether this instance has found its inbox down.
+    pub fn is_inbox_down(&self, endpoint: PublicKey) -> bool {
+        self.inbox == Some((endpoint, true))
+    }
+
+    pub fn log_tried(&mut self, outcome: Result<(), NotSaved>) {
+        self.log = self.log.and(outcome.err());
+    }
+
+    pub fn inbox_tried(&mut self, endpoint: PublicKey, is_down: bool) {
+        self.inbox = self.tries_inbox.then_some((endpoint, is_down));
+    }
+
+    pub fn attempts_found(&mut self, attempts: Attempts, turn: &mut Turn) {
+        if std::mem::take(&mut self.seeks_attempts) {
+            turn.tell(Event::Attempts(attempts));
+        }
+    }
+}
+
+impl Core {
+    /// Has it not be ready until the log and the bureau's inbox have passed a trial. Otherwise only an offer finds out.
+    pub fn examine(&mut self) {
+        (self.questions.log, self.questions.tries_inbox) = (Some(NotSaved::Unreachable), true);
+    }
+
+    /// Has it tell [`Event::Attempts`], if its session names an item.
+    pub fn seek_attempts(&mut self) {
+        self.questions.seeks_attempts = true;
+    }
+
+    pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
+        let Questions { log, tries_inbox, inbox, seeks_attempts, .. } = self.questions;
+        if log.is_none() && !tries_inbox && !seeks_attempts {
+            return;
+        }
+        // Any bureau can speak for the log, but only the one that would get her payload for its inbox.
+        let untried = |&id: &_| tries_inbox && inbox != Some((self.circuits[id].endpoint, false));
+        // Runs that an earlier attempt left in her home must be in the log before it is asked.
+        let session = self.session.as_ref().filter(|_| seeks_attempts && !self.outbox.has_inherited());
+        let attempts = session.and_then(|it| Some(Up::Attempts { item: it.record().item?, own: it.record().id() }));
+        let questions = [
+            self.control().zip(log.map(|_| Up::TryLog)),
+            self.circuits.in_role(Role::Active).filter(untried).zip(Some(Up::TryInbox)),
+            self.control().zip(attempts),
+        ];
+        for (question, due) in questions.into_iter().zip(&mut self.questions.due) {
+            if let Some((id, question)) = question.filter(|_| turn.reached(*due)) {
+                self.circuits[id].say(&question, turn.now);
+                *due = turn.after(ASK_EVERY);
+            }
+        }
+    }
+}
