@@ -1,15 +1,17 @@
-//! What leaves a client's circuit, and in what order: tokens, requests, and then whatever could not ride on them.
+//! What leaves a client's circuit, and in what order: requests, a question, and then whatever could not ride on them.
 
 use alibi_base::Stamp;
 use rand::Rng;
 
+use super::flight::Flight;
+use super::pairs::Departure;
 use super::{ClientCircuit, State};
 use crate::channel::Channel;
 use crate::frame::{Draft, Frame};
 use crate::layer::{CELL, Note};
 use crate::link::{Onward, Signal};
-use crate::packet::Cell;
-use crate::{CELL_BYTES, Outgoing, RELAYS};
+use crate::packet::{Cell, put};
+use crate::{CELL_BYTES, Outgoing};
 
 /// A circuit's keys.
 pub struct Onion {
@@ -20,11 +22,12 @@ pub struct Onion {
 
 impl Onion {
     /// Seals the plaintext that is in place for the hop at `depth`, wraps it for each relay before, and sends it.
+    /// One of those relays may be `told` more than to pass it on.
     fn send(
         &mut self,
         cell: &mut Cell,
         depth: usize,
-        signal: Signal,
+        told: Option<(usize, Note)>,
         tag: u64,
         out: &mut impl FnMut(Outgoing<'_>),
     ) -> Option<()> {
@@ -32,8 +35,15 @@ impl Onion {
         let (entry, inner) = self.layers[..=depth].split_first_mut()?;
         inner.iter_mut().for_each(|layer| layer.catch_up(entry));
         self.layers[depth].seal(&[], CELL.span(cell, depth))?;
-        (0..depth).rev().try_for_each(|relay| CELL.wrap(cell, relay, &mut self.layers[relay], Note::Pass))?;
-        self.entry.link.as_mut().map(|link| link.send(cell, signal, tag, out))
+        let note = |relay| told.filter(|(hop, _)| *hop == relay).map_or(Note::Pass, |(_, note)| note);
+        (0..depth).rev().try_for_each(|relay| CELL.wrap(cell, relay, &mut self.layers[relay], note(relay)))?;
+        self.entry.link.as_mut().map(|link| link.send(cell, Signal::Layers, tag, out))
+    }
+
+    fn tell_relay(&mut self, depth: usize, note: Note, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
+        let mut cell = [0; CELL_BYTES];
+        put(CELL.plaintext(&mut cell, depth), &note);
+        self.send(&mut cell, depth, None, 0, out)
     }
 }
 
@@ -42,9 +52,12 @@ impl ClientCircuit {
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         match (&mut self.state, &mut self.onion.entry.link) {
             (State::Building(builder), _) => builder.transmit(now, &self.onion.entry, &self.onion.layers, out),
-            (State::Open, Some(link)) => {
-                self.leg.answer_bells(now, &mut self.rng, link, out);
-                self.send_requests(now, out);
+            (State::Open, Some(_)) => {
+                if self.shared.echo.is_some() {
+                    self.send_echoed(now, out)
+                } else {
+                    self.send_requests(now, out)
+                }
                 self.send_pings(now, out);
                 self.send_the_rest(now, out);
             }
@@ -57,56 +70,88 @@ impl ClientCircuit {
     }
 
     fn send_requests(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let gap_us = self.pacer.gap.as_micros() as u16;
         for at in 0..self.flights.len() {
             while self.flights[at].may_send(&self.shared) && (self.flights[at].is_probe() || self.pacer.take(now)) {
-                let (mut draft, trip) = (self.draft(), self.flights[at].trip);
-                let Some((frame, tag)) = self.flights[at].next_cell(now, gap_us, &mut self.shared) else { break };
-                draft.push(&frame);
-                let signal =
-                    if self.shared.time_legs { self.leg.time(now, &mut self.rng, trip) } else { Signal::Plain };
-                self.send_draft(now, &mut draft, signal, tag, out);
+                let Some((mut draft, tag)) = self.request_cell(at, Departure { at: now, cue_us: None }) else { break };
+                self.send_draft(now, &mut draft, None, tag, out);
             }
         }
     }
 
+    /// Sends the request cells that have a cue, and then the question that is due, which rides on the last if it can.
+    fn send_echoed(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        let mut last = None;
+        self.shared.echo.iter_mut().for_each(|echo| echo.freshen(now));
+        for at in 0..self.flights.len() {
+            while self.flights[at].may_send(&self.shared)
+                && let Some(cue_us) = self.shared.echo.as_mut().and_then(|echo| echo.take_cue(now, &mut self.pacer))
+                && let Some(cell) = self.request_cell(at, Departure { at: now, cue_us: Some(cue_us) })
+            {
+                if let Some((mut draft, tag)) = last.replace(cell) {
+                    self.send_draft(now, &mut draft, None, tag, out);
+                }
+            }
+        }
+        let (unsent, needed) = (self.unsent_cells(), self.flights.iter().filter_map(Flight::needed_question).min());
+        let (echo, rides) = (self.shared.echo.as_mut(), last.is_some());
+        let mut question = echo.and_then(|echo| echo.ask(now, &mut self.pacer, unsent, needed, rides));
+        let landmark = self.shared.shape.landmarks().next();
+        if let Some((mut draft, tag)) = last {
+            let asking = question.take_if(|question| landmark.is_some() || draft.try_push(&Frame::Question(*question)));
+            let told = landmark.zip(asking.map(|question| Note::Asking(question.number.to_be_bytes())));
+            self.send_draft(now, &mut draft, told, tag, out);
+        }
+        match (question, landmark) {
+            (Some(question), Some(depth)) => _ = self.onion.tell_relay(depth, Note::Question(question), out),
+            (Some(question), None) => {
+                let mut draft = self.draft();
+                draft.push(&Frame::Question(question));
+                self.send_draft(now, &mut draft, None, 0, out);
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// A flight's next cell, and its tag.
+    fn request_cell(&mut self, at: usize, departure: Departure) -> Option<(Draft, u64)> {
+        let (mut draft, gap_us) = (self.draft(), self.pacer.gap.as_micros() as u16);
+        let (frame, tag) = self.flights[at].next_cell(departure, gap_us, &mut self.shared)?;
+        draft.push(&frame);
+        Some((draft, tag))
+    }
+
     fn send_pings(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for (hop, ping) in self.pings.iter_mut().enumerate().filter(|(_, ping)| ping.wanted) {
-            let (mut cell, value) = ([0; CELL_BYTES], self.rng.random());
+            let value = self.rng.random();
             (ping.wanted, ping.sent) = (false, Some((value, now)));
-            crate::packet::put(CELL.plaintext(&mut cell, hop), &Note::Ping(value));
-            self.onion.send(&mut cell, hop, Signal::Plain, 0, out);
+            self.onion.tell_relay(hop, Note::Ping(value), out);
         }
     }
 
     fn send_the_rest(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let mut asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
-        let dates = &mut self.shared.dates;
-        asks.extend(dates.due.filter(|due| *due <= now).map(|_| dates.ask(now)));
+        let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
         let mut asks = asks.iter().peekable();
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();
             while asks.next_if(|ask| draft.try_push(ask)).is_some() {}
-            self.send_draft(now, &mut draft, Signal::Plain, 0, out);
+            self.send_draft(now, &mut draft, None, 0, out);
         }
     }
 
     fn draft(&self) -> Draft {
-        let mut draft = Draft::new();
-        draft.push(&Frame::Floor(self.floor()));
-        draft
+        Draft::new(self.shared.shape, &Frame::Floor(self.floor()))
     }
 
     fn send_draft(
         &mut self,
         now: Stamp,
         draft: &mut Draft,
-        signal: Signal,
+        told: Option<(usize, Note)>,
         tag: u64,
         out: &mut impl FnMut(Outgoing<'_>),
     ) {
         self.outbound.fill(draft);
         (self.confirm_by, self.last_sent) = (None, now);
-        self.onion.send(&mut draft.cell, RELAYS, signal, tag, out);
+        self.onion.send(&mut draft.cell, draft.depth, told, tag, out);
     }
 }

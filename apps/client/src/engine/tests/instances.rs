@@ -1,0 +1,101 @@
+//! Leases from more than one instance, and when she leaves one that has her streams and gives none.
+
+use alibi_base::{Identity, PublicKey};
+use alibi_protocol::Contacts;
+use alibi_protocol::advice::{Answer, Cause, Refusal};
+use alibi_protocol::service::{Request, Step};
+use alibi_records::snapshot::{Entry, Kind};
+
+use super::TIMINGS;
+use super::sim::{ENDPOINT, Sim};
+use crate::Bureaus;
+use crate::turn::Turn;
+
+/// She has a stream at the first of two instances. The other's answers are made up.
+fn streaming() -> (Sim, [PublicKey; 2]) {
+    let mut sim = Sim::new(1, |_| {});
+    let hers = sim.bureau.listed[ENDPOINT].clone();
+    let other = Entry { key: Identity::from_seed([77; 32]).public(), ..hers.clone() };
+    sim.load(2, 5.0);
+    let keys = [hers.key, other.key];
+    sim.bureau.listed.push(other);
+    sim.core.dialer.cache(Contacts::sample(sim.bureau.listed.iter(), 0));
+    sim.core.list_bureaus();
+    sim.core.streams.leaving(
+        &Request::Stream { id: 1, step: Step::Open { host: "desk".into(), port: 1 } },
+        hers.key,
+        sim.now,
+    );
+    (sim, keys)
+}
+
+/// Tells her each answer in turn: who gave it, and whether it was a lease. Returns the instance in hand.
+fn after(sim: &mut Sim, answers: &[(PublicKey, bool)]) -> PublicKey {
+    let turn = &mut Turn::new(sim.now, &mut sim.shared);
+    for &(from, is_lease) in answers {
+        if is_lease { sim.core.lease_given(from, turn) } else { sim.core.lease_declined(from, turn) }
+    }
+    sim.core.ranked_bureaus(sim.now)[0]
+}
+
+#[test]
+fn she_leaves_her_streams_only_for_an_instance_that_twice_in_a_row_had_the_directory_when_theirs_had_not() {
+    let (mut sim, [hers, other]) = streaming();
+    let [declines, gives, other_gives] = [(hers, false), (hers, true), (other, true)];
+    assert_eq!(after(&mut sim, &[declines, other_gives, other_gives]), hers, "it was not asked again");
+    assert_eq!(after(&mut sim, &[gives, declines, other_gives]), hers, "it gave one in between");
+    assert_eq!(after(&mut sim, &[declines, other_gives]), other);
+}
+
+#[test]
+fn a_renewal_on_an_old_read_does_not_show_that_her_instance_is_cut_off() {
+    let (mut sim, [hers, other]) = streaming();
+    // The read in hand is not this instance's, as when the other has given the last lease.
+    sim.core.leases = alibi_prover::Leases::new(0);
+    assert_eq!(after(&mut sim, &[(hers, false), (other, true), (hers, false), (other, true)]), hers);
+    sim.load(2, 5.0);
+    assert!(!sim.core.renewal.wants_read, "no new read was asked for");
+}
+
+/// The other's clock is far ahead, so by it any lease would be young for ever.
+#[test]
+fn a_lease_from_another_instance_counts_on_no_circuit_to_hers() {
+    for (timing, is_cut_off) in TIMINGS.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        let mut sim = Sim::new(1, |profile| profile.timing = timing);
+        sim.bureau.has_sibling = true;
+        while sim.core.leases.snapshot().is_none() {
+            sim.run(super::LINK);
+        }
+        sim.bureau.cut_off_since = is_cut_off.then(alibi_base::Stamp::default);
+        let trip = sim.try_one();
+        assert_eq!((trip.is_proved(), trip.sent.is_some()), (!is_cut_off, !is_cut_off), "{timing:?}");
+    }
+}
+
+/// A volunteer is new to her as well, so her contacts take a round trip more than the refusal does.
+#[test]
+fn a_refusal_that_names_a_bureau_newer_than_her_contacts_waits_for_them_but_not_for_ever() {
+    for is_listed in [true, false] {
+        let mut sim = Sim::new(1, |profile| profile.bureaus = Bureaus::Any);
+        let [mut bureau, volunteer] = [(ENDPOINT, 77), (0, 78)].map(|(like, seed)| Entry {
+            key: Identity::from_seed([seed; 32]).public(),
+            ..sim.bureau.listed[like].clone()
+        });
+        let Kind::Endpoint { name, surveyed, .. } = &mut bureau.kind else { unreachable!() };
+        (*name, surveyed.centre) = ("madrid".into(), "40.42,-3.7".parse().unwrap());
+        sim.bureau.listed.extend([volunteer].into_iter().chain(is_listed.then(|| bureau.clone())));
+        sim.bureau.instead =
+            Some(Answer::Refused(Refusal { cause: Cause::NoWayAround, bureaus: vec!["madrid".into()] }));
+        let (offer, has_turned) =
+            (sim.offer(), |sim: &Sim| sim.core.progress.goal().is_some_and(|it| it.endpoint == bureau.key));
+        for _ in 0..1_000 {
+            if !has_turned(&sim) {
+                sim.run(super::LINK);
+            }
+        }
+        assert_eq!(
+            (has_turned(&sim), sim.history().get(&offer).is_none_or(|trip| trip.refused.is_none())),
+            (is_listed, is_listed)
+        );
+    }
+}

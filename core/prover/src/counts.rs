@@ -1,0 +1,319 @@
+//! A session's counts of Unproved round trips, which stop circuits (P6) or end the session.
+
+use std::time::Duration;
+
+use alibi_base::planted::{Fault, planted};
+use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_onion::{ClientCircuit, LinkId};
+use alibi_proof::Reason;
+use alibi_protocol::advice::{Hops, RelayId};
+use foldhash::{HashMap, HashSet};
+
+use crate::course::Course;
+
+/// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
+pub const DEFAULT_MAX_UNPROVED: u32 = 3;
+/// The parts of one Unproved round trip. Most numbers of cells divide a tenth of it.
+const WHOLE: u64 = 10 * CREDIT;
+const CREDIT: u64 = 720_720 * 8;
+/// Counts fade while two circuits have been stopped within this time.
+const FADING: Duration = Duration::from_secs(600);
+/// A count that has not risen for this long is packed.
+const IDLE: Duration = Duration::from_secs(60);
+
+pub struct Counts {
+    /// The reporter's limits, for a circuit and for the session.
+    max_unproved: Option<u32>,
+    stop_after: Option<u32>,
+    never_twice: bool,
+    /// By [`name`].
+    circuits: HashMap<RelayId, Count>,
+    /// The rest of them, in the order of their names, and when the last of those rose.
+    packed: Vec<Packed>,
+    packed_rose: Stamp,
+    /// Of a stopped circuit, only this is kept once its round trips have ended.
+    stopped: HashSet<RelayId>,
+    any_faded: bool,
+    /// The last two stops, the latest first.
+    stops: [Option<Stamp>; 2],
+    unproved: u32,
+    /// Why the latest Unproved round trip was.
+    last_reason: Reason,
+}
+
+/// One circuit has not passed its count, and would not even if every round trip whose times are overdue were Unproved.
+#[derive(Debug, Clone, Copy)]
+pub struct Carrying(pub(crate) LinkId);
+
+#[derive(Default)]
+struct Count {
+    parts: u64,
+    /// Whether `parts` may be above what the rule gives, which happens where the order or size of round trips was not
+    /// known in time. Such a count stops its circuit early, and so that stop must not make others fade.
+    rounded_up: bool,
+    /// All that has ever been taken off.
+    faded: u64,
+    /// The cells of its largest Unproved round trip, and a guess at those whose replies are still to come.
+    largest: u32,
+    unfinished: u32,
+    guessed: u32,
+    last_unproved: Stamp,
+    /// The [`order`] of its relays, and whether another shares the count, which then never fades.
+    order: Option<u32>,
+    mixed: bool,
+}
+
+/// A count with no round trip under way. A session keeps one for each circuit that it has left unstopped.
+struct Packed {
+    name: RelayId,
+    parts: u32,
+    order: u32,
+    largest: u16,
+    rounded_up: bool,
+    has_faded: bool,
+    mixed: bool,
+}
+
+/// An Unproved round trip that was counted before it ended.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Counted {
+    faded: u64,
+}
+
+/// Neither a rebuild nor another order of the relays starts a new count. A session keeps every count, so names are
+/// short: two circuits that shared one would only stop sooner.
+fn name(relays: &[PublicKey]) -> RelayId {
+    RelayId::of_circuit(&Hops::from_iter(relays.iter().map(RelayId::from)))
+}
+
+/// Tells apart the circuits of one name.
+fn order(relays: &[PublicKey]) -> u32 {
+    u32::from_le_bytes(*Hash::of("alibi order", &relays).0.first_chunk().expect("a hash is longer"))
+}
+
+impl Count {
+    fn give_back(&mut self, parts: u64) {
+        self.parts += parts;
+        self.rounded_up |= parts > 0;
+    }
+
+    fn pack(&self, name: RelayId) -> Option<Packed> {
+        let (parts, largest) = (self.parts.try_into().ok()?, self.largest.try_into().ok()?);
+        let (order, rounded_up, has_faded, mixed) = (self.order?, self.rounded_up, self.faded > 0, self.mixed);
+        (self.unfinished == 0).then_some(Packed { name, parts, order, largest, rounded_up, has_faded, mixed })
+    }
+
+    /// Of what has faded, only one round trip's credit can still be taken back.
+    fn unpack(Packed { parts, order, largest, rounded_up, has_faded, mixed, .. }: Packed, rose: Stamp) -> Self {
+        let (parts, largest, faded) = (parts.into(), largest.into(), CREDIT * u64::from(has_faded));
+        Self { parts, rounded_up, faded, largest, last_unproved: rose, order: Some(order), mixed, ..Self::default() }
+    }
+}
+
+impl Counts {
+    pub fn new(max_unproved: Option<u32>, stop_after: Option<u32>) -> Self {
+        Self {
+            max_unproved,
+            stop_after,
+            never_twice: false,
+            circuits: HashMap::default(),
+            packed: Vec::new(),
+            packed_rose: Stamp::default(),
+            stopped: HashSet::default(),
+            any_faded: false,
+            stops: [None; 2],
+            unproved: 0,
+            last_reason: Reason::TimedOut,
+        }
+    }
+
+    /// A new session keeps the counts, which only stops circuits sooner, but must see two stops of its own to fade.
+    pub fn new_session(&mut self) {
+        self.stops = [None; 2];
+        self.circuits.values_mut().for_each(|count| count.rounded_up = true);
+        self.packed.iter_mut().for_each(|count| count.rounded_up = true);
+    }
+
+    /// Packs the counts that are idle.
+    pub fn give_back_room(&mut self, now: Stamp) {
+        let known = self.packed.len();
+        self.circuits.retain(|&name, count| {
+            let idle = count.pack(name).filter(|_| now.at_least_since(count.last_unproved) >= IDLE);
+            let Some(packed) = idle else { return true };
+            self.packed.push(packed);
+            self.packed_rose = self.packed_rose.max(count.last_unproved);
+            false
+        });
+        if self.packed.len() > known {
+            self.packed.sort_by_key(|packed| packed.name);
+            self.packed.shrink_to_fit();
+        }
+        self.circuits.shrink_to_fit();
+    }
+
+    fn unpack(&mut self, name: RelayId) {
+        if let Ok(place) = self.packed.binary_search_by_key(&name, |packed| packed.name) {
+            self.circuits.insert(name, Count::unpack(self.packed.remove(place), self.packed_rose));
+        }
+    }
+
+    fn count(&mut self, relays: &[PublicKey]) -> &mut Count {
+        self.unpack(name(relays));
+        self.circuits.entry(name(relays)).or_default()
+    }
+
+    /// Whether a count has faded, in a session that has not asked for never-twice.
+    pub fn has_faded(&self) -> bool {
+        !self.never_twice && self.any_faded
+    }
+
+    /// From now on no count fades.
+    pub fn ask_never_twice(&mut self) {
+        self.never_twice = true;
+    }
+
+    pub fn has_stopped(&self, relays: &[PublicKey]) -> bool {
+        self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
+    }
+
+    /// The session's Unproved round trips, if it has had all that she allows it.
+    pub fn spent(&self) -> Option<u32> {
+        self.stop_after.filter(|most| self.unproved >= *most).map(|_| self.unproved)
+    }
+
+    /// Why the latest Unproved round trip was.
+    pub fn last_reason(&self) -> Reason {
+        self.last_reason
+    }
+
+    pub fn carrying(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<Carrying> {
+        // Round trips whose times are overdue are likely to be counted, and a relay that withholds them must gain nothing.
+        let (relays, overdue) = (course.context().relays(), wire.untimed().filter(|&it| it + wire.timeout() <= now));
+        let is_allowed =
+            !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
+        is_allowed.then_some(Carrying(course.link))
+    }
+
+    /// Whether payload could still leave on a circuit after so many more Unproved round trips.
+    fn has_room_for(&self, relays: &[PublicKey], more: usize) -> bool {
+        if more == 0 || planted(Fault::PayloadAfterCount) {
+            return true;
+        }
+        let packed = self.packed.binary_search_by_key(&name(relays), |packed| packed.name);
+        let packed = packed.map_or(0, |place| self.packed[place].parts.into());
+        let parts = self.circuits.get(&name(relays)).map_or(packed, |count| count.parts);
+        parts + more as u64 * WHOLE <= self.most_parts()
+            && self.stop_after.is_none_or(|most| self.unproved as usize + more < most as usize)
+    }
+
+    fn most_parts(&self) -> u64 {
+        u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE
+    }
+
+    /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
+    pub(crate) fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
+        (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
+        let count = self.count(relays);
+        count.parts += WHOLE;
+        count.mixed |= count.order.replace(order(relays)).is_some_and(|last| Some(last) != count.order);
+        count.rounded_up |= count.mixed;
+        (count.unfinished, count.guessed, count.last_unproved) = (count.unfinished + 1, count.guessed.max(cells), now);
+        let counted = Counted { faded: count.faded };
+        self.check(relays, now);
+        counted
+    }
+
+    pub(crate) fn ended(&mut self, relays: &[PublicKey], counted: Counted, cells: u32, now: Stamp) {
+        let count = self.count(relays);
+        if cells > count.largest.max(count.guessed) {
+            count.give_back(count.faded - counted.faded);
+        }
+        (count.largest, count.unfinished) = (count.largest.max(cells), count.unfinished.saturating_sub(1));
+        count.guessed = if count.unfinished > 0 { count.guessed } else { 0 };
+        self.check(relays, now);
+    }
+
+    /// Counts a round trip that the client took for Proved, and the log did not.
+    pub fn overruled(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) {
+        let count = self.count(relays);
+        count.give_back(count.faded.min(CREDIT));
+        let counted = self.unproved(relays, reason, cells, now);
+        self.ended(relays, counted, cells, now);
+    }
+
+    fn check(&mut self, relays: &[PublicKey], now: Stamp) {
+        let (count, circuit) = (&self.circuits[&name(relays)], name(relays));
+        if count.parts > self.most_parts() && self.stopped.insert(circuit) && !count.rounded_up {
+            self.stops = [Some(now), self.stops[0]];
+        }
+        if count.unfinished == 0 && self.stopped.contains(&circuit) {
+            self.circuits.remove(&circuit);
+        }
+    }
+
+    /// Takes a Proved round trip, whose reply came at `replied`.
+    pub(crate) fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
+        let fades = self.max_unproved.is_none()
+            && !self.never_twice
+            && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
+        if !fades {
+            return;
+        }
+        self.unpack(name(relays));
+        let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| count.parts > 0) else { return };
+        if count.mixed || count.order != Some(order(relays)) {
+            return;
+        }
+        // A reply earns nothing against what was counted at or after its own moment.
+        if replied.at_least_since(count.last_unproved.max(self.stops[0].unwrap_or_default())).as_micros() == 0 {
+            return count.rounded_up = true;
+        }
+        let largest = u64::from(count.largest.max(count.guessed).max(cells));
+        let credit = (CREDIT * u64::from(cells) / largest).min(count.parts);
+        let guessed = count.guessed > count.largest.max(cells);
+        count.rounded_up |= guessed || !(CREDIT * u64::from(cells)).is_multiple_of(largest);
+        (count.parts, count.faded) = (count.parts - credit, count.faded + credit);
+        count.rounded_up &= count.parts > 0;
+        self.any_faded |= credit > 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn packed_counts_stop_each_circuit_at_the_same_round_trip() {
+        let (mut random, mut now) = (StdRng::seed_from_u64(901), Stamp::default());
+        let [mut packing, mut plain] = [(); 2].map(|()| Counts::new(None, None));
+        let keys = Vec::from_iter((0..14).map(|_| PublicKey(random.random())));
+        let mut stopped = 0;
+        for _ in 0..2500 {
+            now = now + Duration::from_secs(random.random_range(1..20));
+            let mut relays = [0..4, 4..9, 9..14].map(|some| keys[random.random_range(some)]);
+            relays.rotate_left(usize::from(random.random_bool(0.02)));
+            let draw = random.random_range(0..100);
+            if plain.has_stopped(&relays) {
+                continue;
+            }
+            for counts in [&mut packing, &mut plain] {
+                match draw {
+                    0..2 => counts.overruled(&relays, Reason::TimedOut, 2, now),
+                    2..14 => {
+                        let counted = counts.unproved(&relays, Reason::TimedOut, 2, now);
+                        counts.ended(&relays, counted, 2, now);
+                    }
+                    _ => counts.proved(&relays, 2, now),
+                }
+            }
+            packing.give_back_room(now);
+            assert_eq!(packing.has_stopped(&relays), plain.has_stopped(&relays));
+            stopped += u32::from(plain.has_stopped(&relays));
+        }
+        assert!(packing.has_faded() && stopped > 20);
+        assert!(packing.circuits.len() < 10 && plain.circuits.len() > 30);
+    }
+}
