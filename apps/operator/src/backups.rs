@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Peer, PublicKey, codec, files};
+use alibi_base::{BadInput, Peer, PublicKey, files};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_replica::Admin;
@@ -16,15 +16,12 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use crate::Session;
-use crate::orders::{seal, unseal};
 use crate::replicas::{FORMAT, Group, check_format};
 use crate::strays::{advice, strays};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
 const LOCK: &str = "lock";
-/// Where the last restore from it counted on from, which an older copy of the operator's folder does not know.
-const RESTORED: &str = "restored";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -53,15 +50,6 @@ pub(crate) fn contents_of(folder: &Path, network: &Network) -> Result<Option<Con
 pub(crate) fn hold_still(folder: &Path) -> Result<Option<File>, BadInput> {
     let busy = |why| files::blame(folder, format!("a backup may be writing to it: {why}"));
     File::open(folder.join(LOCK)).ok().map(|lock| lock.try_lock_shared().map(|()| lock).map_err(busy)).transpose()
-}
-
-pub(crate) fn last_restore_from(backup: &Path) -> Option<u64> {
-    codec::decode(unseal(&fs::read(backup.join(RESTORED)).ok()?)?).ok()
-}
-
-/// A backup that cannot be written to is restored all the same.
-pub(crate) fn note_restore_from(backup: &Path, start: u64) {
-    let _ = files::write_durably(&backup.join(RESTORED), &seal(&start));
 }
 
 impl Session {

@@ -3,21 +3,21 @@
 //! Each change leaves an empty order in the directory, whose id shows any copy of the folder whether it has those keys.
 //!
 //! No command hands out a `network.toml`, or changes what one lists, before it has made that check. One that must work while
-//! the directory is down asks whatever else may know: a copy of the directory, and the replicas and endpoints that still run.
+//! the directory is down asks the witnesses, whose register has those ids. Where they are lost or new, a copy of the directory
+//! and the replicas that still run may know.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
-use alibi_directory::{ListedKeys, Order, Tidings, View, key_changes};
+use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
+use alibi_directory::{Legacy, ListedKeys, Order, View, key_changes};
 use alibi_records::Network;
+use alibi_records::witness::GroupName;
 use anyhow::Context;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::session::UNREAD;
 use crate::{Folder, Session};
@@ -62,15 +62,12 @@ impl Session {
     /// The same, for a command without which the directory may never answer. Silence says nothing.
     pub(crate) async fn check_keys_by(&self, copy: Option<&Path>, replicas: &[Peer]) -> anyhow::Result<()> {
         let ask = async |replica: &Peer| self.node.call(*replica, &ListedKeys, ASK_TIME).await.ok();
-        let directory = self.folder.network.directory_peers();
-        let may_answer = replicas.iter().any(|replica| directory.contains(replica));
-        let live = async { timeout(ASK_TIME, may_answer.then(|| self.directory.ledger())?).await.ok()?.ok() };
-        let endpoints = self.folder.endpoints()?;
-        let tidings = spawn_blocking(|| Tidings::gather(endpoints));
-        let (live, lists, tidings) = tokio::join!(live, join_all(replicas.iter().map(ask)), tidings);
-        self.folder.keys_unless_outdated(&tidings??.key_changes)?;
-        let copied = copy.and_then(|copy| alibi_directory::ledger_in(copy).ok());
-        for ledger in live.map(|(ledger, _)| ledger).into_iter().chain(copied) {
+        let witnesses = self.witnesses()?;
+        let (answers, lists) = tokio::join!(witnesses.each(ASK_TIME), join_all(replicas.iter().map(ask)));
+        for register in answers.iter().filter_map(|(_, answer)| answer.as_ref().ok()?.held(GroupName::Directory)) {
+            self.folder.keys_unless_outdated(&Legacy::of(register)?.key_changes)?;
+        }
+        if let Some(ledger) = copy.and_then(|copy| alibi_directory::ledger_in(copy).ok()) {
             self.folder.keys_unless_outdated(&ledger.done)?;
         }
         let own = Network::of(self.folder.home())?.log_keys;
@@ -107,19 +104,12 @@ impl Session {
 
 impl Folder {
     /// Its `network.toml`, and the id of the change that made those keys.
-    fn keys_unless_outdated(&self, orders: &BTreeSet<u64>) -> Result<(Network, u64), BadInput> {
+    pub(crate) fn keys_unless_outdated(&self, orders: &BTreeSet<u64>) -> Result<(Network, u64), BadInput> {
         // It is read after the orders, since a change writes the file before it gives its order.
         let network = Network::of(self.home())?;
         let (id, mut changes) =
             (key_changes::change_to(&network), key_changes::changes_from(network.log_keys.len(), orders));
         changes.all(|change| change == id).then_some((network, id)).ok_or_else(outdated)
-    }
-
-    /// Those whose homes it has. No other node's `node.toml` reads as an endpoint's.
-    fn endpoints(&self) -> anyhow::Result<Vec<Peer>> {
-        let peer =
-            |(key, home): (_, Home)| Some(Peer { key, address: home.config::<alibi_endpoint::Config>().ok()?.listen });
-        Ok(self.hosts().with_keys()?.into_iter().filter_map(peer).collect())
     }
 
     /// The spares, or else the keys in use. A copy of the folder that missed a change has no secret for the former.

@@ -158,6 +158,9 @@ pub enum Action {
         /// A replica whose host is gone with its address, and the address of a new one; repeat it for more
         #[arg(long, value_name = "OLD=NEW", value_parser = parse_replacement)]
         replace: Vec<(SocketAddr, SocketAddr)>,
+        /// Restore the directory although no copy has your last orders; every editor is then left with no story
+        #[arg(long)]
+        give_up_lost_orders: bool,
     },
     /// Put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
@@ -298,8 +301,8 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { source, group, replace } => {
-            let asked = Restore { source, groups: group, replace };
+        Action::Restore { source, group, replace, give_up_lost_orders } => {
+            let asked = Restore { source, groups: group, replace, give_up_orders: give_up_lost_orders };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
                 "The old replicas of these groups now confirm no session and no order. Each group goes on once all of its replicas run, and at least half on these."

@@ -252,25 +252,6 @@ impl Network {
         })
     }
 
-    /// Waits until an anchor's disk says that it is listed. Until then no restore takes its word.
-    pub fn await_testimony(&self, name: &str) {
-        eventually("an anchor's testimony", || {
-            let note = fs::read(self.home_of(name).join("data/testimony-1")).unwrap_or_default();
-            let testimony = alibi_base::codec::decode_prefix::<alibi_directory::Testimony>(&note).ok();
-            testimony.and_then(|(it, _)| it.rtts_us).map(drop).ok_or(())
-        });
-    }
-
-    /// Waits until the bureau tells such tidings.
-    pub fn await_tidings(&self, are_such: impl Fn(&alibi_directory::Tidings) -> bool) {
-        let key = alibi_base::Home::new(self.home_of("endpoint-7400")).identity().unwrap().public();
-        eventually("the bureau's tidings", || {
-            let told =
-                alibi_directory::Tidings::gather(vec![alibi_base::Peer { key, address: (self.ip, 7400).into() }]);
-            told.map_err(drop).and_then(|told| are_such(&told).then_some(()).ok_or(()))
-        });
-    }
-
     pub fn invite(&self, name: &str) -> String {
         self.run(&["admin", "invite", name]).ok().trim().to_owned()
     }

@@ -175,10 +175,8 @@ pub enum Standing {
     Full,
     /// The directory lists only nodes whose cells are of its own version.
     Version(Mismatch),
-    /// A landmark or endpoint is in another boot than its survey names, and has no proved disc.
+    /// A landmark or endpoint is in another boot than its survey names, or a restore voided that, and it has no proved disc.
     Unconfirmed,
-    /// A landmark or endpoint of which the directory has lost its latest word.
-    Forgotten,
     /// A volunteer that is listed as a restored directory had it, and has not registered since.
     Unheard,
     /// A landmark or endpoint whose run has yet to check its place. A landmark that was not told to then starts to.
@@ -205,12 +203,8 @@ impl std::fmt::Display for Standing {
                 "not listed: its place is not the surveyed one; correct its `position`, or `resurvey` it"
             }
             Self::Unconfirmed => {
-                "not listed: its survey does not name this boot of its machine, and no steady anchor in service has \
-                 timed it; check its place and run `alibi admin resurvey`"
-            }
-            Self::Forgotten => {
-                "suspended by a restore of the directory, or its old disks, which may have forgotten a move: check \
-                 its place and run `alibi admin resurvey`"
+                "not listed: its survey does not name this boot of its machine, or a restore of the directory voided it, \
+                 and no steady anchor in service has timed it; check its place and run `alibi admin resurvey`"
             }
             Self::Unheard => "listed as a volunteer relay, but not heard from since the directory was restored",
             Self::Unchecked => "not listed: it is enrolled as an anchor, and has yet to check its place",

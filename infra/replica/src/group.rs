@@ -149,7 +149,7 @@ impl Group {
             match error {
                 GroupError::Rpc(Error::TimedOut) => break,
                 GroupError::Rpc(Error::TooLarge | Error::Malformed)
-                | GroupError::Unavailable(Unavailable::TooLarge | Unavailable::OldDisks | Unavailable::Replaced) => {
+                | GroupError::Unavailable(Unavailable::TooLarge) => {
                     return Err(error);
                 }
                 _ if denials == DENIALS => return Err(error),

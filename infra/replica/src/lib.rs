@@ -75,10 +75,6 @@ pub enum Unavailable {
         "too few of the witnesses answer, or they hold what this group has lost: the operator's `alibi status` says which"
     )]
     NoWitnesses,
-    #[error("the directory is on old disks, and may have lost a revocation: have the operator restore it")]
-    OldDisks,
-    #[error("a bureau follows a directory that has replaced this one: ask the operator for the present network.toml")]
-    Replaced,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

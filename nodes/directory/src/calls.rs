@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::listing::Application;
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
-use crate::{FOLLOW_WAIT, Finding, Footprint, Ledger, Order, Testimony, View};
+use crate::{FOLLOW_WAIT, Finding, Ledger, Order, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -30,7 +30,7 @@ macro_rules! call {
     };
 }
 
-/// What has happened since a position, as of a quorum-confirmed read that begins after the call arrives.
+/// What has happened since a position, as of a witnessed read that begins after the call arrives.
 #[derive(Serialize, Deserialize)]
 pub struct Follow {
     pub after: u64,
@@ -39,7 +39,7 @@ pub struct Follow {
 }
 call!(
     Follow,
-    "directory.follow",
+    "directory.follow-2",
     Feed,
     64,
     fn held_for(&self) -> Duration {
@@ -53,10 +53,6 @@ pub enum Feed {
     Events(Vec<Event>),
     /// For a follower that is too far behind, or ahead.
     Whole(Box<View>),
-    /// For a log replica or an anchor, from a directory that is known to be on old disks. It may have lost any order.
-    Unvouched(Box<Feed>),
-    /// For an anchor, from one that may be. It gives no leases until most anchors have sent an [`Attend`].
-    RollCall(Box<Feed>),
 }
 
 /// An old snapshot's head and anchors; `None` if there is none of that number.
@@ -69,7 +65,7 @@ call!(GetSnapshot, "directory.snapshot", Option<(SignedHead, Arc<Anchors>)>, 64)
 pub struct GetDeltas(pub u64);
 call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
 
-/// The replicas of each log shard, unless an endpoint in reach has followed a directory that was restored since.
+/// The replicas of each log shard.
 #[derive(Serialize, Deserialize)]
 pub struct GetLogShards;
 call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
@@ -78,13 +74,6 @@ call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 #[derive(Serialize, Deserialize)]
 pub struct GetDisowned;
 call!(GetDisowned, "directory.disowned", Vec<Member>, 0);
-
-/// From an endpoint: the newest [change of keys](crate::key_changes) after which at least so many pairs were listed.
-#[derive(Serialize, Deserialize)]
-pub struct GetKeyChange {
-    pub pairs: usize,
-}
-call!(GetKeyChange, "directory.key-change", Option<u64>, 64);
 
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]
@@ -121,34 +110,10 @@ pub enum Conferred {
 pub struct WriteNothing;
 call!(WriteNothing, "directory.write-nothing", (), 0);
 
-/// From an anchor. The reply says whether the directory has gone back without a restore, by its word or another's.
+/// From a surveyor: nodes that it saw listed before a restore, and that the directory now lacks. They are asked to register.
 #[derive(Serialize, Deserialize)]
-pub struct Testify {
-    pub testimony: Testimony,
-    /// The nodes that its snapshot listed and the present one lacks. They are asked to register again.
-    pub lost: Vec<SocketAddr>,
-}
-call!(Testify, "directory.testify", bool, 8 << 20);
-
-/// From an anchor that remembers the directory: the newest that it has seen. The reply says whether that counted.
-#[derive(Serialize, Deserialize)]
-pub struct Attend(pub Testimony, pub Footprint);
-call!(Attend, "directory.attend", bool, 8 << 20);
-
-/// From an anchor: the footprint that it keeps, which the directory must have too. The reply is the one to keep next.
-#[derive(Serialize, Deserialize)]
-pub struct Retrace(pub Footprint);
-call!(Retrace, "directory.retrace", Footprint, 64);
-
-/// From another replica: whether this one's [`Resume`] has been answered, so that it has lost nothing since.
-#[derive(Serialize, Deserialize)]
-pub struct HasResumed;
-call!(HasResumed, "directory.has-resumed", bool, 0);
-
-/// From a replica that has started. Returns once the leader has found half that kept running, or has called the roll.
-#[derive(Serialize, Deserialize)]
-pub struct Resume;
-call!(Resume, "directory.resume", (), 0);
+pub struct Remind(pub Vec<SocketAddr>);
+call!(Remind, "directory.remind", (), 8 << 20);
 
 /// From a log replica: whether its shard is full.
 #[derive(Serialize, Deserialize)]

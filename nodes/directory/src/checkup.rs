@@ -29,8 +29,6 @@ pub struct Checkup {
     pub in_place: bool,
     /// Whether it got the quorum-confirmed read that a lease needs.
     pub reads_directory: bool,
-    /// Whether the directory gives none because too few anchors have spoken since it restarted.
-    pub awaits_anchors: bool,
     /// For each shard, whether a write went all the way to a majority's disks.
     pub shards: Vec<Result<(), NotSaved>>,
     /// The planners, and the replicas of the directory and the log, that it cannot reach directly.

@@ -11,29 +11,23 @@ use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
-use alibi_records::roster::{Role, Roster};
+use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::{Group, Unavailable};
 use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
-use tokio::task::spawn_blocking;
 
-use crate::calls::{
-    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetKeyChange, GetSnapshot, Redeem, Report, Retrace, SetFull,
-    Testify,
-};
+use crate::calls::{Confer, Conferred, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remind, Report, SetFull};
 use crate::surveys::{Dispatch, Surveys};
-use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
-use crate::{Error, Finding, Footprint, View, has_leapt};
+use crate::{Error, Finding, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// Enough for an election.
-const FILE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(200);
-const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
+/// Less than any restore adds to the position, and more than a node that runs can miss.
+const LEAST_LEAP: u64 = 1 << 20;
 /// Several minutes' worth.
 const REMEMBERED_SNAPSHOTS: usize = 512;
 const WAITING_UPDATES: usize = 1024;
@@ -50,37 +44,19 @@ pub enum Update {
     Snapshot(Arc<Delta>),
 }
 
-/// A quorum-confirmed read: the view is at least as new as the directory was at this moment.
+/// A read that a quorum and the witnesses confirmed: the view is at least as new as the directory was at this moment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Read {
     pub begun: Stamp,
 }
 
-/// What the directory says of its own disks.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Disks {
-    Sound,
-    InDoubt,
-    Old,
-}
-
 struct Following {
     node: Node,
-    /// The replicas that it started from.
-    first: Vec<Peer>,
     group: Mutex<Group>,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
-    /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
-    behind: Mutex<Option<(Read, Arc<Roster>)>>,
-    /// The newest read, and what the directory then said.
-    disks: Mutex<Option<(Read, Disks)>>,
-    /// The newest read of a directory that was sure of its disks or lists no anchor, unless the view may not follow on from it.
-    sound_read: Mutex<Option<Read>>,
-    /// Whether it said that they are old with the view's last change. The view's lock guards it.
-    is_view_unvouched: AtomicBool,
-    /// The view as it was when the directory first stopped following on from it, and whether it was such a one.
-    before_gap: Mutex<Option<(View, bool)>>,
+    /// Whether the directory was behind this view at the last read, as it can be once its witnesses are lost too.
+    is_ahead: AtomicBool,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -93,15 +69,10 @@ impl Follower {
     pub fn start(node: &Node, network: &Network) -> Self {
         let follower = Self(Arc::new(Following {
             node: node.clone(),
-            first: network.directory_peers(),
             group: Group::new(node, &network.directory_peers()).into(),
             view: RwLock::default(),
             read: watch::Sender::new(None),
-            behind: Mutex::default(),
-            disks: Mutex::default(),
-            sound_read: Mutex::default(),
-            is_view_unvouched: AtomicBool::default(),
-            before_gap: Mutex::default(),
+            is_ahead: AtomicBool::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
@@ -125,18 +96,6 @@ impl Follower {
         Ok(follower)
     }
 
-    /// Brings the view up to the directory that the home's file names at this moment, if that was handed out and answers.
-    ///
-    /// Until the file has been noticed, and its replicas heard from, other reads may go to hosts that were replaced.
-    pub async fn heed_file(&self, home: Home) {
-        let heed = async {
-            let replicas = spawn_blocking(move || Network::of(&home)).await.ok()?.ok()?.directory_peers();
-            let group = (replicas != self.0.first).then(|| Group::new(&self.0.node, &replicas))?;
-            self.0.catch_up(group, false).await.ok()
-        };
-        drop(tokio::time::timeout(FILE_PATIENCE, heed).await);
-    }
-
     /// Hold it briefly: updates wait for it.
     pub fn view(&self) -> RwLockReadGuard<'_, View> {
         self.0.view.read_recursive()
@@ -149,18 +108,7 @@ impl Follower {
 
     /// The newest read on which a lease may rest. Take it before the view, which is then sure to be as new.
     pub fn last_read(&self) -> Option<Read> {
-        *self.0.sound_read.lock()
-    }
-
-    /// For anchors: whether the directory is waiting to hear what they remember of it.
-    pub fn is_calling_roll(&self) -> bool {
-        self.0.says(Disks::InDoubt)
-    }
-
-    /// The view, unless it is from a directory that knows it is on old disks, or the one before a gap is still to be taken.
-    pub fn vouched_view(&self) -> Option<RwLockReadGuard<'_, View>> {
-        let view = self.view();
-        (!self.0.is_view_unvouched.load(Ordering::Relaxed) && self.0.before_gap.lock().is_none()).then_some(view)
+        *self.0.read.borrow()
     }
 
     /// Whether the view is sure to be less than this far behind the directory.
@@ -178,44 +126,18 @@ impl Follower {
     }
 
     /// Brings the view up to a read that begins after this call does.
-    ///
-    /// A lease may rest on that read, so an anchor waits for a roll call to end.
     pub async fn refresh(&self) -> Result<(), Error> {
-        let asked = Read { begun: clock::now() };
-        let given_up = asked.begun + TIMEOUT;
-        self.read_anew().await?;
-        while self.last_read() < Some(asked) {
-            if given_up <= clock::now() {
-                return Err(Unavailable::CatchingUp.into());
-            }
-            tokio::time::sleep(ROLL_CALL_RETRY).await;
-            self.read_anew().await?;
-        }
-        Ok(())
-    }
-
-    async fn read_anew(&self) -> Result<(), Error> {
         let asked = Read { begun: clock::now() };
         let refreshed = async {
             let _turn = self.0.refreshing.lock().await;
-            if *self.0.read.borrow() > Some(asked) { Ok(()) } else { self.0.catch_up(self.0.group(), false).await }
+            if *self.0.read.borrow() > Some(asked) { Ok(()) } else { self.0.catch_up(false).await }
         };
         tokio::time::timeout(TIMEOUT, refreshed).await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))
     }
 
     /// A key's role, by a read that begins after this call does.
-    ///
-    /// A directory that has gone backwards may have lost a revocation or taken a new one, so it must agree with the view.
-    /// One that knows that it has is not believed at all, since this node may have restarted and have no newer view.
     pub async fn role_now(&self, key: &PublicKey) -> Result<Option<Role>, Error> {
-        let asked = Read { begun: clock::now() };
-        let refreshed = self.read_anew().await;
-        if self.0.says(Disks::Old) {
-            return Err(Unavailable::CatchingUp.into());
-        }
-        let role = self.view().roster.role(key).cloned();
-        let agrees = |(read, roster): &(Read, Arc<Roster>)| *read > asked && roster.role(key) == role.as_ref();
-        if self.0.behind.lock().as_ref().is_some_and(agrees) { Ok(role) } else { refreshed.map(|()| role) }
+        self.refresh().await.map(|()| self.view().roster.role(key).cloned())
     }
 
     /// Asks the directory for a snapshot's head and anchors. `None` is its word that it has none of that number.
@@ -253,45 +175,9 @@ impl Follower {
         Err(Unavailable::CatchingUp.into())
     }
 
-    /// The view before the first gap since the last call. The directory may have been restored, or have gone back, or
-    /// this node may only have fallen far behind. With it comes whether that view was itself from a directory that knew it was
-    /// on old disks.
-    pub fn take_view_before_gap(&self) -> Option<(View, bool)> {
-        self.0.before_gap.lock().take()
-    }
-
-    /// For anchors.
-    pub async fn testify(&self, call: &Testify) -> Result<bool, Error> {
-        self.0.group().call(call, TIMEOUT).await
-    }
-
-    /// For anchors.
-    pub async fn attend(&self, call: &Attend) -> Result<bool, Error> {
-        self.0.group().call(call, TIMEOUT).await
-    }
-
-    /// For anchors.
-    pub async fn retrace(&self, seen: Footprint) -> Result<Footprint, Error> {
-        self.0.group().call(&Retrace(seen), TIMEOUT).await
-    }
-
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
     pub async fn set_full(&self, full: bool) -> Result<(), Error> {
         self.0.group().call(&SetFull(full), TIMEOUT).await
-    }
-
-    /// For log replicas: how far this one's shard is known to have reached, by a read that begins after this call does.
-    pub async fn tidemarks(&self) -> Result<Marked, Error> {
-        self.0.group().call_soonest(&GetTidemarks, TIMEOUT).await
-    }
-
-    pub async fn set_tidemark(&self, call: &SetTidemark) -> Result<bool, Error> {
-        self.0.group().call(call, TIMEOUT).await
-    }
-
-    /// For endpoints: the newest change of keys after which at least so many pairs were listed.
-    pub async fn newest_key_change(&self, pairs: usize) -> Result<Option<u64>, Error> {
-        self.0.group().call_any(&GetKeyChange { pairs }, TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.
@@ -305,7 +191,7 @@ async fn follow(following: Weak<Following>) {
     let mut failing = false;
     while let Some(following) = following.upgrade() {
         let known = following.read.borrow().is_some();
-        let outcome = following.catch_up(following.group(), known).await;
+        let outcome = following.catch_up(known).await;
         if let Err(error) = &outcome {
             if !failing {
                 tracing::warn!(%error, "cannot read the directory");
@@ -321,81 +207,56 @@ impl Following {
         self.group.lock().clone()
     }
 
-    fn says(&self, disks: Disks) -> bool {
-        self.disks.lock().is_some_and(|(_, said)| said == disks)
-    }
-
-    async fn catch_up(&self, group: Group, wait: bool) -> Result<(), Error> {
+    async fn catch_up(&self, wait: bool) -> Result<(), Error> {
         let read = Read { begun: clock::now() };
         let (seen, newest) = {
             let view = self.view.read();
             (view.position, view.number())
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
-        let after = if self.behind.lock().is_some() { 0 } else { seen };
-        let (feed, disks) = match group.call_any(&Follow { after, wait }, TIMEOUT).await? {
-            Feed::Unvouched(feed) => (*feed, Disks::Old),
-            Feed::RollCall(feed) => (*feed, Disks::InDoubt),
-            feed => (feed, Disks::Sound),
-        };
-        let mut said = self.disks.lock();
-        *said = Some((read, disks)).max(*said);
-        drop(said);
-        let is_unvouched = disks == Disks::Old;
-        if disks != Disks::Sound && matches!(feed, Feed::Whole(_)) {
-            *self.sound_read.lock() = None;
-        }
-        let refused = match feed {
-            Feed::Unvouched(_) | Feed::RollCall(_) => return Err(Unavailable::CatchingUp.into()),
-            // What was replaced hears of no revocation and no new shard, so it vouches for nobody.
-            Feed::Whole(whole) if has_leapt(whole.position, seen) => Some(Arc::default()),
-            Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
+        let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
+        let follows_on = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
+            Feed::Whole(whole) if whole.position < seen || whole.number() < newest => false,
             Feed::Whole(whole) => {
-                self.take_whole(*whole, is_unvouched);
-                None
+                self.take_whole(*whole);
+                true
             }
-            Feed::Events(events) => (!self.take_events(after, events, is_unvouched)).then(Arc::default),
+            Feed::Events(events) => self.take_events(after, events),
         };
-        let mut behind = self.behind.lock();
-        if let Some(roster) = refused {
-            if behind.is_none() {
+        let was_ahead = self.is_ahead.swap(!follows_on, Ordering::Relaxed);
+        if !follows_on {
+            if !was_ahead {
                 tracing::error!(snapshot = newest, "the directory has gone back behind this node; refusing it");
-                self.note_gap(&self.view.read_recursive());
-            }
-            if behind.as_ref().is_none_or(|(last, _)| *last < read) {
-                *behind = Some((read, roster));
             }
             return Err(Unavailable::CatchingUp.into());
-        }
-        behind.take_if(|(last, _)| *last < read);
-        // Nothing can be proved under a snapshot with no anchor, and a reporter needs a lease to join.
-        if disks == Disks::Sound || is_unvouched && self.view.read_recursive().anchors.count() == 0 {
-            let mut sound = self.sound_read.lock();
-            *sound = Some(read).max(*sound);
         }
         self.read.send_modify(|newest| *newest = Some(read).max(*newest));
         Ok(())
     }
 
-    fn note_gap(&self, before: &View) {
-        if before.head.is_some() {
-            let is_unvouched = self.is_view_unvouched.load(Ordering::Relaxed);
-            self.before_gap.lock().get_or_insert_with(|| (before.clone(), is_unvouched));
-        }
-    }
-
     /// Another call may have brought something newer meanwhile.
-    fn take_whole(&self, whole: View, is_unvouched: bool) {
+    fn take_whole(&self, whole: View) {
         let mut view = self.view.write();
         if whole.position > view.position || (whole.position == view.position && whole.head != view.head) {
-            self.note_gap(&std::mem::replace(&mut *view, whole));
-            self.is_view_unvouched.store(is_unvouched, Ordering::Relaxed);
+            let before = std::mem::replace(&mut *view, whole);
+            self.remind_forgotten(&before, &view);
             self.announce(&view, Update::Reset);
         }
     }
 
+    /// A volunteer that a restored directory lacks would find that out only once it had gone unchallenged for a while.
+    fn remind_forgotten(&self, before: &View, now: &View) {
+        if now.position >= before.position + LEAST_LEAP && now.roster.surveyed(&self.node.peer().key).is_some() {
+            let forgotten = before.entries.values().filter(|it| !it.is_anchor() && !now.entries.contains_key(&it.key));
+            let (group, call) = (self.group(), Remind(forgotten.map(|entry| entry.address).collect()));
+            if !call.0.is_empty() {
+                tokio::spawn(async move { group.call_any(&call, TIMEOUT).await });
+            }
+        }
+    }
+
     /// Another call may have brought some of them already. Returns whether they follow on from the view.
-    fn take_events(&self, after: u64, events: Vec<Event>, is_unvouched: bool) -> bool {
+    fn take_events(&self, after: u64, events: Vec<Event>) -> bool {
         let mut view = self.view.write();
         for event in events.into_iter().skip((view.position - after) as usize) {
             let update = match &event {
@@ -403,11 +264,6 @@ impl Following {
                 Event::Snapshot(delta) if view.is_followed_by(delta) => Update::Snapshot(delta.clone()),
                 Event::Snapshot(_) => return false,
             };
-            // This node may have missed all that the old disks lack, and so have seen no gap.
-            if is_unvouched && !self.is_view_unvouched.load(Ordering::Relaxed) {
-                self.note_gap(&view);
-            }
-            self.is_view_unvouched.store(is_unvouched, Ordering::Relaxed);
             view.apply(&event);
             self.announce(&view, update);
         }

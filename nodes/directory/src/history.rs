@@ -55,9 +55,12 @@ impl History {
         self.files.append(ROWS, &row);
     }
 
+    pub fn head(&self, number: u64) -> io::Result<Option<SignedHead>> {
+        Ok(self.row_of(number)?.map(|row| row.head))
+    }
+
     pub fn snapshot(&self, number: u64) -> io::Result<Option<(SignedHead, Anchors)>> {
-        let row = self.rows_from(number)?.next().transpose()?.filter(|row| row.head.head.number == number);
-        row.map(|row| Ok((row.head, self.read(ANCHORS, row.anchors)?))).transpose()
+        self.row_of(number)?.map(|row| Ok((row.head, self.read(ANCHORS, row.anchors)?))).transpose()
     }
 
     /// Those from this number on.
@@ -73,6 +76,10 @@ impl History {
             offset = row.anchors.offset + 1;
         }
         Ok(keys)
+    }
+
+    fn row_of(&self, number: u64) -> io::Result<Option<Row>> {
+        Ok(self.rows_from(number)?.next().transpose()?.filter(|row| row.head.head.number == number))
     }
 
     /// Numbers rise, but leap at each restore.

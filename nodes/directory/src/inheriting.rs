@@ -1,4 +1,4 @@
-//! What a directory's first leader adds to a state from an earlier release, which kept no ledger and no revoked keys.
+//! What a directory's first leader adds to a state that names no last order, or is from a release that kept no revoked keys.
 
 use std::time::Duration;
 
@@ -16,10 +16,10 @@ pub async fn catch_up(replica: Replica<State>) {
     }
 }
 
-/// Gives an empty order if there is no other. The operator's folder notes it, and so knows any older disk by its lack,
-/// though the orders that it has lost had no ids.
+/// Gives an empty order, which stands in the register for all that came before. Only a copy of the directory or of the
+/// operator's folder that is from after it has it.
 async fn mark_ledger(replica: &Replica<State>) -> Option<()> {
-    if replica.read(|state| state.ledger.done.is_empty()).await.ok()? {
+    if replica.read(|state| state.last_order.is_none()).await.ok()? {
         let order = Order { id: rand::random(), turn: None, enrolled: Vec::new(), removed: Vec::new() };
         replica.propose(&Command::Order(order, Vec::new())).await.ok()?;
     }

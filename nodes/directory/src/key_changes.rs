@@ -22,6 +22,19 @@ pub fn changes_from(pairs: usize, orders: &BTreeSet<u64>) -> impl Iterator<Item 
     (pairs..pairs.saturating_add(LATER_PAIRS)).flat_map(|pairs| orders.range(ids_for(pairs))).copied()
 }
 
+/// All those among these orders.
+pub(crate) fn among(orders: &BTreeSet<u64>) -> BTreeSet<u64> {
+    let (mut changes, mut pairs, mut last) = (BTreeSet::new(), 0, 0);
+    while pairs < last + LATER_PAIRS {
+        for id in orders.range(ids_for(pairs)) {
+            changes.insert(*id);
+            last = pairs;
+        }
+        pairs += 1;
+    }
+    changes
+}
+
 fn ids_for(pairs: usize) -> RangeInclusive<u64> {
     let first = id_of(&(pairs as u64)) & !WHICH_KEYS;
     first..=first | WHICH_KEYS

@@ -11,7 +11,6 @@ use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
-use crate::doubts::Doubts;
 use crate::surveys::{Dispatch, Place, Surveys};
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
@@ -62,9 +61,10 @@ pub struct Listing {
     records: BTreeMap<PublicKey, Record>,
     /// Records with no fault, by address.
     crowding: BTreeMap<IpAddr, u32>,
-    /// Saved apart, since older formats lack it.
+    /// Volunteers that are listed as a restore's copy had them, and have not registered since. This field and the next two
+    /// are saved apart, since older formats lack them.
     #[serde(skip)]
-    doubts: Doubts,
+    unheard: BTreeSet<PublicKey>,
     #[serde(skip)]
     surveys: Surveys,
     /// Nodes that were revoked. As volunteers they would show reporters' addresses to the cooperative's hosts.
@@ -78,12 +78,12 @@ pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
 
 impl Listing {
     /// Completes one that was read from a disk.
-    pub(crate) fn with(self, doubts: Doubts, surveys: Surveys, revoked: BTreeSet<PublicKey>) -> Self {
+    pub(crate) fn with(self, unheard: BTreeSet<PublicKey>, surveys: Surveys, revoked: BTreeSet<PublicKey>) -> Self {
         let mut crowding = BTreeMap::new();
         for record in self.records.values().filter(|record| record.fault.is_none()) {
             *crowding.entry(record.ip).or_default() += 1;
         }
-        Self { crowding, doubts, surveys, revoked, ..self }
+        Self { crowding, unheard, surveys, revoked, ..self }
     }
 
     pub(crate) fn revoked(&self) -> &BTreeSet<PublicKey> {
@@ -106,17 +106,8 @@ impl Listing {
         (surveys != self.surveys).then_some(surveys)
     }
 
-    pub(crate) fn doubts(&self) -> &Doubts {
-        &self.doubts
-    }
-
-    pub(crate) fn change_doubts(&mut self) -> &mut Doubts {
-        self.position += 1;
-        &mut self.doubts
-    }
-
-    pub(crate) fn surveyed(&mut self, key: &PublicKey) {
-        self.doubts.surveyed(key);
+    pub(crate) fn unheard(&self) -> &BTreeSet<PublicKey> {
+        &self.unheard
     }
 
     /// Has every volunteer that was found misplaced timed afresh, once it registers again.
@@ -126,16 +117,16 @@ impl Listing {
         }
     }
 
-    pub(crate) fn restored(&mut self, roster: &Roster) {
+    /// Voids every survey, and waits for every volunteer to register again. `start` is above any number that was used.
+    pub(crate) fn restored(&mut self, roster: &Roster, start: u64) {
         let is_volunteer =
             |(key, record): &(&PublicKey, &Record)| self.standing(key, record, roster) == Standing::Volunteer;
-        let volunteers = self.records.iter().filter(is_volunteer).map(|(key, _)| *key).collect();
-        *self.change_doubts() = Doubts::restored(anchors_of(roster), volunteers);
+        self.unheard = self.records.iter().filter(is_volunteer).map(|(key, _)| *key).collect();
+        self.change_surveys().void(start);
     }
 
-    /// The addresses of the volunteers that have not registered since a restore.
-    pub(crate) fn unheard(&self) -> Vec<SocketAddr> {
-        self.doubts.volunteers.iter().filter_map(|key| Some(self.last_run(key)?.0)).collect()
+    pub(crate) fn unheard_addresses(&self) -> Vec<SocketAddr> {
+        self.unheard.iter().filter_map(|key| Some(self.last_run(key)?.0)).collect()
     }
 
     pub fn position(&self) -> u64 {
@@ -149,7 +140,7 @@ impl Listing {
         }
         let record = self.records.get(&application.key)?;
         let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
-        let heard = !record.is_absent() && !self.doubts.volunteers.contains(&application.key);
+        let heard = !record.is_absent() && !self.unheard.contains(&application.key);
         (same && heard).then(|| self.standing(&application.key, record, roster))
     }
 
@@ -238,7 +229,7 @@ impl Listing {
 
     fn replace(&mut self, key: PublicKey, new: Option<Record>) {
         self.position += 1;
-        self.doubts.volunteers.remove(&key);
+        self.unheard.remove(&key);
         if let Some(old) = self.records.remove(&key).filter(|old| old.fault.is_none()) {
             match self.crowding.get_mut(&old.ip) {
                 Some(count) if *count > 1 => *count -= 1,
@@ -266,7 +257,7 @@ impl Listing {
 
     pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
         self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
-            Standing::Volunteer if self.doubts.volunteers.contains(key) => (*key, Standing::Unheard),
+            Standing::Volunteer if self.unheard.contains(key) => (*key, Standing::Unheard),
             standing => (*key, standing),
         })
     }
@@ -330,8 +321,7 @@ impl Listing {
         if self.surveys.get(key).is_some_and(|anchor| anchor.stopped_by.is_some()) {
             return Err(Standing::Contradicted);
         }
-        let entry = record.entry(key, roster, place)?;
-        if self.doubts.suspends(key) { Err(Standing::Forgotten) } else { Ok(entry) }
+        record.entry(key, roster, place)
     }
 }
 

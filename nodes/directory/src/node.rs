@@ -4,7 +4,6 @@ pub(crate) mod allowance;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
@@ -18,9 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Attend, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetKeyChange, GetLedger, GetLogShards,
-    GetOperators, GetSnapshot, GetStandings, GetSurveys, HasResumed, Redeem, Register, Report, Resume,
-    Resurvey, Retrace, SetFull, Testify, WriteNothing,
+    Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators, GetSnapshot,
+    GetStandings, GetSurveys, Redeem, Register, Remind, Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -28,9 +26,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
-use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
-use crate::tidings::Rounds;
-use crate::{Footprint, ListedKeys, Testimony, inheriting, key_changes};
+use crate::{ListedKeys, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,10 +35,6 @@ pub const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a follower's call waits for news. Its lease is renewed at least this often. It is longer than
 /// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
-/// The same during a roll call, which is no news.
-const ROLL_CALL_WAIT: Duration = Duration::from_millis(200);
-const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
-const HAS_RESUMED_TIMEOUT: Duration = Duration::from_secs(2);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: usize = 256;
@@ -83,7 +75,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
-        let (network, (reads, has_resumed, roll_called, allowances)) = (Arc::new(network), Default::default());
+        let (network, (reads, allowances)) = (Arc::new(network), Default::default());
         let server = Server {
             node: node.clone(),
             replica: replica.clone(),
@@ -92,13 +84,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reads,
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
-            has_resumed,
-            roll_called,
             allowances,
-            rounds: Rounds::default(),
         };
         server.serve_all();
-        tokio::spawn(server.resume());
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -150,11 +138,7 @@ struct Server {
     reminder: Reminder,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
-    /// Whether, since this one started, the roll has been called or found needless. This one has applied that.
-    has_resumed: Arc<AtomicBool>,
-    roll_called: Arc<tokio::sync::Mutex<Option<Instant>>>,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
-    rounds: Rounds,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -179,10 +163,6 @@ impl Server {
         self.replica.local(|state| state.view.roster.role(key).cloned()).ok().flatten()
     }
 
-    fn shard_of(&self, key: &PublicKey) -> Result<u16, Unavailable> {
-        if let Some(Role::Log { shard, .. }) = self.role(key) { Ok(shard) } else { Err(Unavailable::CatchingUp) }
-    }
-
     fn allows(&self, callers: Callers, key: &PublicKey) -> bool {
         let role = || self.role(key);
         self.network.operator_keys.contains(key)
@@ -201,7 +181,7 @@ impl Server {
             }
     }
 
-    /// Whether the quorum must confirm the caller's role, which this replica may be the last to believe in.
+    /// Whether the quorum and the witnesses must confirm the caller's role, which this replica may be the last to believe in.
     ///
     /// A log replica gets old snapshots without that, since saving receipts needs them. A replica that cannot hear of its
     /// revocation has no later snapshot either.
@@ -212,12 +192,6 @@ impl Server {
             Callers::Historians => self.role(key).is_some_and(|role| !matches!(role, Role::Log { .. })),
             Callers::Endpoints | Callers::Surveyors | Callers::Gatekeepers | Callers::Readers => true,
         }
-    }
-
-    /// Whether this is an editor or a reporter whose revocation the directory may have lost.
-    fn may_be_revoked(&self, key: &PublicKey) -> bool {
-        let is_person = self.role(key).is_some_and(|role| !role.is_node());
-        is_person && self.replica.local(State::may_lack_orders) == Ok(true)
     }
 
     fn serve<T, C: Call<Reply = Result<T, Unavailable>>, F: Future<Output = C::Reply> + Send + 'static>(
@@ -233,9 +207,6 @@ impl Server {
                     && let Err(why) = server.reads.confirm(&server.replica, Instant::now()).await
                 {
                     return Ok(Err(why));
-                }
-                if server.may_be_revoked(&key) {
-                    return Ok(Err(Unavailable::OldDisks));
                 }
                 if server.allows(callers, &key) { Ok(handler(server, key, call).await) } else { Err(Error::Denied) }
             }
@@ -253,129 +224,55 @@ impl Server {
             server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
-            server.rounds.need_none_ahead(&server.replica).await?;
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
-            server.replica.local(|state| shards(&state.view.roster))
+            server.tell(|state| shards(&state.view.roster)).await
         });
         self.serve(Callers::Readers, |server, _, GetDisowned| async move {
             let is_disowned = |member: &&Member| matches!(member.role, Role::Disowned { .. });
-            server.replica.read(|state| state.view.roster.members().filter(is_disowned).cloned().collect()).await
+            server.tell(|state| state.view.roster.members().filter(is_disowned).cloned().collect()).await
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {
-            server.call_roll_unless_resumed().await?;
-            allowance::register(&server.replica, &server.allowances, all).await
+            let standings = allowance::register(&server.replica, &server.allowances, all).await?;
+            server.replica.witnessed().await.map(|()| standings)
         });
-        self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_enough_ran().await });
-        self.serve(
-            Callers::Replicas,
-            |server, _, HasResumed| async move { Ok(server.has_resumed.load(Ordering::SeqCst)) },
-        );
-        self.serve(Callers::Surveyors, Self::attend);
-        self.serve(Callers::Surveyors, |server, _, Retrace(seen)| async move { server.retrace(seen).await });
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
         self.serve(Callers::Replicas, |server, _, WriteNothing| async move {
-            // A lease needs this, so a replica that kept running gives none before the others have resumed.
-            server.call_roll_unless_enough_ran().await?;
             server.replica.commit_nothing().await
         });
         self.serve(Callers::Surveyors, Self::confer);
-        self.serve(Callers::Surveyors, Self::hear);
+        self.serve(Callers::Surveyors, |server, _, Remind(lost)| async move {
+            server.reminder.ask(lost);
+            Ok(())
+        });
         self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
             server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
         });
-        self.serve(Callers::Gatekeepers, |server, replica, GetTidemarks| async move {
-            let shard = server.shard_of(&replica)?;
-            let is_calling_roll = server.is_calling_roll();
-            let marked = |state: &State| {
-                // That a shard has never started excuses every endpoint, so disks that may be old must not say so.
-                let is_sure = state.view.roster.has_started(shard) || !is_calling_roll && !state.may_lack_orders();
-                is_sure.then(|| Marked::of(shard, state))
-            };
-            server.replica.local(marked)?.ok_or(Unavailable::CatchingUp)
-        });
-        self.serve(Callers::Gatekeepers, |server, replica, set: SetTidemark| async move {
-            let (shard, new) = (server.shard_of(&replica)?, set.new.clone());
-            server.replica.propose(&Command::Tidemark { shard, set }).await?;
-            server.replica.local(|state| state.tidemarks.of(shard) == Some(&new))
-        });
-        self.serve(Callers::Endpoints, |server, _, GetKeyChange { pairs }| async move {
-            server.replica.local(|state| key_changes::changes_from(pairs, &state.ledger.done).last())
-        });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;
-            server.replica.local(|state| state.view.roster.is_client(&client))
+            server.tell(|state| state.view.roster.is_client(&client)).await
         });
         self.serve(Callers::Operator, |server, _, order: Order| server.order(Resurvey(order, Vec::new())));
         self.serve(Callers::Operator, |server, _, order: Resurvey| server.order(order));
         self.serve(Callers::Operator, |server, _, GetSurveys| async move {
-            server.replica.read(|state| state.listing.surveys().clone()).await
+            server.replica.read_witnessed(|state| state.listing.surveys().clone()).await
         });
         self.serve(Callers::Operator, |server, _, GetLedger| async move {
-            server.replica.read(|state| (state.ledger.clone(), state.leapt_to)).await
+            server.replica.read_witnessed(|state| (state.ledger.clone(), state.leapt_to)).await
         });
         self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, GetOperators| async move {
-            server.replica.read(|state| state.listing.operators()).await
+            server.replica.read_witnessed(|state| state.listing.operators()).await
         });
         self.serve(Callers::Operator, |server, _, GetStandings| async move {
-            server.replica.read(|state| state.listing.standings(&state.view.roster).collect()).await
+            server.replica.read_witnessed(|state| state.listing.standings(&state.view.roster).collect()).await
         });
     }
 
-    async fn resume(self) {
-        while self.group.call(&Resume, RESUME_TIMEOUT).await.is_err() || self.replica.read(|_| ()).await.is_err() {
-            tokio::time::sleep(ROLL_CALL_WAIT).await;
-        }
-        self.has_resumed.store(true, Ordering::SeqCst);
-    }
-
-    async fn call_roll_unless_resumed(&self) -> Result<(), Unavailable> {
-        if self.has_resumed.load(Ordering::SeqCst) { Ok(()) } else { self.call_roll_unless_enough_ran().await }
-    }
-
-    /// Nothing committed is lost if every majority has a voter that has kept running. One alone may have lagged.
-    async fn call_roll_unless_enough_ran(&self) -> Result<(), Unavailable> {
-        let arrived = Instant::now();
-        self.replica.leading()?;
-        if !self.have_half_resumed().await? {
-            let mut called = self.roll_called.lock().await;
-            if called.is_none_or(|called| called < arrived) {
-                self.replica.propose(&Command::CallRoll).await?;
-                *called = Some(Instant::now());
-            }
-        } else if !self.has_resumed.load(Ordering::SeqCst) {
-            self.replica.read(|_| ()).await?;
-        }
-        self.has_resumed.store(true, Ordering::SeqCst);
-        Ok(())
-    }
-
-    /// It fails unless most voters answer, so that a leader which is cut off proposes no roll call.
-    async fn have_half_resumed(&self) -> Result<bool, Unavailable> {
-        let ask = |peer| {
-            let node = self.node.clone();
-            async move { node.call(peer, &HasResumed, HAS_RESUMED_TIMEOUT).await.ok()?.ok() }
-        };
-        let voters = self.replica.status().voters;
-        let others = voters.iter().copied().filter(|peer| peer.key != self.node.peer().key);
-        let mut asking = tokio::task::JoinSet::from_iter(others.map(ask));
-        let (mut answered, mut resumed) = (1, usize::from(self.has_resumed.load(Ordering::SeqCst)));
-        while 2 * resumed < voters.len() {
-            let Some(answer) = asking.join_next().await else {
-                return if 2 * answered > voters.len() { Ok(false) } else { Err(Unavailable::NoQuorum) };
-            };
-            if let Ok(Some(has_resumed)) = answer {
-                (answered, resumed) = (answered + 1, resumed + usize::from(has_resumed));
-            }
-        }
-        asking.detach_all();
-        Ok(true)
-    }
-
-    fn is_calling_roll(&self) -> bool {
-        !self.has_resumed.load(Ordering::SeqCst) || self.replica.local(|state| state.roll_call.is_on()) != Ok(false)
+    /// For a call that has been confirmed.
+    async fn tell<T>(&self, read: impl FnOnce(&State) -> T) -> Result<T, Unavailable> {
+        self.reads.tell(&self.replica, read).await
     }
 
     async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
@@ -385,7 +282,7 @@ impl Server {
             let news = async {
                 while self.replica.local(|state| state.view.position) == Ok(after) && applied.changed().await.is_ok() {}
             };
-            drop(tokio::time::timeout(if self.is_calling_roll() { ROLL_CALL_WAIT } else { FOLLOW_WAIT }, news).await);
+            drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
         }
         // An endpoint gives leases on what it reads.
         if matches!(self.role(&caller), Some(Role::Endpoint { .. })) {
@@ -395,26 +292,14 @@ impl Server {
         }
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        let is_calling_roll = self.is_calling_roll();
-        let feed = |state: &State| {
-            let (feed, roster) = (state.feed(after, with_people), &state.view.roster);
-            let is_anchor = roster.surveyed(&caller).is_some();
-            let cares = is_anchor || matches!(roster.role(&caller), Some(Role::Log { .. }));
-            if cares && state.may_lack_orders() {
-                Feed::Unvouched(feed.into())
-            } else if is_anchor && is_calling_roll {
-                Feed::RollCall(feed.into())
-            } else {
-                feed
-            }
-        };
-        self.replica.local(|state| (!state.is_stale()).then(|| feed(state)))?.ok_or(Unavailable::CatchingUp)
+        self.tell(|state| (!state.is_stale()).then(|| state.feed(after, with_people))).await?.ok_or(Unavailable::CatchingUp)
     }
 
     async fn order(self, Resurvey(order, boots): Resurvey) -> Result<bool, Unavailable> {
         let id = order.id;
         self.replica.propose(&Command::Order(order, boots)).await?;
-        self.replica.local(|state| state.ledger.done.contains(&id))
+        let done = self.replica.local(|state| state.ledger.done.contains(&id))?;
+        self.replica.witnessed().await.map(|()| done)
     }
 
     async fn confer(self, anchor: PublicKey, Confer { dispatch, seal }: Confer) -> Result<Conferred, Unavailable> {
@@ -425,64 +310,7 @@ impl Server {
         if self.replica.local(|state| state.listing.surveys_after(&anchor, &dispatch, &state.view.roster).is_some())? {
             self.replica.propose(&Command::Dispatch(anchor, dispatch.into())).await?;
         }
-        self.replica.local(|state| Conferred::Surveys(state.listing.surveys().clone()))
-    }
-
-    async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {
-        match self.is_since_restore(&testimony).await? {
-            None => Ok(false),
-            Some(false) => {
-                self.reminder.ask(lost);
-                self.replica.propose(&Command::Testify { anchor, testimony: testimony.into() }).await.map(|_| false)
-            }
-            Some(true) => self.has_gone_back(&testimony).await,
-        }
-    }
-
-    async fn attend(self, anchor: PublicKey, Attend(testimony, seen): Attend) -> Result<bool, Unavailable> {
-        self.call_roll_unless_resumed().await?;
-        self.retrace(seen).await?;
-        if self.is_since_restore(&testimony).await? != Some(true) {
-            return Ok(false);
-        }
-        if self.replica.local(|state| state.roll_call.lacks(&anchor))? {
-            self.has_gone_back(&testimony).await?;
-            self.replica.propose(&Command::Attend(anchor)).await?;
-        }
-        Ok(true)
-    }
-
-    /// By a confirmed read. `None` for one that a node read from a damaged disk.
-    async fn is_since_restore(&self, testimony: &Testimony) -> Result<Option<bool>, Unavailable> {
-        if testimony.head.verify(&self.network.snapshot_keys).is_err() {
-            return Ok(None);
-        }
-        self.replica.read(|state| Some(!state.is_before_restore(testimony.head.head.number))).await
-    }
-
-    /// Suspends every anchor if this one has seen what the directory lacks.
-    async fn has_gone_back(&self, testimony: &Testimony) -> Result<bool, Unavailable> {
-        let (head, is_ahead) = (testimony.head.head, self.replica.local(|state| testimony.is_ahead_of(&state.view))?);
-        let known = self.read_history(head.number, move |history| history.snapshot(head.number)).await?;
-        let gone_back = is_ahead || known.is_none_or(|(known, _)| known.head != head);
-        if gone_back {
-            self.admit_loss(testimony.position).await?;
-        }
-        self.replica.local(|state| gone_back || state.may_lack_orders())
-    }
-
-    /// The same by the trail. Call it after a confirmed read. While the loss stands, the anchor keeps what shows it.
-    async fn retrace(&self, seen: Footprint) -> Result<Footprint, Unavailable> {
-        let is_news = |state: &State, loss: &u64| !state.listing.doubts().knows_of(*loss);
-        if let Some(loss) = self.replica.local(|state| state.trail.loss_of(seen).filter(|it| is_news(state, it)))? {
-            self.admit_loss(loss).await?;
-        }
-        self.replica.local(|state| if state.may_lack_orders() { seen } else { state.trail.end() })
-    }
-
-    async fn admit_loss(&self, loss: u64) -> Result<(), Unavailable> {
-        tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
-        self.replica.propose(&Command::GoneBack(loss)).await.map(drop)
+        self.tell(|state| Conferred::Surveys(state.listing.surveys().clone())).await
     }
 
     /// Gives `read` the files.

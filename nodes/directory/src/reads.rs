@@ -4,6 +4,7 @@
 //! replica thus asks the quorum about once a second, however many nodes follow it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_replica::{Group, GroupError, Replica, Unavailable};
@@ -22,6 +23,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Reads {
     reads: Shared,
     writes: Shared,
+    /// The furthest position of the view that is known to have been witnessed.
+    witnessed: AtomicU64,
 }
 
 /// The moment that the latest try to succeed vouches for, and the turn to make another.
@@ -37,12 +40,25 @@ impl Reads {
     pub async fn confirm(&self, replica: &Replica<State>, arrived: Instant) -> Result<(), Unavailable> {
         let read = async {
             let begun = Instant::now();
-            replica.read_witnessed(|_| begun).await
+            self.witnessed.fetch_max(replica.read_witnessed(|state| state.view.position).await?, Ordering::Relaxed);
+            Ok(begun)
         };
         self.reads.ensure(|begun| begun > arrived, read).await
     }
 
-    /// The same, and after a recent write.
+    /// Reads this replica's state, and returns once the witnesses hold its view. So no fork can ever take back what is told.
+    ///
+    /// It says nothing of how fresh that is: [`Self::confirm`] first.
+    pub async fn tell<T>(&self, replica: &Replica<State>, read: impl FnOnce(&State) -> T) -> Result<T, Unavailable> {
+        let (told, position) = replica.local(|state| (read(state), state.view.position))?;
+        if self.witnessed.load(Ordering::Relaxed) < position {
+            replica.witnessed().await?;
+            self.witnessed.fetch_max(position, Ordering::Relaxed);
+        }
+        Ok(told)
+    }
+
+    /// As [`Self::confirm`], and after a recent write.
     pub async fn confirm_for_lease(
         self: &Arc<Self>,
         replica: &Replica<State>,

@@ -3,7 +3,8 @@
 //! A stranger's datagram costs one HMAC and gets a shorter answer. Signatures are checked only once a ticket shows
 //! that the sender receives at its address.
 //!
-//! A replica gives tickets only while it is in touch with a majority, and no standing that a majority has not confirmed.
+//! A replica gives tickets only while it is in touch with a majority and the witnesses, and no standing that they have
+//! not confirmed.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -120,10 +121,10 @@ impl Reminder {
         loop {
             tokio::time::sleep(REMIND_EVERY).await;
             // Each replica that is in touch asks, since a volunteer's list of them may lack the leader.
-            if !self.replica.status().has_quorum {
+            if !is_in_touch(&self.replica) {
                 continue;
             }
-            let mut unheard = self.replica.local(|state| state.listing.unheard()).unwrap_or_default();
+            let mut unheard = self.replica.local(|state| state.listing.unheard_addresses()).unwrap_or_default();
             self.lost.lock().retain(|node, left| {
                 unheard.push(*node);
                 *left -= 1;
@@ -160,7 +161,7 @@ pub fn start(
         let (mut inbox, mut outbox, mut addresses) = (Inbox::default(), Outbox::default(), Addresses::default());
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
-            if !registry.replica.status().has_quorum {
+            if !is_in_touch(&registry.replica) {
                 continue;
             }
             for datagram in inbox.datagrams() {
@@ -179,6 +180,12 @@ pub fn start(
         }
     })?;
     Ok(reminder)
+}
+
+/// One that has been replaced, and has not heard so, must not keep a node from the present ones.
+fn is_in_touch(replica: &Replica<State>) -> bool {
+    let status = replica.status();
+    status.has_quorum && status.reaches_witnesses
 }
 
 impl Registry {
@@ -230,7 +237,7 @@ async fn commit(mut queue: mpsc::Receiver<Waiting>, replica: Replica<State>, gro
             batch.iter().map(|waiting| state.listing.settled(&waiting.application, &state.view.roster)).collect()
         };
         if replica.local(settled).is_ok_and(|standings| standings.iter().any(Option::is_some)) {
-            let standings = replica.read(settled).await.unwrap_or_default();
+            let standings = replica.read_witnessed(settled).await.unwrap_or_default();
             answer(&mut batch, standings);
         }
         if !batch.is_empty() {

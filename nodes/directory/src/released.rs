@@ -1,23 +1,65 @@
-//! What releases up to 0.6 saved and logged about anchors' remembered times. It is read, and dropped.
+//! What releases up to 0.6 saved and logged.
 //!
-//! No survey of theirs names a boot, so no anchor is listed on one, whatever stood for it or against it.
+//! Their anchors' remembered times, their doubts about old disks and their marks of shards are read, and dropped. No survey
+//! of theirs names a boot, so no anchor is listed on one, whatever stood for it or against it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{Hash, PublicKey};
+use alibi_base::{Hash, PublicKey, codec};
 use alibi_proof::Point;
+use alibi_records::roster::{Role, Roster};
+use alibi_records::snapshot::SignedHead;
+use serde::de::DeserializeOwned;
+
+use crate::state::Saved;
+use crate::trail::Trail;
+use crate::{Ledger, Listing, View};
 
 type Keys = BTreeSet<PublicKey>;
 type ByKey<T> = BTreeMap<PublicKey, T>;
 
-pub type Memory = (u64, ByKey<ByKey<u32>>);
-pub type Marks = ByKey<(Option<Hash>, Keys, Keys)>;
+/// What each format adds to the one before it.
+type Format1 = (View, Listing, bool);
+type Format2 = (u64, ByKey<ByKey<u32>>);
+type Format3 = (u64, Keys);
+type Format4 = (ByKey<(u64, u64, bool)>, usize, Keys, Keys, BTreeSet<u64>);
+type Format5 = (Ledger, (Charges, Keys), Marks, BTreeMap<u16, Vec<u8>>, (Keys, Keys, bool), Trail);
+
+type Marks = ByKey<(Option<Hash>, Keys, Keys)>;
 type Charge = (Point, bool, bool, bool, u64);
-pub type Charges =
+type Charges =
     (ByKey<ByKey<Charge>>, ByKey<bool>, Keys, Keys, ByKey<SocketAddr>, ByKey<u64>, Option<Duration>, ByKey<bool>);
 
 pub type Remember = (PublicKey, u64, Vec<(PublicKey, u32)>);
 pub type Accuse = (PublicKey, Option<SocketAddr>, Vec<(PublicKey, bool, u64)>, Duration);
 pub type Word = (PublicKey, u64, Option<Hash>, Option<Keys>);
+pub type Testify = (PublicKey, SignedHead, u64, Keys, Option<Vec<(PublicKey, u32)>>, bool);
+pub type Tidemark = (u16, Option<Vec<u8>>, Vec<u8>);
+
+/// Reads a save in one of formats 1 to 5.
+pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
+    fn take<T: DeserializeOwned + Default>(is_there: bool, bytes: &mut &[u8]) -> io::Result<T> {
+        let taken = if is_there { codec::decode_prefix(bytes) } else { Ok((T::default(), *bytes)) };
+        let (value, rest) = taken.map_err(io::Error::other)?;
+        *bytes = rest;
+        Ok(value)
+    }
+    let (view, listing, founded): Format1 = take(true, &mut bytes)?;
+    let _: Format2 = take(format >= 2, &mut bytes)?;
+    let (leapt_to, _): Format3 = take(format >= 3, &mut bytes)?;
+    let (_, _, _, unheard, _): Format4 = take(format >= 4, &mut bytes)?;
+    let (ledger, (_, revoked), _, _, _, trail): Format5 = take(format >= 5, &mut bytes)?;
+    if !bytes.is_empty() {
+        return Err(io::Error::other(format!("the directory's state is longer than format {format} allows")));
+    }
+    let trail = if format >= 5 { trail } else { Trail::from(leapt_to) };
+    Ok(Saved { view, listing, founded, leapt_to, ledger, trail, revoked, unheard, ..Saved::default() })
+}
+
+/// The replicas of the shards that their restores took for started.
+pub fn unstarted(roster: &Roster) -> Vec<PublicKey> {
+    roster.nodes().filter(|node| matches!(node.role, Role::Log { started: false, .. })).map(|node| node.key).collect()
+}

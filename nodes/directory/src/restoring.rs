@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::anchors_of;
 use crate::state::{Command, State};
-use crate::{Ledger, View};
+use crate::{Ledger, Legacy, View};
 
 /// A roster is sent in this many parts, so that each fits in a command.
 const PARTS: u8 = 32;
@@ -48,7 +48,19 @@ pub struct RosterPart {
     pub position: u64,
     part: u8,
     pub members: Vec<Member>,
-    pub unlisted: Vec<PublicKey>,
+    /// Only releases up to 0.6 filled it.
+    unlisted: Vec<PublicKey>,
+}
+
+/// What a restore takes from the register.
+#[derive(Serialize, Deserialize)]
+pub struct Succession {
+    /// Positions and snapshots count on from here.
+    pub start: u64,
+    pub last_order: Option<u64>,
+    pub key_changes: BTreeSet<u64>,
+    /// Whether the operator has given up orders that the register names.
+    pub lacks_orders: bool,
 }
 
 impl RosterPart {
@@ -62,26 +74,43 @@ pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
     Ok(alibi_replica::replay::<State>(source, &())?.ledger)
 }
 
-/// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
-///
-/// The roster that was `seen` replaces the source's if that is older, or lacks an order. Snapshots and positions then count
-/// on from `start`, which must be above any that was ever used.
-pub async fn restore(
-    source: &Path,
-    data: &Path,
-    replicas: &[Peer],
-    seen: &Seen,
-    epoch: Epoch,
-    start: u64,
-) -> io::Result<()> {
-    let recall = |part| {
-        let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
-        part.members = seen.members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
-        part.unlisted = seen.unlisted.iter().filter(|key| part.covers(key)).copied().collect();
-        Command::Recall(part)
-    };
-    let ids = Vec::from_iter(seen.orders.iter().copied());
-    let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
-    let then: Vec<_> = orders.chain((0..PARTS).map(recall)).chain([Command::Leap { start }, Command::Doubt]).collect();
-    alibi_replica::restore(source, data, replicas, epoch, start, &then).await
+/// A restore of the directory. Give every replica the same.
+pub struct Restoring<'a> {
+    /// A backup, or a stopped replica's folder.
+    pub source: &'a Path,
+    /// Its roster replaces the source's if that is older, or lacks an order.
+    pub seen: &'a Seen,
+    pub legacy: Legacy,
+}
+
+impl Restoring<'_> {
+    /// Whether the register names an order that neither the source nor the operator's folder has.
+    pub fn lacks_orders(&self) -> io::Result<bool> {
+        match self.legacy.last_order.filter(|id| !self.seen.orders.contains(id)) {
+            Some(id) => Ok(!ledger_in(self.source)?.done.contains(&id)),
+            None => Ok(false),
+        }
+    }
+
+    /// Formats one replica. Snapshots and positions count on from `start`, which must be above all that were ever used.
+    ///
+    /// If it [lacks orders](Self::lacks_orders), no editor may read any story until the operator says so again.
+    pub async fn fill(&self, data: &Path, replicas: &[Peer], epoch: Epoch, start: u64) -> io::Result<()> {
+        let Self { source, seen, legacy } = self;
+        if legacy.reached >= Some(start) {
+            return Err(io::Error::other(format!("the directory has already counted past {start}")));
+        }
+        let recall = |part| {
+            let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
+            part.members = seen.members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
+            Command::Recall(part)
+        };
+        let ids = Vec::from_iter(seen.orders.iter().copied());
+        let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
+        let (lacks_orders, key_changes) = (self.lacks_orders()?, legacy.key_changes.clone());
+        let last_order = legacy.last_order.filter(|_| !lacks_orders);
+        let last = Command::Succeed(Succession { start, last_order, key_changes, lacks_orders });
+        let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
+        alibi_replica::restore(source, data, replicas, epoch, start, &then).await
+    }
 }

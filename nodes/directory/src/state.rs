@@ -1,7 +1,5 @@
 //! The state that the replicas agree on, and the commands that change it.
 
-mod roll_call;
-
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -13,19 +11,17 @@ use alibi_records::snapshot::Delta;
 use alibi_replica::{Files, Machine};
 use serde::{Deserialize, Serialize};
 
-use self::roll_call::RollCall;
 use crate::calls::Feed;
+use crate::head::Head;
 use crate::history::History;
-use crate::listing::{Application, Listing, anchors_of};
-use crate::restoring::RosterPart;
+use crate::listing::{Application, Listing};
+use crate::restoring::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch, Surveys};
-use crate::tidemarks::{SetTidemark, Tidemarks};
 use crate::trail::Trail;
 use crate::view::Event;
-use crate::{Fault, Finding, Ledger, Order, Testimony, View, released};
+use crate::{Finding, Ledger, Order, View, key_changes, released};
 
-/// Format 5 lacks the surveys, 4 the ledger, revoked keys, tidemarks, roll and trail too, 3 the doubts, and 2 all that
-/// restores leave. Formats 2 to 5 also hold what is [`released`].
+/// Those before it are [`released`].
 const FORMAT: u8 = 6;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -39,15 +35,29 @@ pub struct State {
     /// Where the last restore had snapshots count on from.
     pub leapt_to: u64,
     pub ledger: Ledger,
-    pub tidemarks: Tidemarks,
-    pub roll_call: RollCall,
     pub trail: Trail,
-    /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
-    doubted: BTreeSet<PublicKey>,
+    /// The newest order but for changes of keys, which the register has apart.
+    pub last_order: Option<u64>,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
 
+/// What [`State::save`] writes, in this order.
+#[derive(Default, Deserialize)]
+pub struct Saved {
+    pub view: View,
+    pub listing: Listing,
+    pub founded: bool,
+    pub leapt_to: u64,
+    pub ledger: Ledger,
+    pub trail: Trail,
+    pub last_order: Option<u64>,
+    pub unheard: BTreeSet<PublicKey>,
+    pub surveys: Surveys,
+    pub revoked: BTreeSet<PublicKey>,
+}
+
+/// Those that are called `Released` are only in the logs of releases up to 0.6.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     /// A [`Command::Found`] of a release up to 0.6, which leaves no survey open.
@@ -68,48 +78,38 @@ pub enum Command {
     ReleasedRemember(released::Remember),
     /// Written by a restore. It counts only if the directory is older than it, or lacked an order.
     Recall(RosterPart),
-    /// Ends a restore: positions and snapshots count on from here.
-    Leap {
-        start: u64,
-    },
+    /// Ended a restore, as [`Command::Succeed`] does.
+    ReleasedLeap(u64),
     /// Marks every replica of this one's shard, which has thus started.
     SetFull {
         replica: PublicKey,
         full: bool,
     },
-    /// Follows [`Command::Leap`].
-    Doubt,
-    Testify {
-        anchor: PublicKey,
-        testimony: Box<Testimony>,
-    },
-    /// An anchor has seen this position or link of the trail, and the directory has lost it without a restore.
-    GoneBack(u64),
-    /// The same for a [`Command::Order`].
+    ReleasedDoubt,
+    ReleasedTestify(Box<released::Testify>),
+    ReleasedGoneBack(u64),
+    /// A [`Command::Order`] that leaves no survey open.
     ReleasedOrder(Order),
     /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
     RecallOrders(Vec<u64>),
     ReleasedAccuse(released::Accuse),
     ReleasedWord(released::Word),
-    Tidemark {
-        shard: u16,
-        set: SetTidemark,
-    },
+    ReleasedTidemark(released::Tidemark),
     Join {
         invitation: PublicKey,
         client: PublicKey,
     },
     /// Keys that were once anchors'. Those that are no nodes' any more were revoked.
     WereAnchors(Vec<PublicKey>),
-    /// Most replicas have been down together, and may be on old disks.
-    CallRoll,
-    /// What this anchor remembers has been compared with the directory.
-    Attend(PublicKey),
+    ReleasedCallRoll,
+    ReleasedAttend(PublicKey),
     /// Enrols the first members, once.
     Found(Vec<Member>),
     /// Becomes a [`Command::Roster`] if the ledger admits it. The surveys of the anchors in it name these boots.
     Order(Order, Vec<(PublicKey, Boot)>),
     Dispatch(PublicKey, Box<Dispatch>),
+    /// Ends a restore.
+    Succeed(Succession),
 }
 
 impl Machine for State {
@@ -119,43 +119,17 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let (mut doubts, mut ledger, mut surveys) = Default::default();
-        let ((mut revoked, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
-        roll_call.is_inherited = matches!(saved, None | Some([4, ..]));
-        let mut trail = None;
-        let forget = |(first, _, restores): (_, released::Memory, _)| (first, restores);
-        let decoded = match saved {
-            None => Ok(Default::default()),
-            Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                let kept;
-                (doubts, ledger, revoked, tidemarks, roll_call, kept, surveys) = saved;
-                trail = Some(kept);
-                older
-            }),
-            Some([5, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                let (kept, _charges, _marks): (_, released::Charges, released::Marks);
-                (doubts, ledger, (_charges, revoked), _marks, tidemarks, roll_call, kept) = saved;
-                trail = Some(kept);
-                forget(older)
-            }),
-            Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                doubts = saved;
-                forget(older)
-            }),
-            Some([3, state @ ..]) => codec::decode(state).map(forget),
-            Some([2, state @ ..]) => {
-                codec::decode(state).map(|(first, memory)| forget((first, memory, Default::default())))
-            }
-            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Default::default())),
+        let saved = match saved {
+            None => Saved::default(),
+            Some([FORMAT, state @ ..]) => codec::decode(state).map_err(io::Error::other)?,
+            Some([format @ 1..FORMAT, state @ ..]) => released::open(*format, state)?,
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let ((view, listing, founded), (leapt_to, doubted)): ((View, _, _), _) = decoded.map_err(io::Error::other)?;
-        Surveys::follow(&mut surveys, &view.roster);
-        let listing = Listing::with(listing, doubts, surveys, revoked);
-        // An earlier release's restore ends a trail too: that of an upgrade from which it went back.
-        let trail = trail.unwrap_or_else(|| Trail::from(leapt_to));
+        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked } = saved;
+        surveys.follow(&view.roster);
+        let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self { view, listing, founded, leapt_to, ledger, tidemarks, roll_call, trail, doubted, history, recent })
+        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -171,13 +145,7 @@ impl Machine for State {
                 self.listing.change_surveys().follow(&self.view.roster);
             }
             Command::Found(_) | Command::ReleasedFound(_) => {}
-            Command::Roster { enrolled, removed } => {
-                for key in enrolled.iter().map(|member| &member.key).chain(&removed) {
-                    self.doubted.remove(key);
-                    self.listing.surveyed(key);
-                }
-                self.change_roster(enrolled, removed);
-            }
+            Command::Roster { enrolled, removed } => self.change_roster(enrolled, removed),
             Command::Order(order, boots) => return self.order(order, Some(&boots)),
             Command::ReleasedOrder(order) => return self.order(order, None),
             Command::RecallOrders(ids) => self.ledger.recall(ids),
@@ -192,7 +160,7 @@ impl Machine for State {
                 keys.into_iter().filter(|key| !self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(key));
             }
             Command::Register(applications) => {
-                return Ok(applications.into_iter().map(|one| self.register(one)).collect());
+                return Ok(applications.into_iter().map(|one| self.listing.register(one, &self.view.roster)).collect());
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
             Command::Publish(delta) => self.publish(Arc::from(delta)),
@@ -203,41 +171,38 @@ impl Machine for State {
                     self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new() });
                 }
             }
-            Command::ReleasedRemember(_) | Command::ReleasedAccuse(_) | Command::ReleasedWord(_) => {}
             Command::SetFull { replica, full } => self.set_full(&replica, full),
-            Command::Tidemark { shard, set } => self.tidemarks.set(shard, set),
             Command::Recall(part) => self.recall_roster(part),
-            Command::Leap { start } => {
-                self.take_shards_for_started();
-                self.leapt_to = start.max(self.view.position + 1);
-                self.view.position = self.leapt_to;
-                self.ledger.leap(self.leapt_to);
-                self.listing.change_surveys().after_loss(self.leapt_to);
-                self.trail = Trail::from(self.leapt_to);
-                self.recent.clear();
+            Command::Succeed(succession) => self.succeed(succession),
+            Command::ReleasedLeap(start) => {
+                released::unstarted(&self.view.roster).iter().for_each(|replica| self.set_full(replica, false));
+                self.leap(start);
             }
-            Command::Doubt => {
-                // Each anchor now waits for the others' word by itself, or for its own survey.
-                self.roll_call = RollCall::default();
-                self.listing.restored(&self.view.roster);
-            }
-            Command::CallRoll => self.roll_call.begin(self.view.anchors.entries().map(|entry| entry.key)),
-            Command::Attend(anchor) if self.view.roster.surveyed(&anchor).is_some() => self.roll_call.hear(anchor),
-            Command::Attend(_) => {}
-            Command::Testify { anchor, testimony } => self.listing.change_doubts().hear(&anchor, *testimony),
-            Command::GoneBack(from) => {
-                self.listing.change_doubts().gone_back(from, anchors_of(&self.view.roster));
-                self.listing.change_surveys().after_loss(0);
-            }
+            Command::ReleasedRemember(_)
+            | Command::ReleasedAccuse(_)
+            | Command::ReleasedWord(_)
+            | Command::ReleasedDoubt
+            | Command::ReleasedTestify(_)
+            | Command::ReleasedGoneBack(_)
+            | Command::ReleasedTidemark(_)
+            | Command::ReleasedCallRoll
+            | Command::ReleasedAttend(_) => {}
         }
         Ok(Vec::new())
     }
 
     fn save(&self) -> Vec<u8> {
-        let Self { view, listing, founded, leapt_to, doubted, .. } = self;
-        let newest =
-            (&self.ledger, listing.revoked(), &self.tidemarks, &self.roll_call, &self.trail, listing.surveys());
-        codec::encode(&(FORMAT, view, listing, founded, leapt_to, doubted, listing.doubts(), newest))
+        let Self { view, listing, founded, leapt_to, ledger, trail, last_order, .. } = self;
+        let apart = (listing.unheard(), listing.surveys(), listing.revoked());
+        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart))
+    }
+
+    fn head(&self) -> Vec<u8> {
+        codec::encode(&Head::of(self))
+    }
+
+    fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
+        codec::decode::<Head>(head).map_err(io::Error::other)?.is_ancestor_of(self)
     }
 }
 
@@ -249,15 +214,7 @@ impl State {
 
     /// Whether it was restored, and has published nothing since. Its newest snapshot is then older than clients have used.
     pub fn is_stale(&self) -> bool {
-        self.is_before_restore(self.view.number())
-    }
-
-    pub fn may_lack_orders(&self) -> bool {
-        self.listing.doubts().may_lack_orders(anchors_of(&self.view.roster))
-    }
-
-    pub fn is_before_restore(&self, snapshot: u64) -> bool {
-        snapshot < self.leapt_to
+        self.view.number() < self.leapt_to
     }
 
     /// An earlier release's order has no `boots`, and leaves no survey open.
@@ -267,6 +224,10 @@ impl State {
         }
         self.trail.extend(&order.id);
         if let Some(boots) = boots {
+            let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
+            if !(is_empty && key_changes::among(&self.ledger.done).contains(&order.id)) {
+                self.last_order = Some(order.id);
+            }
             let returning =
                 Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
             self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
@@ -274,22 +235,13 @@ impl State {
         self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed })
     }
 
-    fn register(&mut self, application: Application) -> Option<Standing> {
-        let key = application.key;
-        let standing = self.listing.register(application, &self.view.roster)?;
-        Some(if self.suspend_if_doubted(key) { Standing::Contradicted } else { standing })
-    }
-
-    fn suspend_if_doubted(&mut self, key: PublicKey) -> bool {
-        let run = self.listing.last_run(&key).filter(|_| self.doubted.contains(&key));
-        run.inspect(|&(_, circuit_key)| self.listing.note(Finding { key, circuit_key, fault: Fault::Contradicted }))
-            .is_some()
-    }
-
     fn change_roster(&mut self, enrolled: Vec<Member>, mut removed: Vec<PublicKey>) {
         // Followers that are told only of nodes must see it go.
         removed.extend(enrolled.iter().filter(|it| matches!(it.role, Role::Disowned { .. })).map(|it| it.key));
-        self.survey(&enrolled, &removed);
+        // Any anchor may have been a volunteer's surveyor, and wrongly placed itself.
+        if enrolled.iter().map(|it| &it.key).chain(&removed).any(|key| self.view.roster.surveyed(key).is_some()) {
+            self.listing.pardon_volunteers(&self.view.roster);
+        }
         removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(*key));
         let new_nodes = enrolled.iter().filter(|it| it.role.is_node() && !self.view.roster.is_node(&it.key));
         new_nodes.for_each(|member| self.listing.forget(member.key));
@@ -310,10 +262,26 @@ impl State {
         self.record(Event::Roster { enrolled, removed: Vec::new() });
     }
 
-    /// Any shard may have started since the copy that is being restored.
-    fn take_shards_for_started(&mut self) {
-        let unstarted = self.view.roster.nodes().filter(|node| matches!(node.role, Role::Log { started: false, .. }));
-        Vec::from_iter(unstarted.map(|node| node.key)).iter().for_each(|replica| self.set_full(replica, false));
+    fn succeed(&mut self, Succession { start, last_order, key_changes, lacks_orders }: Succession) {
+        if lacks_orders {
+            // A lost order may have revoked any of them. Nobody else can do anything until the operator has surveyed.
+            let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
+            let role = Role::Editor { stories: Some(Vec::new()) };
+            let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
+            self.record(Event::Roster { enrolled, removed: Vec::new() });
+        }
+        self.ledger.done.extend(key_changes);
+        self.last_order = last_order;
+        self.leap(start);
+    }
+
+    fn leap(&mut self, start: u64) {
+        self.leapt_to = start.max(self.view.position + 1);
+        self.view.position = self.leapt_to;
+        self.ledger.leap(self.leapt_to);
+        self.listing.restored(&self.view.roster, self.leapt_to);
+        self.trail = Trail::from(self.leapt_to);
+        self.recent.clear();
     }
 
     fn recall_roster(&mut self, part: RosterPart) {
@@ -327,36 +295,9 @@ impl State {
         // The roster has no order of its own, and every replica must do the same.
         let removed = BTreeSet::from_iter(removed).into_iter().collect();
         let changed = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member));
-        // The copy does not know which boot a later survey named.
-        let (surveyed, others): (Vec<_>, Vec<_>) =
-            changed.partition(|member| member.role.surveyed() != roster.surveyed(&member.key));
-        let doubted: Vec<_> = surveyed.iter().map(|member| member.key).chain(part.unlisted).collect();
-        self.change_roster(surveyed, removed);
-        self.record(Event::Roster { enrolled: others, removed: Vec::new() });
-        self.listing.change_surveys().follow(&self.view.roster);
-        for key in doubted {
-            self.doubted.insert(key);
-            self.suspend_if_doubted(key);
-        }
+        self.change_roster(changed.collect(), removed);
         // The other parts are compared with the same position.
         (self.view.position, self.founded) = (position, true);
-    }
-
-    /// Clears the anchors that are surveyed or removed, and no other.
-    fn survey(&mut self, enrolled: &[Member], removed: &[PublicKey]) {
-        let places = enrolled.iter().map(|member| (&member.key, member.role.surveyed()));
-        let places = places.chain(removed.iter().map(|key| (key, None)));
-        let surveys = Vec::from_iter(places.filter(|(key, _)| self.view.roster.surveyed(key).is_some()));
-        for &(anchor, new) in &surveys {
-            match new {
-                Some(_) => self.roll_call.excuse(anchor),
-                None => self.roll_call.remove(anchor),
-            }
-        }
-        // Any of them may have been the surveyor, and wrongly placed itself.
-        if !surveys.is_empty() {
-            self.listing.pardon_volunteers(&self.view.roster);
-        }
     }
 
     /// Returns whether the invitation was still to be used.
@@ -444,46 +385,11 @@ pub(crate) mod tests {
         }
     }
 
-    /// The trail of a save of 0.5.0, whose last restore counted on from the given position.
-    struct Upgraded(Trail);
-
-    impl Machine for Upgraded {
-        type Config = u64;
-        type Command = ();
-        type Outcome = ();
-
-        fn open(leapt_to: &u64, _: Option<&[u8]>, files: Files) -> io::Result<Self> {
-            let State { view, listing, doubted, .. } = State::open(&(), None, files.clone())?;
-            let saved = codec::encode(&(
-                4_u8,
-                view,
-                &listing,
-                true,
-                released::Memory::default(),
-                leapt_to,
-                doubted,
-                listing.doubts(),
-            ));
-            Ok(Self(State::open(&(), Some(&saved), files)?.trail))
-        }
-
-        fn apply(&mut self, (): ()) -> io::Result<()> {
-            unreachable!("it has no commands")
-        }
-
-        fn save(&self) -> Vec<u8> {
-            unreachable!("it is only opened")
-        }
-    }
-
-    #[test]
-    fn an_earlier_releases_restore_makes_up_for_the_orders_of_an_upgrade_and_its_old_disks_do_not() {
+    /// A new directory's state, and the folder of its files.
+    pub fn blank() -> (State, tempfile::TempDir) {
         let folder = tempfile::tempdir().unwrap();
         let founder = Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() };
         alibi_replica::create(folder.path(), &[founder]).unwrap();
-        let upgraded = |leapt_to| alibi_replica::replay::<Upgraded>(folder.path(), &leapt_to).unwrap().0;
-        let mut first = upgraded(5);
-        first.extend(&"an order");
-        assert_eq!([0, 5, 9].map(|leapt_to| upgraded(leapt_to).loss_of(first.end()).is_some()), [true, true, false]);
+        (alibi_replica::replay(folder.path(), &()).unwrap(), folder)
     }
 }

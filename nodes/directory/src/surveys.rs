@@ -215,12 +215,13 @@ impl Surveys {
         }
     }
 
-    /// Call this when history has been lost: a first boot may have been in it, and any number below `count`.
-    pub fn after_loss(&mut self, count: u64) {
-        self.count = self.count.max(count);
-        for anchor in self.anchors.values_mut().filter(|anchor| anchor.named == Named::FirstBoot) {
-            anchor.named = Named::Nothing;
+    /// Call this at a restore. What was lost may have held a first boot, a stop, and any number below `count`.
+    pub fn void(&mut self, count: u64) {
+        let number = self.count.max(count) + 1;
+        for (key, old) in self.anchors.clone() {
+            self.survey_anew(key, old.terms(), Named::Nothing, number).stopped_by = old.stopped_by;
         }
+        self.count = number;
     }
 
     /// Takes a registration. It changes nothing for a node that is no anchor.

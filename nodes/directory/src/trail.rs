@@ -15,7 +15,7 @@ pub(crate) struct Trail {
 
 /// The end of a trail, as it once was.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Footprint {
+pub(crate) struct Footprint {
     start: u64,
     links: usize,
     last: u64,
@@ -35,9 +35,9 @@ impl Trail {
         self.after(self.links.len())
     }
 
-    /// A number that names the loss, if this trail lacks the footprint and no restore has come since.
-    pub fn loss_of(&self, seen: Footprint) -> Option<u64> {
-        (self.start <= seen.start && self.after(seen.links.min(self.links.len())) != seen).then_some(seen.last)
+    /// Whether this trail once ended so.
+    pub fn has(&self, end: Footprint) -> bool {
+        self.after(end.links.min(self.links.len())) == end
     }
 
     fn after(&self, links: usize) -> Footprint {
@@ -56,15 +56,13 @@ mod tests {
     }
 
     #[test]
-    fn no_later_change_hides_a_lost_one_and_only_a_restore_makes_up_for_it() {
+    fn no_later_change_hides_a_lost_one() {
         let seen = trail(5, &[1, 2, 3]).end();
-        for whole in [trail(5, &[1, 2, 3]), trail(5, &[1, 2, 3, 4]), trail(6, &[])] {
-            assert_eq!((whole.loss_of(seen), whole.loss_of(Footprint::default())), (None, None));
-        }
+        assert!(trail(5, &[1, 2, 3]).has(seen) && trail(5, &[1, 2, 3, 4]).has(seen));
         for old in
             [trail(5, &[]), trail(5, &[1, 2, 4]), trail(5, &[1, 4, 3]), trail(5, &[1, 3, 2, 4]), trail(4, &[1, 2, 3])]
         {
-            assert!(old.loss_of(seen).is_some(), "{old:?}");
+            assert!(!old.has(seen), "{old:?}");
         }
     }
 }

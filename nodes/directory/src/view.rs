@@ -8,14 +8,6 @@ use alibi_records::roster::{Member, Roster};
 use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-/// Less than any restore adds to the position, and more than old disks lack.
-const LEAST_LEAP: u64 = 1 << 20;
-
-/// Whether a restore lies between a position and a later one.
-pub fn has_leapt(from: u64, to: u64) -> bool {
-    to.saturating_sub(from) >= LEAST_LEAP
-}
-
 /// The roster and the newest snapshot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {

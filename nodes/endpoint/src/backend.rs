@@ -12,7 +12,6 @@ use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
-use alibi_survey::Teller;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{Question, Senders, Summary, lease, read_patience};
@@ -25,7 +24,6 @@ pub struct Backend {
     pub directory: Follower,
     pub log: Submitter,
     pub planners: Planners,
-    pub teller: Arc<Teller>,
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
     pub senders: Senders,

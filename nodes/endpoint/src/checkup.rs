@@ -67,7 +67,6 @@ impl Examinee {
         Checkup {
             in_place: confirmation.is_confirmed(clock::now()),
             reads_directory: matches!(read, Ok(Ok(()))),
-            awaits_anchors: directory.is_calling_roll(),
             shards,
             inbox_down,
             stores,

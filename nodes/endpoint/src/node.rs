@@ -16,7 +16,6 @@ use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_rpc::Node;
 use alibi_stream::Streams;
-use alibi_survey::Teller;
 use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
@@ -61,7 +60,6 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             started,
             log: Submitter::new(node.clone(), directory.clone()),
             planners: Planners::new(node.clone(), directory.clone()),
-            teller: Teller::start(home, identity.clone(), &network, directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
             stored: crate::stored::Stored::start(home, &config.services),

@@ -129,12 +129,6 @@ impl Worker {
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if datagram.bytes.len() != alibi_onion::CELL_BYTES
-                && let Some(answer) = backend.teller.answer(datagram.bytes)
-            {
-                self.outbox.push(datagram.peer, datagram.local, 0, &answer);
-                continue;
-            }
-            if datagram.bytes.len() != alibi_onion::CELL_BYTES
                 && backend.replicas.read().iter().any(|replica| replica.registry == datagram.peer)
             {
                 if let Some(answer) = backend.registrar.lock().handle(datagram.peer, datagram.bytes, now) {

@@ -97,15 +97,6 @@ impl Call for GetWitnesses {
     type Reply = Result<WitnessSet, Unavailable>;
 }
 
-/// From the operator to one replica: the furthest position in the directory that it has followed.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Followed;
-
-impl Call for Followed {
-    const NAME: &'static str = "log.followed";
-    type Reply = u64;
-}
-
 /// Asks when the shard was restored in a way that touches these days.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Losses {

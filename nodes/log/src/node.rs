@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, Followed, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain,
+    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain,
     Spare, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
@@ -187,8 +187,6 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
-    let directory = log.directory.clone();
-    node.serve(operator.clone(), move |_, Followed| std::future::ready(directory.view().position));
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));

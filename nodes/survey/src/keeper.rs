@@ -13,7 +13,6 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::note::Note;
-use crate::testifier::Testifier;
 use crate::timer::Timer;
 
 /// A test sets this to have a process pass for a later boot. It is added to the real id, so it can hide no reboot.
@@ -24,7 +23,7 @@ const FIRST_BOOT: &str = "first-boot-1";
 const CONFLICTS: &str = "conflicts-1";
 /// The least time between calls to the directory.
 const CALL_EVERY: Duration = Duration::from_millis(100);
-/// A directory that has gone back may have no news for this anchor, so it is also asked without any.
+/// The surveys can change with no news of the roster, as at a registration, so it also asks without any.
 const ASK_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Keeper {
@@ -37,7 +36,6 @@ pub(crate) struct Keeper {
     started: Stamp,
     directory: Follower,
     runtime: Handle,
-    testifier: Testifier,
     note: Note,
     noted: Vec<Conflict>,
     call: Option<JoinHandle<Option<Surveys>>>,
@@ -66,7 +64,6 @@ impl Keeper {
         let noted: Vec<Conflict> = note.read().unwrap_or_default();
         Ok(Self {
             timer: Timer::new(started, (key, keys.clone()), (boot, is_first_boot), noted.clone(), &mut rand::rng()),
-            testifier: Testifier::start(key, home, directory.clone(), runtime.clone()),
             outdated: true,
             key,
             keys,
@@ -125,10 +122,7 @@ impl Keeper {
         let is_enrolled = view.roster.surveyed(&self.key).is_some();
         drop(view);
         self.hold.confirmation.set_listed(is_listed);
-        if !std::mem::replace(&mut self.is_listed, is_listed) && is_listed {
-            self.testifier.listed();
-        }
-        self.testifier.poll(self.hold.run);
+        self.is_listed = is_listed;
 
         if self.call.is_some() || now < self.called + CALL_EVERY || !is_enrolled || now.slept_since(self.started) {
             return;

@@ -14,15 +14,11 @@ mod schedule;
 mod signs;
 mod surveyor;
 mod targets;
-mod teller;
-mod testifier;
 mod timer;
-mod tracker;
 
 pub use driver::{REPORT_EVERY, next_turn, run, start};
 pub use keeper::REBOOTS_VARIABLE;
 pub use surveyor::Surveyor;
-pub use teller::Teller;
 pub use timer::Timer;
 
 #[cfg(test)]

@@ -21,13 +21,9 @@ impl Note {
         Self { folder: home.data(), name, runtime, writing: None }
     }
 
-    pub fn bytes(&self) -> Option<Vec<u8>> {
-        fs::read(self.folder.join(self.name)).ok()
-    }
-
     /// `None` if it is missing or damaged.
     pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
-        let bytes = self.bytes()?;
+        let bytes = fs::read(self.folder.join(self.name)).ok()?;
         let (value, hash) = bytes.split_last_chunk()?;
         codec::decode(value).ok().filter(|_| Hash::of_parts(&[value]) == Hash(*hash))
     }

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Peer;
-use alibi_log::calls::Followed;
 use alibi_records::roster::Role;
 use alibi_records::witness::Held;
 use alibi_replica::{Admin, Examined, Phase, Status};
@@ -14,15 +13,11 @@ use futures_util::future::join_all;
 use crate::Session;
 use crate::replicas::Group;
 
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-
 pub(super) struct Heard {
     /// Each group's replicas, by its shard. `None` for one that is silent.
     replicas: BTreeMap<Option<u16>, Vec<(Peer, Option<Status>)>>,
     /// The shards to which a bureau has just saved.
     saving: Vec<u16>,
-    /// The furthest position in the directory that a log replica has followed.
-    followed: u64,
 }
 
 impl Session {
@@ -32,11 +27,8 @@ impl Session {
             (group.shard, Vec::from_iter(answers.into_iter().map(|(peer, status)| (peer, status.ok()))))
         };
         let replicas = join_all(groups.iter().map(ask)).await.into_iter().collect();
-        let mut heard = Heard { replicas, saving: Vec::new(), followed: 0 };
+        let mut heard = Heard { replicas, saving: Vec::new() };
         let shards = || groups.iter().filter_map(|group| group.shard);
-        let logs = shards().flat_map(|shard| heard.running(Some(shard)));
-        let followed = join_all(logs.map(|(peer, _)| self.node.call(peer, &Followed, ASK_TIMEOUT))).await;
-        heard.followed = followed.into_iter().flatten().max().unwrap_or(0);
         // A shard may be out of this machine's reach only.
         if shards().any(|shard| wanted(shard) && !heard.silent(Some(shard)).is_empty())
             && heard.running(None).count() > 0
@@ -106,13 +98,8 @@ impl Heard {
         (clocks.len() > 1).then(|| clocks[clocks.len() / 2])
     }
 
-    /// Whether a log replica has followed the directory since it started.
-    pub fn has_followed(&self) -> bool {
-        self.followed > 0
-    }
-
-    /// The highest term, entry or position that any has met.
+    /// The highest term or entry that any has met.
     pub fn highest(&self) -> u64 {
-        self.statuses().flat_map(|status| [status.term, status.logged]).fold(self.followed, u64::max)
+        self.statuses().flat_map(|status| [status.term, status.logged]).max().unwrap_or(0)
     }
 }

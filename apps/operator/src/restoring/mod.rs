@@ -3,6 +3,7 @@
 //! It moves each group to a new epoch, which fences its old disks, and fills homes in the operator's folder. So a group
 //! is taken only if its replicas say that they have no more, or if she names it.
 
+mod directory;
 mod heard;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,19 +19,19 @@ use alibi_records::witness::{GroupName, Held};
 use alibi_replica::Examined;
 use anyhow::{Context, ensure};
 
+use self::directory::legacy_in;
 use self::heard::Heard;
-use crate::backups::{Contents, contents_of, hold_still, last_restore_from, note_restore_from};
-use crate::orders::LEAP;
+use crate::backups::{Contents, contents_of, hold_still};
 use crate::replicas::Group;
 use crate::{Folder, Session};
 
-/// More than a group's elections add, and than a directory publishes while a node is a little behind.
+/// More than a group's elections add, and than a directory publishes while its witnesses cannot hear of it.
 const MARGIN: u64 = 1 << 21;
 /// Two restores from copies of one folder, under one wrong date, must still differ in where they start.
 const SPREAD: u64 = 1 << 16;
 const MOVE_TIME: Duration = Duration::from_secs(10);
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// Where no node can say how far the directory had counted, it goes on from this far past the date, which may be slow.
+/// Where no witness can say how far the directory had counted, it goes on from this far past the date, which may be slow.
 const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// What to restore.
@@ -41,6 +42,8 @@ pub struct Restore {
     pub groups: Vec<String>,
     /// Replicas whose addresses are gone, each with the address of a new one.
     pub replace: Vec<(SocketAddr, SocketAddr)>,
+    /// Go on although neither the source nor the folder has the directory's last orders.
+    pub give_up_orders: bool,
 }
 
 /// A group, and the folder that has its copy. A shard that is newer than the backup has none.
@@ -79,9 +82,12 @@ impl Session {
             need_no_word(&copies, &heard, is_backup)?;
         }
         let directory = copies.iter().find(|copy| copy.group.shard.is_none()).and_then(|copy| copy.held.as_ref());
+        let directory = directory.map(|(folder, _)| folder.as_path());
         let backed_up = is_backup.then(|| asked.source.join(self.directory_group().to_string()));
-        let directory = directory.map(|(folder, _)| folder).or(backed_up.as_ref());
-        self.check_keys_by(directory.map(PathBuf::as_path), &heard.answering()).await?;
+        let register = registers.get(&GroupName::Directory);
+        self.folder.keys_unless_outdated(&legacy_in(register)?.key_changes)?;
+        self.check_keys_by(directory.or(backed_up.as_deref()), &heard.answering()).await?;
+        directory.map(|copy| self.folder.check_directory(copy, register, asked)).transpose()?;
         let now = choose_time(&copies, &heard, &tell)?;
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
@@ -95,23 +101,10 @@ impl Session {
         }
         for Copy { group, held, .. } in &copies {
             match (group.shard, held) {
-                (None, _) => tell("An anchor that was surveyed after the copy, was out of service or has lost its disk, waits for `resurvey`: see `alibi status`.".into()),
+                (None, _) => {}
                 (_, None) => tell(format!("{group} is newer than the backup, so it starts empty: all that it had saved is lost.")),
                 (_, Some(_)) => tell(format!("{group} loses what it saved after the copy. Keep any old data folder that turns up: it may have more.")),
             }
-        }
-        let used = copies.iter().filter_map(Copy::examined).flat_map(|copy| [copy.term, copy.entries]);
-        let used = used.chain(last_restore_from(&asked.source).map(|start| start + LEAP));
-        let floor = Duration::from_millis(used.fold(heard.highest(), u64::max) + MARGIN);
-        let has_directory = copies.iter().any(|copy| copy.group.shard.is_none());
-        let now = if has_directory && !heard.has_followed() { now + UNHEARD } else { now };
-        let start = folder.record(|orders| {
-            // A restore gives every member its vote.
-            copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
-            orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
-        })?;
-        if is_backup {
-            note_restore_from(&asked.source, start);
         }
         if !folder.has_keys_in_use() {
             tell("This folder lacks the signing keys in use, so these replicas keep their earlier ones.".into());
@@ -120,6 +113,20 @@ impl Session {
         for copy in &copies {
             moves.push(self.move_on(&folder, copy).await?);
         }
+        // An order may have come between the first reading and the fence.
+        let fenced = copies.iter().zip(&moves).find_map(|(copy, moved)| copy.group.shard.is_none().then_some(moved));
+        if let Some(copy) = directory {
+            folder.check_directory(copy, fenced, asked)?.into_iter().for_each(&tell);
+        }
+        let reached = legacy_in(fenced)?.reached;
+        let used = copies.iter().filter_map(Copy::examined).flat_map(|copy| [copy.term, copy.entries]).chain(reached);
+        let floor = Duration::from_millis(used.fold(heard.highest(), u64::max) + MARGIN);
+        let now = if directory.is_some() && reached.is_none() { now + UNHEARD } else { now };
+        let start = folder.record(|orders| {
+            // A restore gives every member its vote.
+            copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
+            orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
+        })?;
         folder.fill_homes(&copies, &moves, start + rand::random_range(0..SPREAD), tell).await
     }
 
@@ -265,8 +272,9 @@ impl Folder {
                 match &shard {
                     Some(shard) => shard.fill(&data, &group.members, start).await?,
                     None => {
-                        alibi_directory::restore(copy, &data, &group.members, &orders.directory, moved.epoch, start)
-                            .await?
+                        let (seen, legacy) = (&orders.directory, legacy_in(Some(moved))?);
+                        let directory = alibi_directory::Restoring { source: copy, seen, legacy };
+                        directory.fill(&data, &group.members, moved.epoch, start).await?
                     }
                 }
                 homes.push(home);

@@ -80,11 +80,7 @@ impl Instance {
         // The directory may know why its place is in doubt.
         let explained = unlisted.clone().filter(|(cause, _)| *cause == Cause::PlaceUnconfirmed);
         let mut problems = Vec::from_iter(explained.or(in_doubt).or(unlisted).map(own));
-        if !checkup.reads_directory && checkup.awaits_anchors {
-            let why = "it gives no leases: most directory replicas have restarted, and too few anchors have confirmed that \
-                       their disks are not old; start those that are down, and `resurvey` or revoke any whose disk is lost";
-            problems.push(own((Cause::NobodyCanSend, why.into())));
-        } else if !checkup.reads_directory {
+        if !checkup.reads_directory {
             problems
                 .push(own((Cause::CutOffFromDirectory, "it cannot read the directory, so it gives no leases".into())));
         }
