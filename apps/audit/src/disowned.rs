@@ -2,7 +2,7 @@
 
 use alibi_base::{Identity, PublicKey};
 use alibi_records::Network;
-use alibi_records::receipts::{Context, Day, Hop};
+use alibi_records::receipts::{Context, Day};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::Anchors;
 use alibi_rpc::Node;
@@ -19,16 +19,13 @@ impl Disowned {
 
     /// Why a proof of this day is worth nothing, if it rests on one. `listed` are the anchors of its snapshot.
     pub fn objection(&self, context: &Context, day: Day, listed: Option<&Anchors>) -> Option<String> {
-        let used = || context.hops.iter().filter_map(Hop::landmark).chain([&context.endpoint]).map(|it| it.key);
+        let used = || context.anchors().map(|it| it.key);
         let is_behind = |key: &PublicKey| {
             used().any(|used| listed.and_then(|all| all.get(&used)?.root()).is_some_and(|root| root.rests_on(key)))
         };
         self.0.iter().find_map(|Member { key, name, role }| {
-            let from = if let Role::Disowned { from } = *role {
-                Some(from).filter(|from| *from <= day)?
-            } else {
-                return None;
-            };
+            let &Role::Disowned { from } = role else { return None };
+            (from <= day).then_some(())?;
             let how = if used().any(|used| used == *key) {
                 "passed"
             } else {
