@@ -170,6 +170,7 @@ fn dead_replicas_are_replaced() {
     let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     network.start_listed(&told);
     others.iter().for_each(|name| network.start_node(name));
+    network.survey(&common::ANCHORS);
     assert!(network.await_status("receipts: 1 Proved").contains(&network.address(7103)));
 }
 
@@ -234,6 +235,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     }
     network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     nodes.iter().for_each(|name| network.start_node(name));
+    network.survey(&common::ANCHORS);
     network.await_status("receipts: 2 Proved");
     network.send("reporter", "harbour", "third").ok();
     let audit = network.run(&["audit", "--home", "editor", "--story", "harbour"]);

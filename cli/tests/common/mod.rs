@@ -15,6 +15,8 @@ pub const PLACE: &str = "48.8566,2.3522";
 /// A country so far from [`PLACE`] that even a busy test machine answers in time.
 pub const FAR: &str = "WS";
 pub const BUREAU: &str = "paris";
+/// Those of a new network.
+pub const ANCHORS: [&str; 2] = ["tower", BUREAU];
 pub const DIRECTORY_PORTS: [u16; 3] = [7000, 7002, 7004];
 pub const LOG_PORTS: [u16; 3] = [7100, 7101, 7102];
 /// The one that `alibi init` provides.
@@ -250,6 +252,16 @@ impl Network {
             Ran { code: Some(0), out, .. } if out.contains(words) => Ok(out),
             other => Err(other),
         })
+    }
+
+    /// Surveys each of these anchors once it has reached the directory, as the operator must after a restore.
+    pub fn survey(&self, anchors: &[&str]) {
+        for name in anchors {
+            eventually("a survey", || match self.run(&["admin", "resurvey", name]) {
+                Ran { code: Some(0), .. } => Ok(()),
+                other => Err(other),
+            });
+        }
     }
 
     pub fn invite(&self, name: &str) -> String {

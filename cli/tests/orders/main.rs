@@ -4,14 +4,13 @@
 mod common;
 mod grown;
 mod killed;
-mod known_issues;
 mod outdated;
+mod registered;
 mod replacing;
 mod restored;
 mod shards;
 mod status;
 mod together;
-mod told;
 mod witnesses;
 
 use std::fs;

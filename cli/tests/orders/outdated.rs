@@ -34,7 +34,7 @@ impl Network {
 
     /// Asserts that the command is refused in that copy, and leaves its `network.toml` and homes as they were.
     #[track_caller]
-    fn refuses(&self, copy: &str, command: &str) {
+    pub fn refuses(&self, copy: &str, command: &str) {
         let state = || {
             let listed = Command::new("find").arg(self.path(copy).join("hosts")).output().unwrap().stdout;
             (fs::read(self.path(copy).join("network.toml")).unwrap(), listed)

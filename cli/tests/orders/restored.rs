@@ -8,7 +8,7 @@ use alibi_log::calls::{FindPrunable, Retain};
 use alibi_records::receipts::Day;
 
 use crate::FOLDER;
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, VOLUNTEERS, eventually};
+use crate::common::{ANCHORS, DIRECTORY_PORTS, LOG_PORTS, Network, Ran, VOLUNTEERS, eventually};
 
 impl Network {
     /// Does something, and then puts the directory's replicas on their disks from before. Returns their names.
@@ -40,22 +40,33 @@ impl Network {
         let told = self.say(&format!("admin restore {source}")).ok();
         self.start_listed(&told);
     }
+
+    /// Restores the directory from `backup`, with a folder that has lost the orders since.
+    fn forget_orders(&mut self) {
+        self.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory --give-up-lost-orders");
+        self.survey(&ANCHORS);
+    }
+
+    fn await_gone_back(&self, home: &str) {
+        let status = format!("status --json --home {home}");
+        eventually("the old disks are noticed", || self.say(&status).out.find("group_gone_back").ok_or(()));
+    }
 }
 
 #[test]
-fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
+fn old_disks_cannot_count_past_a_revocation_and_no_folder_that_lacks_it_restores_them() {
     let mut network = Network::start();
-    ["eve", "fay", "gil"].iter().for_each(|name| network.add_editor(name));
+    ["eve", "fay"].iter().for_each(|name| network.add_editor(name));
     let older_folder = network.copy_folder();
     let replicas = network.go_back_to_before(|network| drop(network.say("admin revoke eve").ok()));
-    for order in ["stories eve --story a", "stories gil --story a", "stories gil --story b", "revoke fay"] {
-        network.say(&format!("admin {order} --home {older_folder}")).ok();
-    }
-    network.say("status").fails(1, "may have forgotten orders");
-    network.restore(&replicas, network.home_of(&replicas[0]).to_str().unwrap());
+    network.say(&format!("admin revoke fay --home {older_folder}")).fails(1, "cannot read the directory");
+    network.await_gone_back(FOLDER);
+    let source = network.home_of(&replicas[0]).display().to_string();
+    replicas.iter().for_each(|name| network.kill(name));
+    network.say(&format!("admin restore {source} --home {older_folder}")).fails(2, "the witnesses know of orders");
+    network.restore(&[], &source);
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
-    assert_eq!([network.called("eve"), network.called("fay")].concat(), [""; 0]);
-    assert!(network.called("gil")[0].ends_with("editor of b"));
+    assert_eq!([network.called("eve").len(), network.called("fay").len()], [0, 1]);
 }
 
 #[test]
@@ -66,11 +77,10 @@ fn a_folder_that_saw_a_lost_snapshot_accepts_the_restored_directory() {
         network.start_volunteer(VOLUNTEERS);
         network.await_status("7 volunteer relays");
     });
-    // The old disks then publish another snapshot of that number.
-    let status = format!("status --home {older_folder}");
-    eventually("the anchors are suspended", || network.say(&status).out.find("0 endpoints").ok_or(()));
+    network.await_gone_back(older_folder);
     network.restore(&replicas, network.home_of(&replicas[0]).to_str().unwrap());
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
+    network.say(&format!("admin members --home {older_folder}")).ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -160,7 +170,7 @@ fn a_replica_that_a_restored_directory_and_an_old_folder_have_forgotten_can_be_r
 
     ["log-7100", "log-7101", "log-7112"].iter().for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    network.forget_orders();
     ["log-7100", "log-7101"].iter().for_each(|name| network.start_node(name));
     let both_serve = || ["log-7100", "log-7101"].map(|name| network.log_of(name).matches("serving").count()) == [2, 2];
     eventually("the others wait for it", || both_serve().then_some(()).ok_or(()));
@@ -184,7 +194,7 @@ fn removing_a_replica_that_was_rebuilt_in_place_since_the_backups_removes_both_i
 
     ["log-7100", "log-7101", "log-7102"].iter().for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    network.forget_orders();
     ["log-7100", "log-7101"].iter().for_each(|name| network.start_node(name));
     let both_serve = || ["log-7100", "log-7101"].map(|name| network.log_of(name).matches("serving").count()) == [2, 2];
     eventually("the others wait for it", || both_serve().then_some(()).ok_or(()));
@@ -210,9 +220,8 @@ fn a_forgotten_shard_keeps_its_addresses_though_the_one_before_it_never_started(
     network.start_node("log-7102");
     eventually("it is back", || (network.log_of("log-7102").matches("serving").count() == 2).then_some(()).ok_or(()));
 
-    let directory = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&directory, "backup --group directory");
+    network.forget_orders();
     let first = "add a new log-1 at other addresses";
     eventually("status names the shard", || network.say("status").out.find(first).ok_or(()));
     network.say("admin backup later").fails(1, "cannot back up log-2");
@@ -241,7 +250,7 @@ fn a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk(
     ["log-7120", "log-7121"].iter().for_each(|name| network.kill(name));
     fs::rename(network.home_of("log-7121").join("data"), network.path("survivor")).unwrap();
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    network.forget_orders();
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
     // That folder would have no home for it either.
     fs::remove_dir_all(network.home_of("log-7121")).unwrap();

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+use crate::common::{ANCHORS, DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
@@ -12,7 +12,7 @@ const COMMANDS: u16 = 1;
 const LANDMARK: u16 = 7300;
 
 #[test]
-fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_have_seen() {
+fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_have_seen() {
     let (mut network, switch) = switch::start();
     network.run(&["admin", "backup", "backup"]).ok();
     network.send("ana", "harbour", "after the backup").ok();
@@ -23,14 +23,16 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_hav
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "a bureau saves to it");
     switch.heal();
 
-    // Each leaps hours past the clock, which only the log's replicas then know.
+    // Each leaps hours past the clock, which only the witnesses then know.
     network.stop("directory");
     network.run(&["admin", "restore", "backup"]).ok();
     network.restore(&["backup"]);
+    network.survey(&ANCHORS);
     let newest = network.snapshot();
     network.stop("directory");
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&["backup"]);
+    network.restore(&["backup", "--give-up-lost-orders"]);
+    network.survey(&ANCHORS);
     assert!(network.snapshot() > newest);
 
     // One power cut stops both groups, and the log's replicas start without the directory.
@@ -44,29 +46,26 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_hav
     });
     assert!(told.contains("log-0 is left alone"), "{told}");
     network.start_listed(&told);
+    network.survey(&ANCHORS);
     network.await_status("receipts: 1 Proved");
 }
 
 #[test]
-fn an_anchor_that_missed_what_old_disks_lack_returns_with_the_restore() {
+fn an_anchor_that_missed_what_old_disks_lack_returns_after_the_restore() {
     let (mut network, switch) = switch::start();
     network.add_editor("sacked");
     let replicas = network.keep_directory_disks();
-    // The roll call needs the landmark.
     network.await_status("1 endpoint");
     switch.cut(&DIRECTORY_PORTS, &[LANDMARK]);
     network.run(&["admin", "revoke", "sacked"]).ok();
-    // So that the endpoint hears of it.
     network.send("ana", "harbour", "hello").ok();
     network.roll_back(&replicas);
-    let noticed = || replicas.iter().find_map(|name| network.log_of(name).find("is on old disks"));
-    eventually("the old disks are noticed", || noticed().ok_or(()));
+    network.await_gone_back();
     switch.heal();
-    // So that the landmark follows them.
-    sleep(Duration::from_secs(4));
 
     network.stop("directory");
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.survey(&ANCHORS);
     network.await_status("1 endpoint");
 }
 
@@ -104,6 +103,7 @@ fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says
         refused(&[&replace(first, second)], "is already a replica");
         refused(&[&replace(first, new), &replace(second, new)], "is named twice");
         network.restore(&["backup", "--group", name, "--replace", &one, "--replace", &other]);
+        network.survey(if group == "directory" { &ANCHORS } else { &[] });
         let status = network.await_status("receipts: 1 Proved");
         assert!(status.contains(&network.address(moves[0].1)) && !status.contains(&network.address(moves[0].0)));
     }

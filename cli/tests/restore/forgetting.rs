@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Home, codec};
 use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
-use alibi_directory::{Seen, Testimony};
+use alibi_directory::{Follower, Seen};
 use alibi_log::calls::Latest;
 use alibi_operator::{Folder, Session};
 use alibi_rpc::{Error, Node};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{Network, PLACE, VOLUNTEERS, eventually};
+use crate::common::{ANCHORS, Network, PLACE, VOLUNTEERS, eventually};
 use crate::switch::{self, Switch};
 
 const MAST: u16 = 7301;
@@ -22,6 +22,8 @@ const FROM_WARSAW_MS: u64 = 20;
 const SPIRE: u16 = 7302;
 const RENNES: &str = "48.1,-1.7";
 const FROM_RENNES_MS: u64 = 4;
+const UNMOVED: [&str; 3] = ["paris", "tower", "spire"];
+const ALL: [&str; 4] = ["mast", "paris", "tower", "spire"];
 
 /// A network with a second landmark, in Warsaw, which is enrolled and not yet started.
 fn with_mast() -> (Network, Switch) {
@@ -55,17 +57,8 @@ impl Network {
         self.run(&["admin", "add", "more.toml"]).ok();
     }
 
-    fn restart(&mut self, name: &str) {
-        self.kill(name);
-        self.start_node(name);
-    }
-
     fn await_log(&self, name: &str, words: &str) {
         eventually(words, || self.log_of(name).contains(words).then_some(()).ok_or(()));
-    }
-
-    fn await_the_witnesses(&self) {
-        ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| self.await_testimony(name));
     }
 
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
@@ -73,17 +66,31 @@ impl Network {
         switch.delay(MAST, 0);
         self.await_log("relay-7301", "came too soon");
         switch.delay(MAST, FROM_WARSAW_MS);
-        // The anchors note that within half a second.
-        eventually("a send", || Some(self.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
-        std::thread::sleep(Duration::from_secs(1));
+        self.await_view("the mast is dropped", |view| view.anchors.count() == 3);
+        self.await_send();
     }
 
+    /// This passes the operator's folder by.
+    #[tokio::main(flavor = "current_thread")]
+    async fn view(&self) -> Option<alibi_directory::View> {
+        let (node, file) = self.caller_from(&self.path("alibi-network"));
+        let follower = Follower::start(&node, &file);
+        follower.refresh().await.ok().map(|()| follower.view().clone())
+    }
+
+    fn await_view(&self, what: &str, holds: impl Fn(&alibi_directory::View) -> bool) {
+        eventually(what, || self.view().filter(&holds).ok_or(()));
+    }
+
+    /// No anchor returns by itself. Once the others are surveyed, they prove a disc for the mast, which holds Paris.
     #[track_caller]
-    fn await_return_without_the_mast(&self) {
-        self.await_suspended(&["mast"]);
-        self.send("ana", "harbour", "the bureau is back by itself").ok();
-        // The anchors note their return within half a second.
-        std::thread::sleep(Duration::from_secs(1));
+    fn await_return_without_the_masts_survey(&self) {
+        self.await_suspended(&ALL);
+        self.survey(&UNMOVED);
+        self.await_view("the mast is listed", |view| view.anchors.count() == 4);
+        let (view, mast) = (self.view().unwrap(), Home::new(self.home_of("relay-7301")).identity().unwrap().public());
+        assert!(view.anchors.get(&mast).unwrap().root().is_some());
+        self.await_send();
     }
 
     #[track_caller]
@@ -104,7 +111,7 @@ impl Network {
             let problems = status["problems"].as_array().unwrap();
             let is_of = |problem: &Value, name| {
                 let says = |field: &str, words| problem[field].as_str().unwrap().contains(words);
-                says("cause", "place_unconfirmed") && says("subject", name) && says("message", "by a restore")
+                says("cause", "place_unconfirmed") && says("subject", name) && says("message", "a restore")
             };
             let all_named = names.iter().all(|name| problems.iter().any(|problem| is_of(problem, *name)));
             if all_named && problems.len() == names.len() { Ok(()) } else { Err(problems.clone()) }
@@ -113,57 +120,53 @@ impl Network {
 }
 
 #[test]
-fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_disks_are_lost() {
+fn a_survey_that_was_contradicted_after_the_backup_does_not_return_with_it_whatever_the_anchors_remember() {
     let (mut network, switch) = with_mast_and_spire();
-    network.await_the_witnesses();
     network.run(&["admin", "backup", "backup"]).ok();
     network.move_the_mast(&switch);
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
-    network.await_return_without_the_mast();
+    network.await_return_without_the_masts_survey();
 
     network.stop("directory");
     ["relay-7300", "relay-7301", "relay-7302", "endpoint-7400"].iter().for_each(|name| network.restart(name));
     network.restore(&["backup", "--group", "directory"]);
-    network.await_return_without_the_mast();
+    network.await_return_without_the_masts_survey();
 
     network.stop("directory");
     network.kill("relay-7300");
     fs::remove_dir_all(network.home_of("relay-7300").join("data")).unwrap();
     network.start_node("relay-7300");
     network.restore(&["backup", "--group", "directory"]);
-    network.await_suspended(&["mast", "tower"]);
-    network.run(&["admin", "resurvey", "tower", PLACE]).ok();
-    network.await_suspended(&["mast"]);
+    network.await_return_without_the_masts_survey();
     network.run(&["admin", "resurvey", "mast", WARSAW]).ok();
-    network.await_status("3 landmarks");
+    network.await_view("its surveyed disc", |view| view.anchors.entries().filter(|it| it.root().is_none()).count() == 4);
 }
 
 #[test]
-fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_their_own_surveys() {
+fn anchors_that_are_not_steady_and_were_stopped_after_the_backup_return_only_by_their_own_surveys() {
     let (mut network, switch) = with_mast_and_spire();
-    let witnesses = ["paris", "tower", "spire"];
-    witnesses.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "false"]).ok()));
+    UNMOVED.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "false"]).ok()));
     eventually("their return", || network.run(&["status"]).out.find("3 landmarks, 1 endpoints").ok_or(()));
     network.run(&["admin", "backup", "backup"]).ok();
     switch.delay(MAST, 0);
     ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_log(name, "came too soon"));
     switch.delay(MAST, FROM_WARSAW_MS);
-    eventually("the witnesses to stop", || network.run(&["status"]).out.find("1 landmarks, 0 endpoints").ok_or(()));
-    // The anchors note that within a second.
-    std::thread::sleep(Duration::from_secs(1));
+    eventually("them to stop", || network.run(&["status"]).out.find("1 landmarks, 0 endpoints").ok_or(()));
 
     network.stop("directory");
-    network.restore(&["backup", "--group", "directory"]);
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    assert!(told.contains("out of service at your last command"), "{told}");
+    network.start_listed(&told);
     eventually("the suspensions", || {
         let status = network.run(&["status"]).out;
-        let is_mast_alone = status.contains("1 landmarks, 0 endpoints") && status.matches("by a restore").count() == 3;
-        if is_mast_alone { Ok(()) } else { Err(status) }
+        let is_none_listed = status.contains("0 landmarks, 0 endpoints") && status.matches("a restore").count() == 4;
+        if is_none_listed { Ok(()) } else { Err(status) }
     });
-    witnesses.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "true"]).ok()));
+    UNMOVED.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "true"]).ok()));
     network.await_status("3 landmarks");
-    network.send("ana", "harbour", "the bureau is back").ok();
+    network.await_send();
 }
 
 #[test]
@@ -172,10 +175,11 @@ fn a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey() {
     network.run(&["admin", "backup", "backup"]).ok();
     network.start_node("relay-7301");
     network.await_status("2 landmarks");
-    network.await_testimony("relay-7301");
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast", "paris", "tower"]);
+    network.survey(&ANCHORS);
     network.await_status("has a proved disc");
     network.run(&["admin", "resurvey", "mast"]).ok();
     eventually("its surveyed disc", || {
@@ -186,7 +190,6 @@ fn a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey() {
 #[test]
 fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() {
     let (mut network, switch) = with_mast_and_spire();
-    network.await_the_witnesses();
     let replicas = network.keep_directory_disks();
     network.move_the_mast(&switch);
 
@@ -196,33 +199,30 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
     fs::remove_dir_all(network.home_of("relay-7301").join("data")).ok();
     network.roll_back(&replicas);
     others.iter().for_each(|name| network.start_node(name));
-    network.await_suspended(&["mast", "spire", "tower", "paris"]);
+    network.await_gone_back();
+    assert!(network.view().is_none());
+    network.stop("directory");
+    network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.await_suspended(&ALL);
 }
 
 #[test]
-fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_reads() {
+fn a_revocation_that_old_disks_lack_is_noticed_though_every_node_has_restarted_and_nobody_reads() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("sacked");
     network.send("ana", "harbour", "hello").ok();
     let replicas = network.keep_directory_disks();
-    let note = network.home_of("relay-7300").join("data/testimony-1");
-    // By then the anchors have settled, and are no reason to write the note again.
-    std::thread::sleep(Duration::from_secs(3));
     ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
-    let position = || codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0.position;
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let folder = Folder::open(&network.path("alibi-network")).unwrap();
     let view = runtime.block_on(async { Session::open(folder).unwrap().view().await.unwrap() });
-    eventually("the landmark's note", || (position() >= view.position).then_some(()).ok_or(()));
 
     let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
     others.iter().for_each(|name| network.kill(name));
     network.roll_back(&replicas);
     others.iter().for_each(|name| network.start_node(name));
-    let knows = || replicas.iter().any(|name| network.log_of(name).contains("is on old disks"));
-    eventually("the directory to know", || knows().then_some(()).ok_or(()));
-    network.await_log("relay-7300", "by a restore of the directory");
+    network.await_gone_back();
     let (log, wait) = (view.roster.log_replicas(0)[0], Duration::from_secs(30));
     let caller = |name| Node::caller(&Home::new(network.path(name)).identity().unwrap(), log.address).unwrap();
     let [ana, sacked] = runtime.block_on(async { ["ana", "sacked"].map(caller) });
@@ -241,15 +241,10 @@ fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_r
                 ana.call(replica, &GetLogShards, wait).await.map(|it| it.map(drop)),
             ]
         });
-        assert!(answers.iter().all(|answer| matches!(answer, Ok(Err(_)))), "{answers:?}");
+        assert!(answers.iter().all(|answer| matches!(answer, Ok(Err(_)) | Err(Error::NotReady))), "{answers:?}");
     }
-    network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).fails(1, "old disks");
+    network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).fails(1, "cannot find the log");
     assert_eq!(fs::read_to_string(network.path("leak")).unwrap_or_default(), "");
-
-    // The restore that is to come will need what the landmark saw before, also after one more restart.
-    std::thread::sleep(Duration::from_secs(2));
-    let kept = codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0;
-    assert!(kept.position >= view.position && kept.rtts_us.is_some());
 }
 
 #[test]
@@ -271,9 +266,8 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
         network.kill("volunteer-0");
         network.start_volunteer(0);
         network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "2"]);
-        std::thread::sleep(Duration::from_secs(1));
     }
-    network.run(&["admin", "members"]).fails(1, "may have forgotten orders");
+    network.await_gone_back();
     network.stop("directory");
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
     let members = eventually("the roster", || {
@@ -282,50 +276,41 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
     assert!(members.out.contains("ana: reporter"), "{members:?}");
 }
 
-#[test]
-fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.await_testimony("relay-7300");
-    let replicas = network.keep_directory_disks();
-    network.run(&["admin", "revoke", "ana"]).ok();
-
-    let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
-    others.iter().for_each(|name| network.kill(name));
-    others[..2].iter().for_each(|name| drop(fs::remove_dir_all(network.home_of(name).join("data"))));
-    network.roll_back(&replicas);
-    others.iter().for_each(|name| network.start_node(name));
-    let until = Instant::now() + Duration::from_secs(60);
-    while Instant::now() < until {
-        assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "her revocation is undone");
-    }
-}
-
-/// Every machine but the operator's is as it was after an honest power cut at the time of the copies.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_went_back_with_it() {
+/// Nothing can change once the replicas have stopped for good, so one refusal then stands for all.
+fn no_revocation_is_undone(anchors_lose_their_disks: bool) {
     let mut network = Network::start();
     network.join("ana");
     let anchors = ["relay-7300", "endpoint-7400"];
-    anchors.iter().for_each(|name| network.await_testimony(name));
     anchors.iter().for_each(|name| network.kill(name));
     let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "ana"]).ok();
 
     let others = [network.stop("log"), network.stop("planner")].concat();
+    for name in anchors.iter().filter(|_| anchors_lose_their_disks) {
+        fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
     network.roll_back(&replicas);
     others.iter().map(String::as_str).chain(anchors).for_each(|name| network.start_node(name));
-    let until = Instant::now() + Duration::from_secs(60);
-    while Instant::now() < until {
-        assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "a known issue: her revocation is undone");
-    }
+    let is_refused = || assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "her revocation is undone");
+    is_refused();
+    network.await_gone_back();
+    is_refused();
 }
 
 #[test]
-fn a_leader_that_restarts_alone_calls_no_roll() {
+fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
+    no_revocation_is_undone(true);
+}
+
+/// Every machine but the operator's and the witness's is as it was after an honest power cut at the time of the copies.
+#[test]
+fn a_directory_on_old_disks_is_not_believed_although_the_anchors_went_back_with_it() {
+    no_revocation_is_undone(false);
+}
+
+#[test]
+fn a_leader_that_restarts_alone_waits_for_no_anchor() {
     let mut network = Network::start();
-    network.await_testimony("relay-7300");
     network.kill("relay-7300");
     let status = |network: &Network| serde_json::from_str::<Value>(&network.run(&["status", "--json"]).out).unwrap();
     let leader = |network: &Network| {
@@ -340,23 +325,18 @@ fn a_leader_that_restarts_alone_calls_no_roll() {
 }
 
 #[test]
-fn after_a_power_cut_a_bureau_gives_leases_once_most_anchors_have_spoken_or_been_surveyed() {
+fn after_a_power_cut_a_bureau_gives_leases_though_the_other_anchor_has_lost_its_disk_or_is_down() {
     let mut network = Network::start();
     network.join("ana");
-    let await_send = |network: &Network| {
-        eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|it| it.code == Some(0)).ok_or(()))
-    };
-    network.await_testimony("relay-7300");
     network.stop("directory").iter().for_each(|name| network.start_node(name));
-    await_send(&network);
+    network.await_send();
 
     network.kill("relay-7300");
     fs::remove_dir_all(network.home_of("relay-7300").join("data")).unwrap();
     network.stop("directory").iter().for_each(|name| network.start_node(name));
+    network.await_only_the_tower_missed();
     network.start_node("relay-7300");
-    eventually("the cause", || network.run(&["status"]).out.find("too few anchors have confirmed").ok_or(()));
-    network.run(&["admin", "resurvey", "tower", PLACE]).ok();
-    await_send(&network);
+    network.await_send();
 }
 
 #[test]
@@ -384,6 +364,7 @@ fn volunteers_return_at_once_after_a_restore_and_status_names_those_that_have_no
     assert!(restored.elapsed() < Duration::from_secs(3), "{:?}", restored.elapsed());
     network.run(&["status"]).fails(1, "1 volunteer relays: they have not registered since the restore");
     network.start_volunteer(0);
+    network.survey(&ANCHORS);
     network.await_status("7 volunteer relays");
     network.send("ana", "harbour", "through restarted relays").ok();
 }
@@ -397,8 +378,8 @@ fn an_answer_that_came_too_soon_while_the_directory_was_down_outlasts_every_anch
     switch.delay(MAST, 0);
     network.await_log("relay-7301", "came too soon");
     switch.delay(MAST, FROM_WARSAW_MS);
-    // They note it within a second.
-    std::thread::sleep(Duration::from_secs(2));
+    let has_noted = |name: &&str| network.home_of(name).join("data/conflicts-1").exists();
+    eventually("a note of it", || ["relay-7300", "relay-7301", "endpoint-7400"].into_iter().find(has_noted).ok_or(()));
     ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
     replicas.iter().for_each(|name| network.start_node(name));
     eventually("the mast is suspended", || {
@@ -422,9 +403,15 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
+    network.survey(&ANCHORS);
     network.await_status("1 landmarks");
+    let doubts = || network.log_of("relay-7301").matches("has yet to check its place").count();
+    let before = doubts();
     network.signal("relay-7301", Signal::CONT);
-    std::thread::sleep(Duration::from_secs(5));
+    // It registers as soon as it finds that it is not listed, and so before a volunteer that starts then is reached.
+    eventually("it sees that it is not enrolled", || (doubts() > before).then_some(()).ok_or(()));
+    network.start_volunteer(VOLUNTEERS);
+    network.await_log(&format!("volunteer-{VOLUNTEERS}"), "a surveyor has reached its port");
     let relays = network.run(&["admin", "relays"]).ok();
     assert!(!relays.lines().any(|line| line.contains(key) && line.contains("volunteer")), "{relays}");
 }

@@ -12,11 +12,12 @@ mod losing;
 mod misplaced;
 mod pruning;
 mod replaced;
+mod restarting;
 mod strays;
 #[path = "../outages/switch.rs"]
 mod switch;
-mod testifying;
 mod unheard;
+mod witnessed;
 
 use std::fs;
 use std::process::Command;
@@ -26,7 +27,7 @@ use alibi_log::Shards;
 use alibi_log::calls::{FindPrunable, Retain};
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
-use common::{FAR, Network, PLACE, Ran};
+use common::{ANCHORS, BUREAU, FAR, Network, PLACE, Ran, eventually};
 
 impl Network {
     /// Stops a group's replicas, which are named as in `log-710`, and returns their names.
@@ -70,8 +71,22 @@ impl Network {
         replicas
     }
 
+    fn restart(&mut self, name: &str) {
+        self.kill(name);
+        self.start_node(name);
+    }
+
+    fn await_send(&self) {
+        eventually("a send", || Some(self.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+    }
+
+    /// Waits until the directory's replicas have found that their disks lack what the witnesses hold.
+    fn await_gone_back(&self) {
+        eventually("the old disks are noticed", || self.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+    }
+
     fn roll_back(&mut self, replicas: &[String]) {
-        self.stop("directory");
+        replicas.iter().for_each(|name| self.kill(name));
         for name in replicas {
             fs::remove_dir_all(self.home_of(name).join("data")).unwrap();
             fs::rename(self.path(name), self.home_of(name).join("data")).unwrap();
@@ -113,6 +128,7 @@ fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
         network.stop("directory");
         // The shards are running, and so are left alone.
         network.restore(&["backup"]);
+        network.survey(&ANCHORS);
         assert!(network.await_status("1 banned").contains("log-1"));
         assert!(round > 1 || network.run(&["admin", "members"]).ok() == members);
         assert!(network.snapshot() > std::mem::replace(&mut newest, network.snapshot()));
@@ -165,6 +181,7 @@ fn a_group_is_restored_from_its_last_survivor() {
             fs::remove_dir_all(network.home_of(lost).join("data")).unwrap();
         }
         network.restore(&[network.home_of(survivor).join(folder).to_str().unwrap()]);
+        network.survey(if group == "directory" { &ANCHORS } else { &[] });
         network.await_status("receipts: 1 Proved");
     }
     network.send("ana", "harbour", "second").ok();
@@ -179,11 +196,12 @@ fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
     let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "sacked"]).ok();
     network.roll_back(&replicas);
-    network.run(&["admin", "members"]).fails(1, "may have forgotten orders");
-    network.run(&["status"]).fails(1, "may have forgotten orders");
+    network.run(&["admin", "members"]).fails(1, "cannot read the directory");
+    network.run(&["status"]).fails(1, "find the newest copy, and restore from it");
 
     network.stop("directory");
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.survey(&ANCHORS);
     network.await_status("6 volunteer relays");
     assert!(!network.run(&["admin", "members"]).ok().contains("sacked"));
 }
@@ -235,8 +253,8 @@ fn a_restored_directory_takes_no_anchors_place_on_trust() {
     network.restore(&["backup", "--group", "directory"]);
     network.kill("relay-7301");
     network.start_node("relay-7301");
-    network.await_suspended(&["mast"]);
-    network.run(&["status"]).fails(1, "1 landmarks");
-    network.run(&["admin", "resurvey", "mast", PLACE]).ok();
+    network.await_suspended(&["mast", "tower", BUREAU]);
+    network.run(&["status"]).fails(1, "0 landmarks, 0 endpoints");
+    network.survey(&["mast", "tower", BUREAU]);
     network.await_status("2 landmarks");
 }

@@ -2,11 +2,9 @@
 
 use std::fs;
 
-use alibi_base::Home;
-use alibi_directory::Follower;
-use alibi_rpc::Node;
+use alibi_directory::{Admin, Follower, Order};
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
 use crate::losing::LOST;
 
 pub const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
@@ -50,6 +48,7 @@ impl Network {
         network.kill("endpoint-7400");
         network.hand_out_to("endpoint-7400");
         network.start_node("endpoint-7400");
+        eventually("its survey", || network.admin(&["resurvey", BUREAU]).code.filter(|it| *it == 0).ok_or(()));
         let hears = || network.run(&["status", "--home", "operator", "--json"]).out.find("\"saves_to\":[0]");
         eventually("the bureau saves to the new shard", || hears().ok_or(()));
         network
@@ -72,20 +71,29 @@ fn an_audit_with_the_first_file_reads_a_shard_that_only_the_new_directory_lists(
     assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log/1"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_directory_vouches_for_no_reader_to_a_node_that_has_seen_the_present_one() {
-    let mut network = Network::to_be_replaced();
-    network.replace_and_run_on("directory", DIRECTORY_PORTS);
-    let (home, eve) = (Home::new(network.home_of("log-7100")), Home::new(network.path("eve")));
-    let (old, eve) = (alibi_records::Network::of(&home).unwrap(), eve.identity().unwrap().public());
-    let follower = Follower::start(&Node::caller(&home.identity().unwrap(), old.directory[0].address).unwrap(), &old);
-    follower.ready().await;
-    assert!(follower.role_now(&eve).await.unwrap().is_some());
-    let before = follower.view().position;
-    network.hand_out_to("log-7100");
-    follower.heed_file(home).await;
-    assert!(follower.view().position > before + 1000);
-    assert!(follower.role_now(&eve).await.is_err());
+/// The old hosts are only paused for the restore, so they wake with a leader and a majority.
+#[test]
+fn a_replaced_directory_that_ran_throughout_serves_no_node_editor_or_operator_with_the_first_file() {
+    let (network, runtime) = (Network::to_be_replaced(), tokio::runtime::Runtime::new().unwrap());
+    let _entered = runtime.enter();
+    let [bureau, log, eve, operator] =
+        [network.home_of("endpoint-7400"), network.home_of("log-7100"), network.path("eve"), network.path("alibi-network")]
+            .map(|home| network.caller_from(&home));
+    let [bureau, log] = [bureau, log].map(|(node, file)| Follower::start(&node, &file));
+    let reader = eve.0.peer().key;
+    assert!(runtime.block_on(log.role_now(&reader)).unwrap().is_some());
+
+    let signal = |signal| DIRECTORY_PORTS.iter().for_each(|port| network.signal(&format!("directory-{port}"), signal));
+    signal(rustix::process::Signal::STOP);
+    let moves = DIRECTORY_PORTS.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
+    network.admin(&["restore", "backup", "--group", "directory", &moves[0], &moves[1], &moves[2]]).ok();
+    signal(rustix::process::Signal::CONT);
+
+    let (admin, order) = (Admin::new(&operator.0, &operator.1), Order { id: 1, turn: None, enrolled: vec![], removed: vec![] });
+    let (lease, role, shards, done) = runtime.block_on(async {
+        tokio::join!(bureau.refresh(), log.role_now(&reader), alibi_directory::log_shards(&eve.0, &eve.1), admin.order(&order))
+    });
+    assert_eq!([lease.is_ok(), role.is_ok(), shards.is_ok(), done.is_ok()], [false; 4]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
 
-use crate::common::{Network, Ran, eventually};
+use crate::common::{ANCHORS, Network, Ran, eventually};
 
 const FORGOTTEN: &str = "has forgotten log shard 1";
 
@@ -29,7 +29,9 @@ impl Network {
         self.stop("directory");
         meanwhile(self);
         fs::copy(self.path("orders"), self.path("alibi-network/orders")).unwrap();
-        self.restore(&["backup", "--group", "directory"]);
+        self.restore(&["backup", "--group", "directory", "--give-up-lost-orders"]);
+        self.await_directory();
+        self.run(&["admin", "stories", "eve", "--all-stories"]).ok();
         sent
     }
 
@@ -65,6 +67,7 @@ fn no_audit_runs_without_a_forgotten_shard_though_the_bureau_is_down_and_add_tak
     network.add_shard(7130).fails(2, "there is already a log-1");
     network.add_shard(7120).ok();
     network.start_node("endpoint-7400");
+    network.survey(&ANCHORS);
     eventually("the bureau is back", || network.run(&["status"]).out.find("saves to 2 of 2 shards").ok_or(()));
     let (ran, receipts) = network.audit("harbour");
     assert_eq!((ran.code, receipts), (Some(0), sent), "{ran:?}");
@@ -109,6 +112,7 @@ fn a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_d
     let stopped = network.forget_a_shard_in_the_dark();
     fs::remove_dir_all(network.home_of("endpoint-7400").join("data")).unwrap();
     stopped.iter().for_each(|name| network.start_node(name));
+    network.survey(&ANCHORS);
     eventually("the bureau is back", || network.run(&["status"]).out.find("saves to 1 of 1 shards").ok_or(()));
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
 }

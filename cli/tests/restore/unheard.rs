@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
 
-use crate::common::{Network, eventually};
+use crate::common::{ANCHORS, Network, eventually};
 
 /// The newest snapshot before and after the last restore, which no replica answers. That is from `backup`, as the
 /// others were, or from its `twin`.
-pub fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (u64, u64) {
+fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (u64, u64) {
     let mut network = Network::start();
     network.run(&["admin", "backup", "backup"]).ok();
     network.copy(&network.path("backup"), "twin");
@@ -21,11 +21,12 @@ pub fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) 
     network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
     network.restore(&["backup", "--group", "directory"]);
     stopped.iter().for_each(|name| network.start_node(name));
+    network.survey(&ANCHORS);
     let newest = network.snapshot();
 
     network.names().iter().for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&[last_from, "--group", "directory", "--group", "log-0"]);
+    network.restore(&[last_from, "--group", "directory", "--group", "log-0", "--give-up-lost-orders"]);
     let now = eventually("a snapshot", || {
         let status = network.run(&["status"]).out;
         let digits = status.split("snapshot ").nth(1).and_then(|rest| rest.split(|c: char| !c.is_ascii_digit()).next());
@@ -46,8 +47,14 @@ fn a_restore_with_an_old_folder_counts_on_from_an_earlier_one_of_that_backup_tha
     assert!(now > newest, "snapshot {now} follows {newest}");
 }
 
+#[test]
+fn so_does_one_from_another_backup() {
+    let (newest, now) = restore_twice_and_with_the_first_folder(false, "twin");
+    assert!(now > newest, "snapshot {now} follows {newest}");
+}
+
 /// Adds a shard, lets `then` happen with no command of the operator's, and restores the directory from before that.
-pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
+fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
     let mut network = Network::start();
     network.join("ana");
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
@@ -56,8 +63,14 @@ pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network 
     then(&mut network);
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
+    network.survey(&ANCHORS);
     eventually("the bureau is back", || network.run(&["status"]).out.find("1 endpoint").ok_or(()));
     network
+}
+
+#[test]
+fn a_shard_that_never_started_is_taken_back_after_a_restore() {
+    restore_after_adding_a_shard(|_| ()).run(&["admin", "remove-shard", "log-1"]).ok();
 }
 
 #[test]

@@ -264,7 +264,7 @@ impl State {
 
     fn succeed(&mut self, Succession { start, last_order, key_changes, lacks_orders }: Succession) {
         if lacks_orders {
-            // A lost order may have revoked any of them. Nobody else can do anything until the operator has surveyed.
+            // A lost order may have revoked any of them. Nobody can send either, until the operator has surveyed.
             let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
             let role = Role::Editor { stories: Some(Vec::new()) };
             let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();

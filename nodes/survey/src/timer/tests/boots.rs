@@ -147,20 +147,22 @@ fn only_a_steady_anchor_proves_a_disc_and_calling_one_steady_names_no_earlier_bo
 #[test]
 fn a_survey_is_open_only_for_the_very_first_boot() {
     let mut world = World::founded(&[PARIS, FRANKFURT, WARSAW], 1);
-    // The first was booted where the directory did not hear it, and the last before a restore that lost that.
+    // The first was booted where the directory did not hear it.
     world.cut_off = [0].into();
     world.start(0);
     world.cut_off.clear();
     world.reboot(0, city(MADRID));
     world.start(1);
     world.run(2);
-    world.surveys.after_loss(0);
     let copies = [1, 2].map(|anchor| world.clone_of(anchor, city(STOCKHOLM)));
-    world.start(copies[1]);
-    world.run(2);
     world.start(copies[0]);
     assert_eq!(world.run(3), [0; 0]);
-    assert!((0..3).all(|anchor| is_proved(&world, anchor)));
+    assert!((0..2).all(|anchor| is_proved(&world, anchor)));
+
+    // The last may have been booted before a restore that lost that.
+    world.surveys.void(0);
+    world.start(copies[1]);
+    assert_eq!(world.run(3), [0, 1, 2]);
 }
 
 #[test]
