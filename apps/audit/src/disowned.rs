@@ -1,19 +1,17 @@
 //! The anchors that the operator has disowned, and the receipts that rest on them.
 
-use alibi_base::{Identity, PublicKey};
-use alibi_records::Network;
+use alibi_base::PublicKey;
+use alibi_log::Shards;
 use alibi_records::receipts::{Context, Day};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::Anchors;
-use alibi_rpc::Node;
 use anyhow::Context as _;
 
 pub(crate) struct Disowned(Vec<Member>);
 
 impl Disowned {
-    pub async fn fetch(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
-        let toward = network.directory.first().context("network.toml lists no directory")?;
-        let disowned = alibi_directory::disowned(&Node::caller(identity, toward.address)?, network).await;
+    pub async fn fetch(shards: &Shards) -> anyhow::Result<Self> {
+        let disowned = alibi_directory::disowned(&shards.directory).await;
         disowned.map(Self).context("cannot ask the directory which anchors are disowned")
     }
 

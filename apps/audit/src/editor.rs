@@ -79,11 +79,7 @@ impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
         let shards = Shards::find(&network, &identity).await?;
-        Ok(Self {
-            shards,
-            disowned: Disowned::fetch(&network, &identity).await?,
-            verifier: Arc::new(Verifier::new(network)),
-        })
+        Ok(Self { disowned: Disowned::fetch(&shards).await?, shards, verifier: Arc::new(Verifier::new(network)) })
     }
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.

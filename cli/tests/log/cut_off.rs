@@ -43,7 +43,10 @@ impl Switchboard {
         rig.directory.refresh().await.unwrap();
         for number in 0..REPLICAS {
             rig.start_log(0, number).unwrap();
-            let called = async || (board.callers.lock().unwrap().len() == number + 2).then_some(());
+            let called = async || {
+                (dbg!(board.callers.lock().unwrap().iter().map(|l| l.caller).collect::<Vec<_>>()).len() == number + 2)
+                    .then_some(())
+            };
             eventually("a replica's first call", called).await.unwrap();
         }
         rig.leader(0).await.unwrap();
@@ -162,10 +165,7 @@ async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters
     room.save_session(room.reporter("secret", never(&["RU"])).await, 1).await;
     let before = room.rig.enrol("revoked before", Role::Editor { stories: None }).await.unwrap();
     let after = room.rig.enrol("revoked after", Role::Editor { stories: None }).await.unwrap();
-    let (data, old) = (Home::new(room.rig.path().join("directory-0")).data(), room.rig.path().join("old-disk"));
-    room.rig.directories.clear();
-    assert!(std::process::Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
-    room.rig.start_directory(0).unwrap();
+    room.copy_disks();
     // Each is an event, so the old disk stays behind after one of its own.
     for _ in 0..4 {
         room.rig.admin().remove(vec![before.public()]).await.unwrap();
@@ -175,9 +175,7 @@ async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters
     let served = async || kept.records(replica, "secret").await.ok();
     assert_eq!(eventually("a read", served).await.unwrap(), Ok(2));
 
-    room.rig.directories.clear();
-    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(old, data)).unwrap();
-    room.rig.start_directory(0).unwrap();
+    room.roll_back();
     room.rig.admin().remove(vec![after.public()]).await.unwrap();
     assert_eq!(eventually("a read", served).await.unwrap(), Ok(2));
     assert_eq!(revoked.records(replica, "secret").await, Err(Error::CutOff));
