@@ -73,11 +73,11 @@ class Restores(Faults):
         await_true("all is well after a restore", self.is_well)
 
     def is_well(self) -> bool:
-        """An anchor that was out of service before a restore waits for its survey."""
+        """Every anchor waits for its survey after a restore."""
         status = self.network.run("status")
-        if "by a restore" in status.stdout:
+        if "a restore" in status.stdout:
             for anchor in ("tower", "paris"):
-                self.admin("resurvey", anchor, PLACE)
+                self.admin("resurvey", anchor)
             self.done["surveys after a restore"] += 1
         return status.returncode == 0
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Restores the directory from before a landmark's suspension, which must last, whatever its disk and whoever restarts.
+"""Restores the directory from before a landmark's suspension. Its survey must stay void, whoever restarts.
 
-Each case is first run with no suspension, to show that nothing else would keep the landmark out.
+Each case is first run with no suspension, to show that nothing else would keep the landmark from its surveyed disc.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from network import DIRECTORY, PLACE, Network, await_true, port_of
 from switch import Switch
 
 MAST, OTHERS, ROME = "relay-7301", ["relay-7300", "endpoint-7400"], "41.9,12.5"
-# Longer than anchors take to testify and return.
+# Longer than anchors take to return after their surveys.
 WATCH_S = 4
 # The watch also lasts this many times as long as the landmark took to return with no suspension.
 WATCH_FACTOR = 3
@@ -38,17 +38,20 @@ def status(network: Network) -> Json:
 
 
 def lists_the_mast(network: Network) -> bool:
-    """With the tower, or alone."""
-    now = status(network)
-    unlisted = [it["subject"] for it in now["problems"] if it["cause"] in ("place_unconfirmed", "anchor_unlisted")]
-    landmarks = now["listing"]["landmarks"] if now["listing"] else 0
-    return landmarks == 2 or landmarks == 1 and not any("mast" in subject for subject in unlisted)
+    """With its surveyed disc. One that another anchor has proved holds it wherever it is."""
+    listing = status(network)["listing"]
+    anchors = listing["anchors"] if listing else []
+    return any(it["name"] == "mast" and it["radius_m"] is not None and not it["proved_from"] for it in anchors)
+
+
+def survey(network: Network, anchor: str) -> None:
+    await_true(f"{anchor} is surveyed", lambda: network.run("admin", "resurvey", anchor).returncode == 0)
 
 
 def list_the_mast(network: Network) -> None:
     SWITCH.delays_s[port_of(MAST)] = FROM_ROME_S
-    network.run("admin", "resurvey", "mast", ROME, check=True)
     network.recover()
+    survey(network, "mast")
     await_true("every anchor is listed", lambda: status(network)["healthy"] and lists_the_mast(network))
 
 
@@ -79,6 +82,8 @@ def restore(network: Network, case: tuple[str, str], moved: bool) -> None:
             network.replace_disk(MAST, None)
     network.run("admin", "restore", str(backup), "--group", "directory", check=True)
     network.recover()
+    for anchor in ("tower", "paris"):
+        survey(network, anchor)
 
 
 def start_afresh(network: Network) -> None:
@@ -88,18 +93,10 @@ def start_afresh(network: Network) -> None:
     time.sleep(2)
 
 
-def is_doubted(network: Network) -> bool:
-    problems = status(network)["problems"]
-    return any("mast" in it["subject"] and "suspended by a restore" in it["message"] for it in problems)
-
-
 def unmoved_return_s(network: Network, case: tuple[str, str]) -> float:
-    """A wiped anchor cannot speak for itself, so there it is the restore's doubt, and no survey, that must keep it out."""
     restore(network, case, moved=False)
     begun = time.monotonic()
-    if case[0] == "wiped":
-        await_true("the wiped mast is doubted", lambda: is_doubted(network))
-        network.run("admin", "resurvey", "mast", ROME, check=True)
+    survey(network, "mast")
     await_true(f"the mast returns with no suspension, {case}", lambda: lists_the_mast(network))
     took_s = time.monotonic() - begun
     start_afresh(network)
@@ -119,7 +116,7 @@ def check(network: Network, _: argparse.Namespace, findings: Findings) -> None:
         end, seen = time.monotonic() + watch_s, False
         while time.monotonic() < end:
             seen |= lists_the_mast(network)
-        findings.require(not seen, "a suspension outlasts a restore", case)
+        findings.require(not seen, "no survey outlasts a restore", case)
         findings.counts["restores from before a suspension"] += 1
         start_afresh(network)
 

@@ -135,8 +135,11 @@ impl Session {
         // A roster that has gone back lists an earlier key for a replica that was rebuilt in place since.
         let voter = if shard.is_some() { self.ask_others_for(&members, address).await } else { None };
         let keys = Vec::from_iter(voter.filter(|peer| *peer != old).into_iter().chain([old]).map(|peer| peer.key));
-        // This is right whatever the folder's age, and a directory that needs it answers only afterwards.
+        // A bar is for good, and a directory that needs it answers only afterwards.
         if force {
+            if shard.is_none() {
+                self.check_keys_by(None, &members).await?;
+            }
             admin.stop_waiting_for(&keys).await?;
         }
         if shard.is_none() {

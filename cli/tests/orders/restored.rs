@@ -43,7 +43,10 @@ impl Network {
 
     /// Restores the directory from `backup`, with a folder that has lost the orders since.
     fn forget_orders(&mut self) {
-        self.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory --give-up-lost-orders");
+        self.restore(
+            &DIRECTORY_PORTS.map(|port| format!("directory-{port}")),
+            "backup --group directory --give-up-lost-orders",
+        );
         self.survey(&ANCHORS);
     }
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use alibi_base::{Home, codec};
+use alibi_directory::Seen;
 use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
-use alibi_directory::{Follower, Seen};
 use alibi_log::calls::Latest;
 use alibi_operator::{Folder, Session};
 use alibi_rpc::{Error, Node};
@@ -66,20 +66,20 @@ impl Network {
         switch.delay(MAST, 0);
         self.await_log("relay-7301", "came too soon");
         switch.delay(MAST, FROM_WARSAW_MS);
-        self.await_view("the mast is dropped", |view| view.anchors.count() == 3);
+        self.await_mast("its stop", |mast| mast["radius_m"].is_null());
         self.await_send();
     }
 
-    /// This passes the operator's folder by.
-    #[tokio::main(flavor = "current_thread")]
-    async fn view(&self) -> Option<alibi_directory::View> {
-        let (node, file) = self.caller_from(&self.path("alibi-network"));
-        let follower = Follower::start(&node, &file);
-        follower.refresh().await.ok().map(|()| follower.view().clone())
-    }
-
-    fn await_view(&self, what: &str, holds: impl Fn(&alibi_directory::View) -> bool) {
-        eventually(what, || self.view().filter(&holds).ok_or(()));
+    /// Asks from a copy of the operator's folder, so that the real one learns nothing. Returns what `status` says of the mast.
+    #[track_caller]
+    fn await_mast(&self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        let copy = format!("copy{}", rand::random::<u32>());
+        self.copy_folder_to(&copy);
+        eventually(what, || {
+            let status: Value = serde_json::from_str(&self.run(&["status", "--json", "--home", &copy]).out).unwrap();
+            let anchors = status["listing"]["anchors"].as_array().cloned().unwrap_or_default();
+            anchors.into_iter().find(|it| it["name"] == "mast" && holds(it)).ok_or(status)
+        })
     }
 
     /// No anchor returns by itself. Once the others are surveyed, they prove a disc for the mast, which holds Paris.
@@ -87,9 +87,8 @@ impl Network {
     fn await_return_without_the_masts_survey(&self) {
         self.await_suspended(&ALL);
         self.survey(&UNMOVED);
-        self.await_view("the mast is listed", |view| view.anchors.count() == 4);
-        let (view, mast) = (self.view().unwrap(), Home::new(self.home_of("relay-7301")).identity().unwrap().public());
-        assert!(view.anchors.get(&mast).unwrap().root().is_some());
+        let mast = self.await_mast("its return", |mast| !mast["radius_m"].is_null());
+        assert!(mast["proved_from"].is_string(), "{mast}");
         self.await_send();
     }
 
@@ -141,7 +140,7 @@ fn a_survey_that_was_contradicted_after_the_backup_does_not_return_with_it_whate
     network.restore(&["backup", "--group", "directory"]);
     network.await_return_without_the_masts_survey();
     network.run(&["admin", "resurvey", "mast", WARSAW]).ok();
-    network.await_view("its surveyed disc", |view| view.anchors.entries().filter(|it| it.root().is_none()).count() == 4);
+    network.await_mast("its surveyed disc", |mast| !mast["radius_m"].is_null() && mast["proved_from"].is_null());
 }
 
 #[test]
@@ -200,14 +199,14 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
     network.roll_back(&replicas);
     others.iter().for_each(|name| network.start_node(name));
     network.await_gone_back();
-    assert!(network.view().is_none());
+    network.run(&["admin", "relays"]).fails(1, "cannot read the directory");
     network.stop("directory");
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
     network.await_suspended(&ALL);
 }
 
 #[test]
-fn a_revocation_that_old_disks_lack_is_noticed_though_every_node_has_restarted_and_nobody_reads() {
+fn a_revocation_that_old_disks_lack_is_noticed_though_every_anchor_has_restarted_and_nobody_reads() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("sacked");
@@ -218,18 +217,18 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_node_has_restarted_a
     let folder = Folder::open(&network.path("alibi-network")).unwrap();
     let view = runtime.block_on(async { Session::open(folder).unwrap().view().await.unwrap() });
 
-    let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
+    // One log replica runs on, since one that starts now serves nobody.
+    let others = ["relay-7300", "endpoint-7400", "log-7101", "log-7102", "planner-7200"];
     others.iter().for_each(|name| network.kill(name));
     network.roll_back(&replicas);
     others.iter().for_each(|name| network.start_node(name));
     network.await_gone_back();
-    let (log, wait) = (view.roster.log_replicas(0)[0], Duration::from_secs(30));
-    let caller = |name| Node::caller(&Home::new(network.path(name)).identity().unwrap(), log.address).unwrap();
+    let (log, wait) = (view.roster.log_replicas(0), Duration::from_secs(30));
+    let caller = |name| Node::caller(&Home::new(network.path(name)).identity().unwrap(), log[0].address).unwrap();
     let [ana, sacked] = runtime.block_on(async { ["ana", "sacked"].map(caller) });
     for reader in [&ana, &sacked] {
-        let is_final = |answer: &Result<_, _>| matches!(answer, Ok(()) | Err(Error::CutOff));
-        let read = || runtime.block_on(reader.call(log, &Latest, wait)).map(drop);
-        assert_eq!(eventually("an answer", || Some(read()).filter(is_final).ok_or(())), Err(Error::CutOff));
+        let answers = Vec::from_iter(log.iter().map(|it| runtime.block_on(reader.call(*it, &Latest, wait)).map(drop)));
+        assert!(answers.iter().all(Result::is_err), "{answers:?}");
     }
     for replica in Folder::open(&network.path("alibi-network")).unwrap().network.directory_peers() {
         let answers = runtime.block_on(async {
@@ -243,7 +242,9 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_node_has_restarted_a
         });
         assert!(answers.iter().all(|answer| matches!(answer, Ok(Err(_)) | Err(Error::NotReady))), "{answers:?}");
     }
-    network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).fails(1, "cannot find the log");
+    network
+        .run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"])
+        .fails(1, "cannot find the log");
     assert_eq!(fs::read_to_string(network.path("leak")).unwrap_or_default(), "");
 }
 
@@ -405,11 +406,13 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
     network.restore(&["backup", "--group", "directory"]);
     network.survey(&ANCHORS);
     network.await_status("1 landmarks");
-    let doubts = || network.log_of("relay-7301").matches("has yet to check its place").count();
-    let before = doubts();
     network.signal("relay-7301", Signal::CONT);
-    // It registers as soon as it finds that it is not listed, and so before a volunteer that starts then is reached.
-    eventually("it sees that it is not enrolled", || (doubts() > before).then_some(()).ok_or(()));
+    network.await_log("relay-7301", "does not allow this key");
+    // It registers as it starts, and so before a volunteer that starts later is reached.
+    network.restart("relay-7301");
+    eventually("its start", || {
+        (network.log_of("relay-7301").matches("is listening").count() == 2).then_some(()).ok_or(())
+    });
     network.start_volunteer(VOLUNTEERS);
     network.await_log(&format!("volunteer-{VOLUNTEERS}"), "a surveyor has reached its port");
     let relays = network.run(&["admin", "relays"]).ok();

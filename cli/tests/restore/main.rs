@@ -82,7 +82,9 @@ impl Network {
 
     /// Waits until the directory's replicas have found that their disks lack what the witnesses hold.
     fn await_gone_back(&self) {
-        eventually("the old disks are noticed", || self.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+        eventually("the old disks are noticed", || {
+            self.run(&["status", "--json"]).out.find("group_gone_back").ok_or(())
+        });
     }
 
     fn roll_back(&mut self, replicas: &[String]) {

@@ -76,9 +76,13 @@ fn an_audit_with_the_first_file_reads_a_shard_that_only_the_new_directory_lists(
 fn a_replaced_directory_that_ran_throughout_serves_no_node_editor_or_operator_with_the_first_file() {
     let (network, runtime) = (Network::to_be_replaced(), tokio::runtime::Runtime::new().unwrap());
     let _entered = runtime.enter();
-    let [bureau, log, eve, operator] =
-        [network.home_of("endpoint-7400"), network.home_of("log-7100"), network.path("eve"), network.path("alibi-network")]
-            .map(|home| network.caller_from(&home));
+    let [bureau, log, eve, operator] = [
+        network.home_of("endpoint-7400"),
+        network.home_of("log-7100"),
+        network.path("eve"),
+        network.path("alibi-network"),
+    ]
+    .map(|home| network.caller_from(&home));
     let [bureau, log] = [bureau, log].map(|(node, file)| Follower::start(&node, &file));
     let reader = eve.0.peer().key;
     assert!(runtime.block_on(log.role_now(&reader)).unwrap().is_some());
@@ -89,9 +93,15 @@ fn a_replaced_directory_that_ran_throughout_serves_no_node_editor_or_operator_wi
     network.admin(&["restore", "backup", "--group", "directory", &moves[0], &moves[1], &moves[2]]).ok();
     signal(rustix::process::Signal::CONT);
 
-    let (admin, order) = (Admin::new(&operator.0, &operator.1), Order { id: 1, turn: None, enrolled: vec![], removed: vec![] });
+    let (admin, order) =
+        (Admin::new(&operator.0, &operator.1), Order { id: 1, turn: None, enrolled: vec![], removed: vec![] });
     let (lease, role, shards, done) = runtime.block_on(async {
-        tokio::join!(bureau.refresh(), log.role_now(&reader), alibi_directory::log_shards(&eve.0, &eve.1), admin.order(&order))
+        tokio::join!(
+            bureau.refresh(),
+            log.role_now(&reader),
+            alibi_directory::log_shards(&eve.0, &eve.1),
+            admin.order(&order)
+        )
     });
     assert_eq!([lease.is_ok(), role.is_ok(), shards.is_ok(), done.is_ok()], [false; 4]);
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
 
-use crate::common::{ANCHORS, Network, eventually};
+use crate::common::{ANCHORS, Network, WITNESS, eventually};
 
 /// The newest snapshot before and after the last restore, which no replica answers. That is from `backup`, as the
 /// others were, or from its `twin`.
@@ -24,7 +24,7 @@ fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (
     network.survey(&ANCHORS);
     let newest = network.snapshot();
 
-    network.names().iter().for_each(|name| network.kill(name));
+    network.names().iter().filter(|name| *name != WITNESS).for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
     network.restore(&[last_from, "--group", "directory", "--group", "log-0", "--give-up-lost-orders"]);
     let now = eventually("a snapshot", || {

@@ -46,7 +46,14 @@ fn no_lease_role_or_order_is_confirmed_from_the_moment_that_the_witnesses_are_go
         let (again, new) = (order(1), order(2));
         let (lease, role, ledger, shards, again, new) = runtime.block_on(async {
             let shards = alibi_directory::log_shards(&node, &file);
-            tokio::join!(bureau.refresh(), log.role_now(&eve), admin.ledger(), shards, admin.order(&again), admin.order(&new))
+            tokio::join!(
+                bureau.refresh(),
+                log.role_now(&eve),
+                admin.ledger(),
+                shards,
+                admin.order(&again),
+                admin.order(&new)
+            )
         });
         [lease.is_ok(), role.is_ok(), ledger.is_ok(), shards.is_ok(), again.is_ok(), new.is_ok()]
     };
@@ -78,7 +85,7 @@ fn a_restore_that_would_undo_a_revocation_is_refused_unfenced_until_the_folder_t
         fs::copy(network.path("later-orders"), &orders).unwrap();
         network.restore(&["backup", "--group", "directory"]);
         network.await_directory();
-        assert!(!network.run(&["admin", "members"]).ok().contains("eve"));
+        assert!(!network.run(&["admin", "members"]).ok().contains("eve: "));
     }
     assert_ne!(network.run(&AUDIT).code, Some(0));
     network.run(&["audit", "--home", "fay", "--story", "harbour"]).ok();
@@ -92,7 +99,7 @@ fn a_survivor_that_has_the_last_order_needs_no_folder_that_does() {
     let entries = |name: &&String| alibi_replica::examine(&network.home_of(name).join("data")).unwrap().entries;
     network.restore(&[network.home_of(replicas.iter().max_by_key(entries).unwrap()).to_str().unwrap()]);
     network.await_directory();
-    assert!(!network.run(&["admin", "members"]).ok().contains("eve"));
+    assert!(!network.run(&["admin", "members"]).ok().contains("eve: "));
 }
 
 #[test]

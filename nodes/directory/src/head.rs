@@ -134,7 +134,8 @@ mod tests {
     #[test]
     fn a_restore_owes_the_newest_witnessed_order_and_the_highest_number_of_any_epoch() {
         let value = |epoch, index: Option<u64>, position, last_order: u64| {
-            let head = Head { position, last_order: Some(last_order), key_changes: [position].into(), ..Head::default() };
+            let head =
+                Head { position, last_order: Some(last_order), key_changes: [position].into(), ..Head::default() };
             let head = index.map(|_| codec::encode(&head)).unwrap_or_default();
             let committed = index.map(|index| EntryId { term: 1, index });
             Register { epoch: Epoch(epoch), voters: Vec::new(), next: Vec::new(), committed, head }

@@ -238,9 +238,7 @@ impl Server {
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
-        self.serve(Callers::Replicas, |server, _, WriteNothing| async move {
-            server.replica.commit_nothing().await
-        });
+        self.serve(Callers::Replicas, |server, _, WriteNothing| async move { server.replica.commit_nothing().await });
         self.serve(Callers::Surveyors, Self::confer);
         self.serve(Callers::Surveyors, |server, _, Remind(lost)| async move {
             server.reminder.ask(lost);
@@ -292,7 +290,9 @@ impl Server {
         }
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        self.tell(|state| (!state.is_stale()).then(|| state.feed(after, with_people))).await?.ok_or(Unavailable::CatchingUp)
+        self.tell(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))
+            .await?
+            .ok_or(Unavailable::CatchingUp)
     }
 
     async fn order(self, Resurvey(order, boots): Resurvey) -> Result<bool, Unavailable> {

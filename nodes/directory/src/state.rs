@@ -125,7 +125,8 @@ impl Machine for State {
             Some([format @ 1..FORMAT, state @ ..]) => released::open(*format, state)?,
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked } = saved;
+        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked } =
+            saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());

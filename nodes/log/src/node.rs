@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain,
-    Spare, Submit, Trial,
+    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
+    Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};

@@ -109,7 +109,12 @@ fn number(node: Node) -> Option<u64> {
         Node::Relay(index) => Some(3 * index as u64),
         Node::Endpoint(index) => Some(3 * index as u64 + 1),
         Node::Client(index) => Some(3 * index as u64 + 2),
-        Node::Instance(..) | Node::Log(_) | Node::Shard(_) | Node::Directory(_) | Node::Planner(_) => None,
+        Node::Instance(..)
+        | Node::Log(_)
+        | Node::Shard(_)
+        | Node::Directory(_)
+        | Node::Planner(_)
+        | Node::Witnesses => None,
     }
 }
 

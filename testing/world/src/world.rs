@@ -113,6 +113,7 @@ impl World {
             Node::Log(which) => member("log", which),
             Node::Directory(which) => member("directory", which),
             Node::Planner(which) => member("planner", which),
+            Node::Witnesses => member("witness", Which::All),
         }
     }
 

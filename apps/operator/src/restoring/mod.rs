@@ -102,8 +102,12 @@ impl Session {
         for Copy { group, held, .. } in &copies {
             match (group.shard, held) {
                 (None, _) => {}
-                (_, None) => tell(format!("{group} is newer than the backup, so it starts empty: all that it had saved is lost.")),
-                (_, Some(_)) => tell(format!("{group} loses what it saved after the copy. Keep any old data folder that turns up: it may have more.")),
+                (_, None) => tell(format!(
+                    "{group} is newer than the backup, so it starts empty: all that it had saved is lost."
+                )),
+                (_, Some(_)) => tell(format!(
+                    "{group} loses what it saved after the copy. Keep any old data folder that turns up: it may have more."
+                )),
             }
         }
         if !folder.has_keys_in_use() {

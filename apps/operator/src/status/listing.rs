@@ -141,8 +141,7 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
         Some(standing) if standing.is_listed() => (Cause::AnchorUnlisted, "it waits for the next snapshot".to_owned()),
         Some(Standing::Contradicted) => (
             Cause::PlaceUnconfirmed,
-            "suspended, by timings that contradict its place: check its place, and `resurvey` it"
-                .to_owned(),
+            "suspended, by timings that contradict its place: check its place, and `resurvey` it".to_owned(),
         ),
         Some(standing @ (Standing::NeedsSurvey | Standing::Unconfirmed)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())

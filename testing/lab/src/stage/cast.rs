@@ -176,6 +176,7 @@ impl Cast {
             Node::Directory(which) => group(self.directory.clone(), self.replicas, which),
             Node::Log(which) => group(self.logs.clone(), self.replicas, which),
             Node::Planner(which) => group(self.planners.clone(), self.planners.len(), which),
+            Node::Witnesses => self.witnesses.clone().collect(),
         }
     }
 
@@ -209,7 +210,8 @@ impl Part {
             Self::Directory(replica) => Node::Directory(Which::Number(replica)),
             Self::Log { replica, .. } => Node::Log(Which::Number(replica)),
             Self::Planner(number) => Node::Planner(Which::Number(number)),
-            Self::Runner | Self::Witness(_) => return None,
+            Self::Witness(_) => Node::Witnesses,
+            Self::Runner => return None,
         })
     }
 

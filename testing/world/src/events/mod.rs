@@ -30,6 +30,8 @@ pub enum Node {
     Directory(Which),
     /// Never [`Which::Leader`].
     Planner(Which),
+    /// All of them.
+    Witnesses,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -59,6 +59,7 @@ impl<'a> Names<'a> {
             Some(("log", which)) => member(which, run.replicas, true).map(Node::Log),
             Some(("directory", which)) => member(which, run.replicas, true).map(Node::Directory),
             Some(("planner", which)) => member(which, run.planners, false).map(Node::Planner),
+            Some(("witness", "*")) => Ok(Node::Witnesses),
             Some(("shard", which)) => number(which, run.shards).map(Node::Shard),
             Some((bureau, which)) => match self.nodes.get(bureau) {
                 Some(&Node::Endpoint(endpoint)) => {

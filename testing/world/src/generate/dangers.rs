@@ -130,18 +130,25 @@ pub(super) fn clients(builder: &mut Builder) {
     }
 }
 
-/// More than the promises cover: every directory replica goes back to an old disk, and the endpoints forget what
-/// they knew. Clients, who remember newer snapshots, must still refuse the older ones.
+/// More than the promises cover: every directory replica and every witness goes back to an old disk, and the endpoints
+/// forget what they knew. Clients, who remember newer snapshots, must still refuse the older ones.
 pub(super) fn rewind(builder: &mut Builder) {
     builder.add_relays();
     let (duration_s, directory) = (builder.duration_s(), Node::Directory(Which::All));
     builder.add_crowd(&TARGETED);
+    builder.at(0.0, Action::Backup(Node::Witnesses));
     builder.at(0.0, Action::Backup(directory));
     // Each restart brings a new circuit key, and so a new snapshot.
     for at_s in builder.beats(0.5, 1.5).take_while(|at_s| *at_s < duration_s / 3.0) {
         builder.at(at_s, Action::Wipe(Node::Relay(0)));
     }
-    builder.at(duration_s / 2.0, Action::Rollback(directory));
+    for action in [Action::Kill(directory), Action::Rollback(Node::Witnesses), Action::Rollback(directory)] {
+        builder.at(duration_s / 2.0, action);
+    }
+    // The log's replicas refuse it too, and so let nobody read, until they have restarted.
+    for action in [Action::Kill(Node::Log(Which::All)), Action::Start(Node::Log(Which::All))] {
+        builder.at(duration_s * 0.9, action);
+    }
     for endpoint in 0..builder.world.endpoints.len() {
         builder.at(duration_s / 2.0, Action::Wipe(Node::Endpoint(endpoint)));
     }
