@@ -106,6 +106,7 @@ pub enum Call {
     LogStatus(alibi_log::Status),
     ReplicaStatus(alibi_replica::Status),
     Survey(Vec<alibi_protocol::advice::Timing>),
+    Registers(Box<alibi_records::witness::Reading>),
 }
 
 pub fn calls(input: &[u8]) -> bool {
@@ -130,6 +131,12 @@ pub fn calls(input: &[u8]) -> bool {
                 };
                 let leaves: Vec<_> = page.records.into_iter().map(leaf).collect();
                 assert!(leaves.is_empty() || !head.includes(&leaves, &page.proof), "a forged record is included");
+            }
+            Call::Registers(reading) => {
+                assert!(!reading.verify(&NETWORK.operator_keys), "a forged set of witnesses is believed");
+                for held in reading.groups().values() {
+                    black_box((held.epoch.to_string(), held.voters(), held.heads().count()));
+                }
             }
             Call::Survey(timings) => {
                 map.surveyed(&ENTRIES[0].key, &timings);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::Read;
 use std::sync::LazyLock;
 
-use alibi_base::{Hash, Identity, PublicKey, codec};
+use alibi_base::{Hash, Identity, Peer, PublicKey, codec};
 use alibi_inbox::upload::{Ask, Manifest, measure};
 use alibi_log::calls::Submit;
 use alibi_planner::{Map, Planning};
@@ -15,6 +15,7 @@ use alibi_records::Network;
 use alibi_records::receipts::{Checkpoint, Context, Listing, Record};
 use alibi_records::registration::{Descriptor, Endorsement, Registration, Request, Ticket};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
+use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Reading, Standing, WitnessSet};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -160,8 +161,27 @@ pub fn downs() -> Vec<Vec<u8>> {
 pub fn calls() -> Vec<Vec<u8>> {
     let (contexts, runs) = (vec![RECEIPT.context.clone().into()], vec![RECEIPT.record.run.clone()]);
     let note = codec::decode(&codec::encode(&RECEIPT.checkpoint)).unwrap();
-    let calls = [Call::Submit(Submit { contexts, runs }), Call::Checkpoint(note), Call::Survey(timings())];
+    let calls = [
+        Call::Submit(Submit { contexts, runs }),
+        Call::Checkpoint(note),
+        Call::Survey(timings()),
+        Call::Registers(reading().into()),
+    ];
     calls.iter().map(codec::encode).collect()
+}
+
+/// From witnesses that the network's operator did not name.
+fn reading() -> Reading {
+    let (witness, question) = (Identity::from_seed([7; 32]), Question { nonce: Hash::ZERO, only: None });
+    let peers = vec![Peer { key: witness.public(), address: ([192, 0, 2, 1], 1).into() }];
+    let set = WitnessSet::first(&witness, peers.clone());
+    let held = Held::begun_by(Move::new(&witness, &set, GroupName::Directory, Epoch::default(), peers));
+    let standing = Standing { set: set.clone(), copied: Some(0) };
+    Reading {
+        set,
+        question,
+        answers: vec![Answer::new(&witness, &question, standing, vec![(GroupName::Directory, held)])],
+    }
 }
 
 pub fn uploads() -> Vec<Vec<u8>> {
