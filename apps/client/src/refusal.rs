@@ -14,10 +14,20 @@ pub enum Refusal {
     UnknownBureau { known: Vec<String> },
     #[error(
         "none of the volunteers' relays that you know answers. If this network is down or blocks UDP, try another, \
-         such as a phone's hotspot. If you have been away for days they may all be gone: --via-landmark finds new \
-         ones, and shows your address, but not your key, to the cooperative"
+         such as a phone's hotspot. If none answers there either, `alibi join` with a new invitation finds new ones, \
+         and keeps your key"
     )]
     NoRelayAnswers,
+    #[error(
+        "relays answer only late or now and then, so no circuit opens. Your connection may be slow, full or lossy, or \
+         the relays overloaded; pause your other transfers, or try another network"
+    )]
+    RelaysAnswerLate,
+    #[error(
+        "relays answer short packets, but none has answered a full one. This network may drop packets of 1,200 bytes, \
+         as a VPN or a tunnel with a small MTU does; try without it, or try another network"
+    )]
+    OnlyShortPackets,
     #[error(
         "your invitation is from an older release, and does not say which of its relays are volunteers'. \
          --via-landmark finds some, and may show your address, but not your key, to the cooperative. Or ask the \
@@ -32,9 +42,8 @@ pub enum Refusal {
     #[error("the volunteers' relays that you know have only IPv6, and this machine has no route to them")]
     NoIpv6Route,
     #[error(
-        "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved while you \
-         were away, --via-landmark finds it, but shows a landmark your address; `alibi join` with a new \
-         invitation finds it too, and keeps your key"
+        "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved, \
+         `alibi join` with a new invitation finds it, and keeps your key"
     )]
     BureauSilent,
     #[error(
@@ -57,7 +66,10 @@ pub enum Refusal {
     OutboxFull(NotSaved),
     #[error("nothing is sent until the log has noted the session, and {0}; try again later")]
     NotOpened(NotSaved),
-    #[error("circuit after circuit went Unproved ({0}), so sending is paused; the network may be diverting you")]
+    #[error(
+        "circuit after circuit went Unproved ({0}), so sending is paused. A slow, full or lossy connection does that, \
+         and so would a detour: timing cannot tell them apart. Try a faster connection"
+    )]
     Paused(Reason),
     #[error("the session has stopped, as you asked, after {unproved} Unproved round trips (the last: {last})")]
     Stopped { unproved: u32, last: Reason },

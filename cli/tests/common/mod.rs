@@ -15,6 +15,8 @@ pub const PLACE: &str = "48.8566,2.3522";
 /// A country so far from [`PLACE`] that even a busy test machine answers in time.
 pub const FAR: &str = "WS";
 pub const BUREAU: &str = "paris";
+/// Those of a new network.
+pub const ANCHORS: [&str; 2] = ["tower", BUREAU];
 pub const DIRECTORY_PORTS: [u16; 3] = [7000, 7002, 7004];
 pub const LOG_PORTS: [u16; 3] = [7100, 7101, 7102];
 /// The one that `alibi init` provides.
@@ -252,23 +254,14 @@ impl Network {
         })
     }
 
-    /// Waits until an anchor's disk says that it is listed. Until then no restore takes its word.
-    pub fn await_testimony(&self, name: &str) {
-        eventually("an anchor's testimony", || {
-            let note = fs::read(self.home_of(name).join("data/testimony-1")).unwrap_or_default();
-            let testimony = alibi_base::codec::decode_prefix::<alibi_directory::Testimony>(&note).ok();
-            testimony.and_then(|(it, _)| it.rtts_us).map(drop).ok_or(())
-        });
-    }
-
-    /// Waits until the bureau tells such tidings.
-    pub fn await_tidings(&self, are_such: impl Fn(&alibi_directory::Tidings) -> bool) {
-        let key = alibi_base::Home::new(self.home_of("endpoint-7400")).identity().unwrap().public();
-        eventually("the bureau's tidings", || {
-            let told =
-                alibi_directory::Tidings::gather(vec![alibi_base::Peer { key, address: (self.ip, 7400).into() }]);
-            told.map_err(drop).and_then(|told| are_such(&told).then_some(()).ok_or(()))
-        });
+    /// Surveys each of these anchors once it has reached the directory, as the operator must after a restore.
+    pub fn survey(&self, anchors: &[&str]) {
+        for name in anchors {
+            eventually("a survey", || match self.run(&["admin", "resurvey", name]) {
+                Ran { code: Some(0), .. } => Ok(()),
+                other => Err(other),
+            });
+        }
     }
 
     pub fn invite(&self, name: &str) -> String {

@@ -96,7 +96,7 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     bureau.await_pieces(20);
     bureau.send("film", "leak").wait().fails(1, "another command is sending this file");
     let interrupted = sending.interrupt();
-    assert_eq!(number_before(&interrupted, " more have no known verdict"), None, "{interrupted:?}");
+    assert!(!interrupted.out.contains("not yet saved"), "{interrupted:?}");
     interrupted.fails(1, "the same command resumes it");
 
     let sending = bureau.send("film", "leak");
@@ -123,7 +123,29 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     let repeated = proved_mb.parse::<f64>().unwrap() * 1e6 - lacking as f64;
     assert!(repeated < 40.0 * PIECE_BYTES as f64, "it did not resume: {repeated} bytes were sent again");
     assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
-    assert!(number_before(&ran, " more have no known verdict").unwrap() > 0, "{ran:?}");
+    assert!(
+        ran.out.contains("Earlier attempts: 2,") && ran.out.contains("cut off before it gave its count"),
+        "{ran:?}"
+    );
     ran.fails(1, "delivered, but not all of it is Proved and saved");
     bureau.send("film", "leak").wait().fails(1, "delivered, but not all of it is Proved and saved");
+}
+
+#[test]
+fn the_doctor_fails_while_the_inbox_that_she_would_send_to_is_down() {
+    let mut bureau = Bureau::start();
+    let doctor = |bureau: &Bureau, service| bureau.network.run(&["doctor", "--home", REPORTER, "--service", service]);
+    doctor(&bureau, "inbox").ok();
+    bureau.network.kill("inbox");
+    let code_is = |bureau: &Bureau, code| {
+        eventually("the last trial is outdated", || {
+            Some(doctor(bureau, "inbox")).filter(|ran| ran.code == Some(code)).ok_or(())
+        })
+    };
+    code_is(&bureau, 1).fails(1, "Problem:  the bureau answers, but its inbox");
+    bureau.network.run(&["doctor", "--home", REPORTER]).fails(1, "its inbox");
+    doctor(&bureau, "echo").ok();
+    bureau.start_inbox();
+    code_is(&bureau, 0);
+    assert!(fs::read_dir(bureau.network.path("inbox/messages")).unwrap().next().is_none());
 }

@@ -32,8 +32,8 @@ pub enum Up {
         item: ItemTag,
         own: SessionId,
     },
-    /// Asks whether this bureau's inbox would store a message now. Nothing is stored.
-    TryInbox,
+    /// Asks whether this service would store a message now, if it is an inbox. Nothing is stored.
+    TryInbox(String),
 }
 
 /// From the endpoint.
@@ -69,7 +69,7 @@ pub enum Down {
     LogTried(Result<(), NotSaved>),
     VouchedContacts(Box<VouchedContacts>),
     Attempts(Attempts),
-    /// A bureau that lists no inbox has none that is down.
+    /// A service that is not listed, or is no inbox, is not down.
     InboxTried {
         is_down: bool,
     },

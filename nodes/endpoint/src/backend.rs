@@ -12,7 +12,6 @@ use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
-use alibi_survey::Teller;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{Question, Senders, Summary, lease, read_patience};
@@ -25,10 +24,9 @@ pub struct Backend {
     pub directory: Follower,
     pub log: Submitter,
     pub planners: Planners,
-    pub teller: Arc<Teller>,
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
-    pub inbox: crate::inboxes::Trial,
+    pub inboxes: crate::inboxes::Trials,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
     /// As the newest `network.toml` names them.
@@ -60,7 +58,7 @@ impl Backend {
             }
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
             Question::Attempts(question) => Down::Attempts(self.log.attempts(question).await?),
-            Question::TryInbox => Down::InboxTried { is_down: self.inbox.is_down().await },
+            Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)

@@ -42,7 +42,7 @@ pub enum Question {
     },
     TryLog(PublicKey),
     Attempts(FindAttempts),
-    TryInbox,
+    TryInbox(String),
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
@@ -77,7 +77,7 @@ pub(crate) fn answer(
         Up::Attempts { item, own } => {
             later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own }))
         }
-        Up::TryInbox => later(caller, 0, Question::TryInbox),
+        Up::TryInbox(service) => later(caller, 0, Question::TryInbox(service)),
         Up::Claims(claims) => save(directory, caller, claims),
     }
 }

@@ -18,25 +18,24 @@ const FORWARDING: Duration = Duration::from_millis(300);
 /// A trial writes to the inbox's stores, so reporters share one for this long.
 const TRIAL_LASTS: Duration = Duration::from_millis(500);
 
-/// Tries the service that a reporter's `send` goes to, when she asks.
-pub struct Trial {
-    inbox: BTreeMap<String, Service>,
-    /// When the last one ended, and whether the inbox was down.
-    last: Mutex<Option<(Instant, bool)>>,
-}
+/// When a trial ended, and whether the inbox was down.
+type Tried = Option<(Instant, bool)>;
 
-impl Trial {
+/// Tries a service when a reporter asks.
+pub struct Trials(BTreeMap<String, (Service, Mutex<Tried>)>);
+
+impl Trials {
     pub fn new(services: &BTreeMap<String, Service>) -> Self {
-        let inbox = services.get(INBOX).map(|service| (INBOX.to_owned(), service.clone()));
-        Self { inbox: inbox.into_iter().collect(), last: Mutex::default() }
+        Self(services.iter().map(|(name, service)| (name.clone(), (service.clone(), Mutex::default()))).collect())
     }
 
-    pub async fn is_down(&self) -> bool {
-        let mut last = self.last.lock().await;
+    pub async fn is_down(&self, name: &str) -> bool {
+        let Some((service, last)) = self.0.get(name) else { return false };
+        let mut last = last.lock().await;
         match *last {
             Some((ended, is_down)) if ended.elapsed() < TRIAL_LASTS => is_down,
             _ => {
-                let is_down = any_is_down(&self.inbox, Examine::TRYING).await;
+                let is_down = any_is_down(&[(name.to_owned(), service.clone())].into(), Examine::TRYING).await;
                 last.insert((Instant::now(), is_down)).1
             }
         }

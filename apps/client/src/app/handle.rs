@@ -135,9 +135,10 @@ impl Client {
         Self::start_with(reporter, profile, |_, _| {})
     }
 
-    /// As [`Self::start`], but it is ready only once the log and the inbox too have passed a trial, which stores nothing.
-    pub fn examine(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
-        Self::start_with(reporter, profile, Driver::examine)
+    /// As [`Self::start`], but it is ready only once the log has passed a trial, and so has the service if it is an inbox.
+    /// Neither stores anything.
+    pub fn examine(reporter: &Reporter, profile: Profile, service: &str) -> anyhow::Result<Self> {
+        Self::start_with(reporter, profile, |driver, id| driver.examine(id, service.to_owned()))
     }
 
     fn start_with(

@@ -165,8 +165,8 @@ impl Driver {
     }
 
     /// Call it before the first [`Self::poll`]. See [`Core::examine`].
-    pub(crate) fn examine(&mut self, client: ClientId) {
-        self.seats[client.0 as usize].core.examine();
+    pub(crate) fn examine(&mut self, client: ClientId, service: String) {
+        self.seats[client.0 as usize].core.examine(service);
     }
 
     /// The claims of such clients that have reached the disk since the last call.

@@ -43,7 +43,9 @@ impl Core {
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);
                 self.traffic.lateness.opened(circuit.rtt());
-                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(circuit.endpoint) {
+                let endpoint = circuit.endpoint;
+                self.bureau_was_silent &= !self.is_her_bureau(endpoint);
+                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(endpoint) {
                     self.renewal.ask_again();
                 }
             }
@@ -175,7 +177,9 @@ impl Core {
             self.suspect(id, hop, turn);
         }
         let endpoint = self.circuits[id].endpoint;
-        let moves_on = *ending == (Ending::Hop { hop: far_end, cause: Cause::Silent }) && self.passes_over(id, turn);
+        let is_silent = *ending == (Ending::Hop { hop: far_end, cause: Cause::Silent });
+        self.bureau_was_silent |= is_silent && self.is_her_bureau(endpoint);
+        let moves_on = is_silent && self.passes_over(id, turn);
         let way = moves_on.then(|| self.way_that_served(turn.now)).flatten();
         if way.is_some() {
             // Its relays are not to blame.

@@ -64,6 +64,22 @@ impl Core {
         })
     }
 
+    /// Names her bureau in place of circuits that fail, if that is where they stop. Another bureau may be serving her plans.
+    fn traced(&self, cause: Refusal) -> Refusal {
+        let is_vague = match &cause {
+            Refusal::Plan(plan) => plan.cause == Cause::ProbesFail,
+            other => *other == Refusal::NoCircuit,
+        };
+        let heard = || self.circuits.iter().filter(|circuit| circuit.is_open() && !circuit.health.is_silent());
+        let reaches = |hers| heard().any(|circuit| self.is_her_bureau(circuit.endpoint) == hers);
+        // Only an answer from elsewhere shows that the silence is not her own link's.
+        if is_vague && self.bureau_was_silent && reaches(false) && !reaches(true) {
+            Refusal::BureauSilent
+        } else {
+            cause
+        }
+    }
+
     /// The circuit on which payload may leave now, or what is being waited for.
     fn ready_circuit(&self, turn: &Turn) -> Result<LinkId, Refusal> {
         if turn.shared.store_failing {
@@ -152,7 +168,7 @@ impl Core {
         self.open_session(turn);
         self.return_to_streams(turn);
         let bar = self.bar(turn);
-        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err);
+        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause));
         self.report(&ready, bar.is_some(), turn);
         if ready.is_err() {
             self.offers.backlog.hold();

@@ -17,7 +17,8 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 pub struct Questions {
     /// Why the log has not passed its trial yet.
     log: Option<NotSaved>,
-    tries_inbox: bool,
+    /// The service to try, in case it is an inbox.
+    service: Option<String>,
     /// The instance that last tried its inbox, and whether that was down.
     inbox: Option<(PublicKey, bool)>,
     seeks_attempts: bool,
@@ -28,7 +29,7 @@ pub struct Questions {
 impl Questions {
     /// What the trials have yet to show, before she is told that she can send to this instance.
     pub fn trouble(&self, endpoint: PublicKey) -> Option<Refusal> {
-        let inbox = self.tries_inbox && self.inbox != Some((endpoint, false));
+        let inbox = self.service.is_some() && self.inbox != Some((endpoint, false));
         self.log.map(Refusal::NotOpened).or(inbox.then_some(Refusal::InboxDown))
     }
 
@@ -42,7 +43,7 @@ impl Questions {
     }
 
     pub fn inbox_tried(&mut self, endpoint: PublicKey, is_down: bool) {
-        self.inbox = self.tries_inbox.then_some((endpoint, is_down));
+        self.inbox = self.service.is_some().then_some((endpoint, is_down));
     }
 
     pub fn attempts_found(&mut self, attempts: Attempts, turn: &mut Turn) {
@@ -53,9 +54,9 @@ impl Questions {
 }
 
 impl Core {
-    /// Has it not be ready until the log and the bureau's inbox have passed a trial. Otherwise only an offer finds out.
-    pub fn examine(&mut self) {
-        (self.questions.log, self.questions.tries_inbox) = (Some(NotSaved::Unreachable), true);
+    /// Has it not be ready until the log and the service, if that is an inbox, have passed a trial. Otherwise only an offer finds out.
+    pub fn examine(&mut self, service: String) {
+        (self.questions.log, self.questions.service) = (Some(NotSaved::Unreachable), Some(service));
     }
 
     /// Has it tell [`Event::Attempts`], if its session names an item.
@@ -64,18 +65,18 @@ impl Core {
     }
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
-        let Questions { log, tries_inbox, inbox, seeks_attempts, .. } = self.questions;
-        if log.is_none() && !tries_inbox && !seeks_attempts {
+        let Questions { log, ref service, inbox, seeks_attempts, .. } = self.questions;
+        if log.is_none() && service.is_none() && !seeks_attempts {
             return;
         }
         // Any bureau can speak for the log, but only the one that would get her payload for its inbox.
-        let untried = |&id: &_| tries_inbox && inbox != Some((self.circuits[id].endpoint, false));
+        let untried = |&id: &_| inbox != Some((self.circuits[id].endpoint, false));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
         let session = self.session.as_ref().filter(|_| seeks_attempts && !self.outbox.has_inherited());
         let attempts = session.and_then(|it| Some(Up::Attempts { item: it.record().item?, own: it.record().id() }));
         let questions = [
             self.control().zip(log.map(|_| Up::TryLog)),
-            self.circuits.in_role(Role::Active).filter(untried).zip(Some(Up::TryInbox)),
+            self.circuits.in_role(Role::Active).filter(untried).zip(service.clone().map(Up::TryInbox)),
             self.control().zip(attempts),
         ];
         for (question, due) in questions.into_iter().zip(&mut self.questions.due) {

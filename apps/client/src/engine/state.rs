@@ -49,6 +49,8 @@ pub struct Core {
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
+    /// Whether a circuit has found her bureau silent behind relays that answered, since one last opened there.
+    pub(super) bureau_was_silent: bool,
     pub(super) renewal: Renewal,
     pub(super) listed: Listed,
     pub(super) prospects: Prospects,
@@ -115,6 +117,7 @@ impl Core {
             traffic: Traffic::new(&profile.identity.public(), now),
             circuits: Circuits::default(),
             dialer,
+            bureau_was_silent: false,
             renewal: Renewal::default(),
             listed: Listed::default(),
             prospects: Prospects::default(),
@@ -158,6 +161,11 @@ impl Core {
     pub(super) fn control(&self) -> Option<LinkId> {
         self.circuits
             .control(self.progress.goal().map(|goal| goal.endpoint), |endpoint| self.renewal.gives_none(endpoint))
+    }
+
+    /// Whether her payload may go to this instance.
+    pub(super) fn is_her_bureau(&self, endpoint: PublicKey) -> bool {
+        self.dialer.bureaus().any(|bureau| bureau.peer.key == endpoint && self.profile.bureaus.allows(&bureau.name))
     }
 
     /// Why no payload may leave on any circuit.

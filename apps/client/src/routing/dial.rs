@@ -51,6 +51,17 @@ pub struct Call<'a> {
     pub suspects: Option<&'a Suspects>,
 }
 
+/// The furthest that a circuit got before it failed, since one was last open. Silence is blamed on nothing beyond that.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    #[default]
+    Unknown,
+    /// An entry that had answered a challenge answered no cell.
+    ShortPackets,
+    SomeRelays,
+    AllRelays,
+}
+
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
@@ -66,7 +77,9 @@ pub struct Dialer {
     attempts: usize,
     penalties: Vec<(PublicKey, f64)>,
     pub roll_call: RollCall,
+    /// What a relay or an endpoint has said against her.
     trouble: Option<Refusal>,
+    reach: Reach,
     /// Whether to ask for new contacts.
     pub stale: bool,
     /// Whether contacts were fetched since the client started.
@@ -95,6 +108,7 @@ impl Dialer {
             penalties,
             roll_call: RollCall::default(),
             trouble: None,
+            reach: Reach::default(),
             stale: false,
             is_current: false,
             contacts_due: None,
@@ -143,7 +157,7 @@ impl Dialer {
     pub fn start_afresh(&mut self) {
         self.penalties.clear();
         self.roll_call.is_outdated = true;
-        (self.next_at, self.attempts, self.trouble) = Default::default();
+        (self.next_at, self.attempts, self.trouble, self.reach) = Default::default();
     }
 
     /// Puts the next attempt off.
@@ -244,7 +258,7 @@ impl Dialer {
     pub fn connected(&mut self, turn: &mut Turn) {
         self.roll_call.end(turn);
         self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
-        (self.attempts, self.calling_since, self.trouble) = (0, None, None);
+        (self.attempts, self.calling_since, self.trouble, self.reach) = (0, None, None, Reach::Unknown);
     }
 
     /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
@@ -256,6 +270,12 @@ impl Dialer {
     pub fn failed(&mut self, relays: &[PublicKey], built: Stamp, ending: &Ending) {
         match *ending {
             Ending::Hop { hop, cause } => {
+                self.reach = self.reach.max(match (hop, cause) {
+                    (0, Cause::Silent) if self.roll_call.is_present(&relays[0]) => Reach::ShortPackets,
+                    (0, Cause::Silent) => Reach::Unknown,
+                    _ if hop < relays.len() => Reach::SomeRelays,
+                    _ => Reach::AllRelays,
+                });
                 if let Some(relay) = relays.get(hop) {
                     self.penalise(*relay, SHUNNED_M);
                     self.roll_call.doubt(relay);
@@ -264,7 +284,7 @@ impl Dialer {
                 self.trouble = self.trouble.take().or(match cause {
                     Cause::Older => Some(Refusal::RelayVersion(Mismatch::Older)),
                     Cause::Newer => Some(Refusal::RelayVersion(Mismatch::Newer)),
-                    _ => (hop > 0).then_some(Refusal::BureauSilent),
+                    _ => None,
                 });
             }
             _ => {
@@ -291,12 +311,17 @@ impl Dialer {
         })
     }
 
-    /// Why no circuit is open, once she can tell. Silence leads her to a landmark, so one lost circuit must not pass for it.
+    /// Why no circuit is open, once she can tell. One lost circuit must not pass for silence.
     pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
-        let silence = if self.roll_call.is_answered() { Refusal::BureauSilent } else { Refusal::NoRelayAnswers };
-        let trouble = self.out_of_reach(ipv6_only).or(self.trouble.clone()).unwrap_or(silence);
-        let is_silence = matches!(trouble, Refusal::BureauSilent | Refusal::NoRelayAnswers);
-        (!is_silence || self.roll_call.has_tried(now)).then_some(trouble)
+        let silence = match (self.reach, self.roll_call.is_answered()) {
+            // On such a link any hop can seem silent.
+            (_, true) if !self.roll_call.is_clear() => Some(Refusal::RelaysAnswerLate),
+            (Reach::AllRelays, _) => Some(Refusal::BureauSilent),
+            (Reach::ShortPackets, _) => Some(Refusal::OnlyShortPackets),
+            (Reach::Unknown, false) => Some(Refusal::NoRelayAnswers),
+            (Reach::Unknown, true) | (Reach::SomeRelays, _) => None,
+        };
+        self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(silence.filter(|_| self.roll_call.has_tried(now)))
     }
 }
 

@@ -118,6 +118,10 @@ impl RollCall {
         self.roll.iter().any(|called| called.answered)
     }
 
+    pub fn is_present(&self, relay: &PublicKey) -> bool {
+        self.roll.iter().any(|called| called.relay.key == *relay && called.answered)
+    }
+
     /// Whether it is on the roll, and has not answered.
     pub fn is_absent(&self, relay: &PublicKey) -> bool {
         self.roll.iter().any(|called| called.relay.key == *relay && !called.answered)

@@ -19,13 +19,16 @@ const SAVE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Doctor {
+    /// The bureau's service that you will send to; it is tried if it is an inbox
+    #[arg(long, value_name = "NAME", default_value = "inbox")]
+    service: String,
     #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
     pub json: Json,
 }
 
-pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> {
+pub async fn run(Doctor { service, session, json }: &Doctor) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = session.profile()?;
     line(json, "Network", &reporter.network.name)?;
     line(json, "Position", &town_in_words(&reporter)?)?;
@@ -37,7 +40,7 @@ pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> 
 
     match session
         .way_in
-        .enter(reporter, profile, async |reporter, profile| examine(reporter, profile, json).await)
+        .enter(reporter, profile, async |reporter, profile| examine(reporter, profile, service, json).await)
         .await
     {
         Err(error) if matches!(error.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => {
@@ -53,8 +56,8 @@ fn line(json: &Json, name: &str, text: &str) -> std::io::Result<()> {
     if json.wanted { Ok(()) } else { writeln!(stdout(), "{:10}{text}", format!("{name}:")) }
 }
 
-async fn examine(reporter: &Reporter, profile: Profile, json: &Json) -> anyhow::Result<ExitCode> {
-    let started = Client::examine(reporter, profile);
+async fn examine(reporter: &Reporter, profile: Profile, service: &str, json: &Json) -> anyhow::Result<ExitCode> {
+    let started = Client::examine(reporter, profile, service);
     if let Some(cause) = started.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refusal>) {
         line(json, "Problem", &cause.to_string())?;
     }

@@ -57,7 +57,7 @@ impl Account {
             Some(Attempts { lost_until, .. }) => lost_until.filter(|day| since <= *day).map(Gap::Restored),
         };
         let (Attempts { unproved, missing, .. }, bytes) = (earlier.unwrap_or_default(), untagged.bytes);
-        let sum = |own, untagged, trips| (with_envelopes(own) + untagged).saturating_add(most_bytes(trips));
+        let sum = |own, untagged: u64, trips| (with_envelopes(own) + untagged).saturating_add(most_bytes(trips));
         Self {
             proved: sum(tally.proved, bytes.proved, 0),
             unproved: sum(tally.unproved, bytes.unproved, unproved),
