@@ -31,6 +31,9 @@ Two guesses were wrong:
 The test of a disk from an abandoned fork failed twice. First the replica copied the leader's save onto its own forked files, and called itself caught up. Then openraft panicked on an entry
 that conflicted with one already applied. A replica now compares both before it takes them, and sets its disk aside.
 
+A power cut of a whole network, with one site of five dead, saved nothing for 90 s. The directory went on after its minute, but a log replica learnt its shard from the directory,
+and only then began a minute of its own. It now takes its shard from the register if the directory is silent.
+
 openraft's storage suite failed twice too. The log store misplaced a first entry that was not at index 0, and dropped everything when told to cut the log past its end. Raft does neither in a running group.
 
 ## Options that lost

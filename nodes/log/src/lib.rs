@@ -19,6 +19,7 @@ mod orders;
 mod reading;
 mod restoring;
 mod retention;
+mod seat;
 mod shards;
 mod status;
 mod store;

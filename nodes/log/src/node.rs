@@ -23,6 +23,7 @@ use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
+use crate::seat::Seat;
 use crate::store::Limits;
 use crate::{Status, keeping, upkeep};
 
@@ -30,7 +31,6 @@ use crate::{Status, keeping, upkeep};
 const CREATE_TIME: Duration = Duration::from_secs(30);
 /// How long a replica waits for the directory before it answers the operator without it.
 const SILENT_FOR: Duration = Duration::from_millis(300);
-const ROSTER_POLL: Duration = Duration::from_millis(20);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for a usual batch at full speed.
 const REUSED_BYTES: i32 = 4 << 20;
@@ -77,37 +77,13 @@ pub struct Server {
     _tasks: JoinSet<()>,
 }
 
-/// What the roster says of this replica.
-struct Enrolment {
-    network: Network,
-    directory: Follower,
-    shard: u16,
-    own: Peer,
-    members: Vec<Peer>,
-}
-
-impl Enrolment {
-    async fn wait(home: &Home) -> anyhow::Result<Self> {
-        let (network, identity) = (Network::of(home)?, home.identity()?);
-        let directory = Follower::of_home(&crate::shards::caller(&network, &identity)?, &network, home)?;
-        tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
-        loop {
-            let role = directory.view().roster.role(&identity.public()).cloned();
-            if let Some(Role::Log { shard, address, .. }) = role {
-                let (own, members) =
-                    (Peer { key: identity.public(), address }, directory.view().roster.log_replicas(shard));
-                return Ok(Self { network, directory, shard, own, members });
-            }
-            tokio::time::sleep(ROSTER_POLL).await;
-        }
-    }
-}
-
 impl Server {
     pub async fn create(home: &Home) -> anyhow::Result<()> {
-        let enrolment = timeout(CREATE_TIME, Enrolment::wait(home)).await;
-        let enrolment = enrolment.context("the directory is down, or has not enrolled this key as a log replica")??;
-        Ok(alibi_replica::create(&home.data(), &enrolment.members)?)
+        let (network, identity) = (Network::of(home)?, home.identity()?);
+        let directory = Follower::of_home(&crate::shards::caller(&network, &identity)?, &network, home)?;
+        let seat = timeout(CREATE_TIME, Seat::in_roster(&directory, identity.public())).await;
+        let seat = seat.context("the directory is down, or has not enrolled this key as a log replica")?;
+        Ok(alibi_replica::create(&home.data(), &seat.members)?)
     }
 
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
@@ -117,12 +93,19 @@ impl Server {
         }
         let operator =
             Network::of(home)?.operator_keys.pop().ok_or(BadInput::new("network.toml lists no operator key"))?;
-        let (mut enrolment, mut early) = (std::pin::pin!(Enrolment::wait(home)), None);
-        let Enrolment { network, directory, shard, own, members } = match timeout(SILENT_FOR, &mut enrolment).await {
-            Ok(enrolment) => enrolment?,
+        let (network, identity, mut early) = (Network::of(home)?, home.identity()?, None);
+        let (caller, key) = (crate::shards::caller(&network, &identity)?, identity.public());
+        let directory = Follower::of_home(&caller, &network, home)?;
+        tracing::info!(%key, "waiting for the directory to list this key as a log replica");
+        let Seat { shard, own, members } = match timeout(SILENT_FOR, Seat::in_roster(&directory, key)).await {
+            Ok(seat) => seat,
             Err(_) => {
                 early = answer_early(home, operator);
-                enrolment.await?
+                let witnesses = Witnesses::new(&caller, &network)?.following(home);
+                tokio::select! {
+                    seat = Seat::in_roster(&directory, key) => seat,
+                    seat = Seat::in_register(&witnesses, key) => seat,
+                }
             }
         };
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
@@ -130,6 +113,9 @@ impl Server {
         let (data, signer) = (home.data(), signing_key.clone());
         let options = Options { data, members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::start(&node, options, Limits::FORMAT_1).await?;
+        // It recovers with its shard meanwhile, and serves nobody.
+        replica.set_cut_off(true);
+        Seat::in_roster(&directory, key).await;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
