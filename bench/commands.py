@@ -103,7 +103,8 @@ def offline(bench: Bench) -> None:
     explain = ("explain", "--from", "Lyon, FR", "--to", "Nantes, FR")
     bench.time("explain, 1 country", "at most", *explain, "--never", "KZ")
     bench.time("explain, every country but one", "at most", *explain, "--only", "FR")
-    bench.time("explain, never-twice", "leg", "explain", "--from", "Lyon, FR", "--to", "Osaka", "--alliance", "NATO")
+    by_two = ("explain", "--from", "Lyon, FR", "--via", "Lyon, FR", "--via", "Osaka", "--to", "Osaka")
+    bench.time("explain, never-twice", "first stage", *by_two, "--alliance", "NATO")
     for polygons, corners in [(1, 8), (1, 500_000), (20_000, 25)]:
         write_area("area.json", polygons, corners)
         label = f"explain, GeoJSON of {polygons:,} x {corners:,} corners"

@@ -54,3 +54,31 @@ came one round trip after the refusal. She now holds such a refusal back for up 
 
 Her pings are the least that she has seen, so after a journey the old ones would promise fast links for ever. Dropping them after any late circuit would let a
 hostile relay make her scout, and so show her address to more relays. Instead she pings her three nearest relays again, which have seen her already.
+
+With every client of `fenwater` (scale 0.02) sent to another's place at 5 s, 56% of the load proved from then on, against 58% when they started there with the right towns.
+
+## Beside 0.6.0
+
+The share of offers Proved and saved, by `alibi lab sim` on worlds that 0.6.0 wrote, with three relays and 64 landmarks. One run each, and none had a false proof.
+These are at scale 1, seed 7, for 8 s, with `--load 0.5` for `fenwater-internet` and 0.25 for `fenwater`.
+
+| | All | Never-once | Never-twice | Both |
+|---|---|---|---|---|
+| `fenwater-internet`, 0.6.0 | 29.8 | 34.2 | 20.9 | 2.0 |
+| `own` | 29.8 | 33.3 | 23.3 | 2.9 |
+| `echo` | 29.2 | 32.8 | 22.6 | 2.7 |
+| `fenwater`, 0.6.0 | 80.6 | 87.0 | 64.7 | 47.9 |
+| `own` | 80.3 | 85.0 | 69.2 | 54.6 |
+| `echo` | 79.6 | 84.4 | 68.1 | 53.4 |
+
+A small network loses more. `fenwater-internet` at scale 0.1, under `own`:
+
+| Seed | 0.6.0 | Now | Never-once's share, and its ceiling, fell by |
+|---|---|---|---|
+| 7 | 25.9 | 23.0 | 4.0 and 3.4 |
+| 8 | 26.0 | 23.9 | 2.9 and 1.6 |
+| 9 | 21.4 | 19.4 | 3.5 and 2.5 |
+| 10 | 24.4 | 20.3 | 6.2 and 6.5 |
+
+I expected to find that loss in the planner, but most of it is in the judge's ceiling too, so it is the rule's. My guess is that her first stage now needs a volunteer on a
+quick way to a landmark, which 600 relays often lack. On seed 7 she proves 21.6% with no town, and the same with another client's.

@@ -131,7 +131,11 @@ impl fmt::Display for Cause {
                 )
             }
             Self::SlowLastMile { adds_us } => {
-                write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
+                write!(
+                    out,
+                    "your own connection adds {:.1} ms, which is too much; try a wired one, or `alibi position` if you have travelled",
+                    ms(adds_us)
+                )
             }
             Self::FarFromRelays { rtt_us } => {
                 write!(
