@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Peer, PublicKey, codec, files};
+use alibi_base::{BadInput, Peer, PublicKey, files};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_replica::Admin;
@@ -16,15 +16,12 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use crate::Session;
-use crate::orders::{seal, unseal};
 use crate::replicas::{FORMAT, Group, check_format};
-use crate::strays::advice;
+use crate::strays::{advice, strays};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
 const LOCK: &str = "lock";
-/// Where the last restore from it counted on from, which an older copy of the operator's folder does not know.
-const RESTORED: &str = "restored";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -55,22 +52,13 @@ pub(crate) fn hold_still(folder: &Path) -> Result<Option<File>, BadInput> {
     File::open(folder.join(LOCK)).ok().map(|lock| lock.try_lock_shared().map(|()| lock).map_err(busy)).transpose()
 }
 
-pub(crate) fn last_restore_from(backup: &Path) -> Option<u64> {
-    codec::decode(unseal(&fs::read(backup.join(RESTORED)).ok()?)?).ok()
-}
-
-/// A backup that cannot be written to is restored all the same.
-pub(crate) fn note_restore_from(backup: &Path, start: u64) {
-    let _ = files::write_durably(&backup.join(RESTORED), &seal(&start));
-}
-
 impl Session {
     /// Copies every group into a folder, fetching only what an earlier backup there lacks.
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
-        let roster = self.view().await?.roster;
-        let (date, strays) = tokio::join!(self.date_at_least(), self.strays(&roster));
+        let (registers, roster) = (self.registers().await?, self.view().await?.roster);
+        let (date, strays) = (self.date_at_least().await, strays(&registers, &roster));
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;
         let listed = groups.len() as u16;

@@ -3,6 +3,9 @@
 use alibi_proof::Reason;
 use alibi_records::receipts::{Claim, Day};
 
+use alibi_base::{Peer, files};
+use alibi_records::witness::WitnessSet;
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -62,22 +65,30 @@ async fn an_editor_remembers_the_log_and_notices_a_rewrite() {
         room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
         room.alibi("audit --home editor", 0);
     }
-    // The directory hears of a receipt within a second.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // The log begins again, with a witness of its own that remembers nothing.
     room.rig.logs.clear();
-    for number in 0..alibi_logbench::REPLICAS {
-        std::fs::remove_dir_all(room.rig.log_home(0, number).data()).unwrap();
+    let (witness, honest) = (Identity::generate(), room.rig.network.clone());
+    let address = (honest.directory[0].address.ip(), 2050).into();
+    let set = WitnessSet::first(&room.rig.operator, vec![Peer { key: witness.public(), address }]);
+    room.rig.network.witnesses = Some(set);
+    let home = room.rig.home("witness-9", &witness).unwrap();
+    alibi_witness::create(&home).unwrap();
+    room.rig.start_witness(9).unwrap();
+    for home in (0..alibi_logbench::REPLICAS).map(|number| room.rig.log_home(0, number)) {
+        std::fs::remove_dir_all(home.data()).unwrap();
+        files::write_toml(&home.network_path(), &room.rig.network).unwrap();
     }
     room.rig.create_shard(0).await.unwrap();
+    room.rig.home("editor", &room.editor).unwrap();
+    room.rig.network = honest;
+    room.rig.home("newcomer", &room.editor).unwrap();
     // The new log is first shorter than the one that she saw, then as long, then longer.
     for _ in 0..3 {
         room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
         assert_says(&room.alibi("audit --home editor", 1), "rewritten history");
+        // This one has seen nothing, but asks the true witnesses.
+        assert_says(&room.alibi("audit --home newcomer", 1), "has lost or rewritten records");
     }
-    room.rig.home("newcomer", &room.editor).unwrap();
-    // She has seen nothing, but the directory has.
-    let told = room.alibi("audit --home newcomer", 1);
-    assert!(told.contains("may have lost receipts") && !told.contains("rewritten"), "{told}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

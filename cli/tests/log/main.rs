@@ -9,15 +9,17 @@ mod rewinding;
 mod sharing;
 mod standings;
 mod tampering;
+mod witnessing;
 mod writing;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::process::Command;
 
 use alibi_audit::{Editor, Filter};
-use alibi_base::{Identity, PublicKey};
+use alibi_base::{Home, Identity, PublicKey};
 use alibi_log::Submitter;
-use alibi_logbench::{Reporter, Rig, Signed, eventually};
+use alibi_logbench::{Reporter, Rig, Signed, WITNESSES, eventually};
 use alibi_proof::{Disc, Point, Policy, Verdict};
 use alibi_records::receipts::{ClaimId, Hop, NotSaved, Saved, Session};
 use alibi_records::roster::Role;
@@ -97,6 +99,29 @@ impl Newsroom {
             assert_eq!(receipts.insert(ClaimId { session: circuit.session(), seq: claim.seq }, verdict), None);
         });
         scanned.await.map(|()| receipts)
+    }
+
+    /// Stops the directory and the witnesses, does something with each one's disk and a place for a copy, and starts them.
+    fn with_disks(&mut self, change: impl Fn(&Path, &Path)) {
+        self.rig.directories.clear();
+        self.rig.witnesses.clear();
+        let witnesses = (0..WITNESSES).map(|number| self.rig.witness_home(number));
+        for home in witnesses.chain([Home::new(self.rig.path().join("directory-0"))]) {
+            change(&home.data(), &home.path().join("old-disk"));
+        }
+        (0..WITNESSES).for_each(|number| self.rig.start_witness(number).unwrap());
+        self.rig.start_directory(0).unwrap();
+    }
+
+    fn copy_disks(&mut self) {
+        self.with_disks(|data, old| {
+            assert!(Command::new("cp").arg("-r").args([data, old]).status().unwrap().success())
+        });
+    }
+
+    /// The directory goes on from those copies only since every witness goes back with it.
+    fn roll_back(&mut self) {
+        self.with_disks(|data, old| std::fs::remove_dir_all(data).and_then(|()| std::fs::rename(old, data)).unwrap());
     }
 
     /// Runs `alibi` with these words, checks its exit code, and returns all that it printed.

@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use alibi_base::Home;
-use alibi_directory::Follower;
-use alibi_rpc::Node;
+use alibi_directory::{Admin, Follower, Order};
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+use crate::losing::LOST;
 
 pub const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
 
@@ -41,14 +40,15 @@ impl Network {
     }
 
     /// The directory and the shard run twice. The bureau has gone over to the new ones.
-    pub fn replaced_whole() -> Self {
+    fn replaced_whole() -> Self {
         let mut network = Self::to_be_replaced();
         network.replace_and_run_on("directory", DIRECTORY_PORTS);
         network.replace_and_run_on("log-0", LOG_PORTS);
-        network.run(&AUDIT).ok();
+        network.run(&AUDIT).fails(1, LOST);
         network.kill("endpoint-7400");
         network.hand_out_to("endpoint-7400");
         network.start_node("endpoint-7400");
+        eventually("its survey", || network.admin(&["resurvey", BUREAU]).code.filter(|it| *it == 0).ok_or(()));
         let hears = || network.run(&["status", "--home", "operator", "--json"]).out.find("\"saves_to\":[0]");
         eventually("the bureau saves to the new shard", || hears().ok_or(()));
         network
@@ -60,45 +60,59 @@ impl Network {
 }
 
 #[test]
-fn an_audit_refuses_a_replaced_directory_as_soon_as_the_shards_have_been_handed_the_new_file() {
+fn an_audit_with_the_first_file_reads_a_shard_that_only_the_new_directory_lists() {
     let mut network = Network::to_be_replaced();
     network.replace_and_run_on("directory", DIRECTORY_PORTS);
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
     network.admin(&["add", "more.toml"]).ok();
-    // No node has heard of the new directory, so the old shard still has every receipt.
-    network.run(&AUDIT).ok();
+    network.spawn("log-7120", &["log", "--home", &format!("operator/hosts/{}/log-7120", network.ip)]);
     LOG_PORTS.iter().for_each(|port| network.hand_out_to(&format!("log-{port}")));
-    network.run(&AUDIT).fails(1, "the present network.toml");
+    network.run(&AUDIT).ok();
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log/1"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_directory_vouches_for_no_reader_to_a_node_that_has_seen_the_present_one() {
-    let mut network = Network::to_be_replaced();
-    network.replace_and_run_on("directory", DIRECTORY_PORTS);
-    let (home, eve) = (Home::new(network.home_of("log-7100")), Home::new(network.path("eve")));
-    let (old, eve) = (alibi_records::Network::of(&home).unwrap(), eve.identity().unwrap().public());
-    let follower = Follower::start(&Node::caller(&home.identity().unwrap(), old.directory[0].address).unwrap(), &old);
-    follower.ready().await;
-    assert!(follower.role_now(&eve).await.unwrap().is_some());
-    let before = follower.view().position;
-    network.hand_out_to("log-7100");
-    follower.heed_file(home).await;
-    assert!(follower.view().position > before + 1000);
-    assert!(follower.role_now(&eve).await.is_err());
+/// The old hosts are only paused for the restore, so they wake with a leader and a majority.
+#[test]
+fn a_replaced_directory_that_ran_throughout_serves_no_node_editor_or_operator_with_the_first_file() {
+    let (network, runtime) = (Network::to_be_replaced(), tokio::runtime::Runtime::new().unwrap());
+    let _entered = runtime.enter();
+    let [bureau, log, eve, operator] = [
+        network.home_of("endpoint-7400"),
+        network.home_of("log-7100"),
+        network.path("eve"),
+        network.path("alibi-network"),
+    ]
+    .map(|home| network.caller_from(&home));
+    let [bureau, log] = [bureau, log].map(|(node, file)| Follower::start(&node, &file));
+    let reader = eve.0.peer().key;
+    assert!(runtime.block_on(log.role_now(&reader)).unwrap().is_some());
+
+    let signal = |signal| DIRECTORY_PORTS.iter().for_each(|port| network.signal(&format!("directory-{port}"), signal));
+    signal(rustix::process::Signal::STOP);
+    let moves = DIRECTORY_PORTS.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
+    network.admin(&["restore", "backup", "--group", "directory", &moves[0], &moves[1], &moves[2]]).ok();
+    signal(rustix::process::Signal::CONT);
+
+    let (admin, order) =
+        (Admin::new(&operator.0, &operator.1), Order { id: 1, turn: None, enrolled: vec![], removed: vec![] });
+    let (lease, role, shards, done) = runtime.block_on(async {
+        tokio::join!(
+            bureau.refresh(),
+            log.role_now(&reader),
+            alibi_directory::log_shards(&eve.0, &eve.1),
+            admin.order(&order)
+        )
+    });
+    assert_eq!([lease.is_ok(), role.is_ok(), shards.is_ok(), done.is_ok()], [false; 4]);
 }
 
 #[test]
-fn an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on() {
+fn an_audit_reads_the_new_hosts_of_a_network_that_was_replaced_whole_and_runs_on_though_every_bureau_is_down() {
     let mut network = Network::replaced_whole();
-    network.run(&AUDIT).fails(1, "the present network.toml");
-
-    // The bureau remembers, if it starts with the new hosts down.
-    let note = network.home_of("endpoint-7400").join("data/tidings-1");
-    let position = || Some(alibi_base::codec::decode_prefix::<u64>(&fs::read(&note).ok()?).ok()?.0);
-    eventually("its note", || position().filter(|it| alibi_directory::has_leapt(0, *it)).ok_or(()));
-    network.stop("directory-701");
     network.kill("endpoint-7400");
-    network.start_node("endpoint-7400");
-    network.await_tidings(|it| it.position > 0);
-    network.run(&AUDIT).fails(1, "the present network.toml");
+    network.run(&AUDIT).fails(1, LOST);
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log.1-"));
+
+    network.stop("directory-701");
+    network.run(&AUDIT).fails(1, "cannot find the log");
 }

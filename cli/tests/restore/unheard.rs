@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
 
-use crate::common::{Network, eventually};
+use crate::common::{ANCHORS, Network, WITNESS, eventually};
 
 /// The newest snapshot before and after the last restore, which no replica answers. That is from `backup`, as the
 /// others were, or from its `twin`.
-pub fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (u64, u64) {
+fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (u64, u64) {
     let mut network = Network::start();
     network.run(&["admin", "backup", "backup"]).ok();
     network.copy(&network.path("backup"), "twin");
@@ -21,11 +21,12 @@ pub fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) 
     network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
     network.restore(&["backup", "--group", "directory"]);
     stopped.iter().for_each(|name| network.start_node(name));
+    network.survey(&ANCHORS);
     let newest = network.snapshot();
 
-    network.names().iter().for_each(|name| network.kill(name));
+    network.names().iter().filter(|name| *name != WITNESS).for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&[last_from, "--group", "directory", "--group", "log-0"]);
+    network.restore(&[last_from, "--group", "directory", "--group", "log-0", "--give-up-lost-orders"]);
     let now = eventually("a snapshot", || {
         let status = network.run(&["status"]).out;
         let digits = status.split("snapshot ").nth(1).and_then(|rest| rest.split(|c: char| !c.is_ascii_digit()).next());
@@ -46,8 +47,14 @@ fn a_restore_with_an_old_folder_counts_on_from_an_earlier_one_of_that_backup_tha
     assert!(now > newest, "snapshot {now} follows {newest}");
 }
 
+#[test]
+fn so_does_one_from_another_backup() {
+    let (newest, now) = restore_twice_and_with_the_first_folder(false, "twin");
+    assert!(now > newest, "snapshot {now} follows {newest}");
+}
+
 /// Adds a shard, lets `then` happen with no command of the operator's, and restores the directory from before that.
-pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
+fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
     let mut network = Network::start();
     network.join("ana");
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
@@ -56,13 +63,19 @@ pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network 
     then(&mut network);
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
+    network.survey(&ANCHORS);
     eventually("the bureau is back", || network.run(&["status"]).out.find("1 endpoint").ok_or(()));
     network
 }
 
 #[test]
+fn a_shard_that_never_started_is_taken_back_after_a_restore() {
+    restore_after_adding_a_shard(|_| ()).run(&["admin", "remove-shard", "log-1"]).ok();
+}
+
+#[test]
 fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() {
-    let mut network = restore_after_adding_a_shard(|network| {
+    let network = restore_after_adding_a_shard(|network| {
         let first = ["log-7100", "log-7101", "log-7102"];
         first.iter().for_each(|name| network.kill(name));
         network.start_node("log-7120");
@@ -70,10 +83,6 @@ fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() 
         network.kill("log-7120");
         first.iter().for_each(|name| network.start_node(name));
     });
-    // After this, only the shard's own disk knows of the receipt.
-    network.kill("endpoint-7400");
-    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
-    network.start_node("endpoint-7400");
     network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started, or the directory was restored");
 }
 
@@ -93,19 +102,14 @@ fn a_shard_at_wrong_addresses_is_moved_after_a_restore_and_fails_no_audit_of_day
 }
 
 #[test]
-fn no_shard_starts_as_a_new_one_on_the_word_of_a_directory_that_may_be_on_old_disks() {
-    let mut network = Network::start();
-    network.join("ana");
+fn no_bureau_is_told_of_a_new_shard_until_the_witnesses_know_of_it() {
+    let (mut network, switch) = crate::switch::start();
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
     network.run(&["admin", "add", "more.toml"]).ok();
-    // For all that the directory can tell, the shard has run since, and saved for this bureau.
-    network.kill("endpoint-7400");
-    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    switch.cut(&[7120], &[7910]);
     network.start_node("log-7120");
-    let has_said = |network: &Network, words| network.log_of("log-7120").find(words).ok_or(words);
-    eventually("the shard runs", || has_said(&network, "caught up"));
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    assert!(has_said(&network, "told the directory").is_err(), "it has cleared a bureau that it never heard");
-    network.start_node("endpoint-7400");
-    eventually("the shard starts", || has_said(&network, "told the directory"));
+    eventually("status says why", || network.run(&["status", "--json"]).out.find("cut_off_from_witnesses").ok_or(()));
+    assert!(network.run(&["admin", "members"]).ok().contains("has never started"));
+    switch.heal();
+    network.await_status("saves to 2 of 2 shards");
 }

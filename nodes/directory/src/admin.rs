@@ -23,8 +23,8 @@ pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>
 }
 
 /// The anchors that the operator has disowned, for the same callers.
-pub async fn disowned(node: &Node, network: &Network) -> Result<Vec<Member>, Error> {
-    Group::new(node, &network.directory_peers()).call_any(&GetDisowned, TIMEOUT).await
+pub async fn disowned(directory: &Group) -> Result<Vec<Member>, Error> {
+    directory.call_any(&GetDisowned, TIMEOUT).await
 }
 
 /// Changes the roster. Its node must hold an operator key.

@@ -5,23 +5,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Peer;
-use alibi_log::calls::Followed;
 use alibi_records::roster::Role;
+use alibi_records::witness::Held;
 use alibi_replica::{Admin, Examined, Phase, Status};
 use futures_util::future::join_all;
 
 use crate::Session;
 use crate::replicas::Group;
 
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-
 pub(super) struct Heard {
     /// Each group's replicas, by its shard. `None` for one that is silent.
     replicas: BTreeMap<Option<u16>, Vec<(Peer, Option<Status>)>>,
     /// The shards to which a bureau has just saved.
     saving: Vec<u16>,
-    /// The furthest position in the directory that a log replica has followed.
-    followed: u64,
 }
 
 impl Session {
@@ -31,11 +27,8 @@ impl Session {
             (group.shard, Vec::from_iter(answers.into_iter().map(|(peer, status)| (peer, status.ok()))))
         };
         let replicas = join_all(groups.iter().map(ask)).await.into_iter().collect();
-        let mut heard = Heard { replicas, saving: Vec::new(), followed: 0 };
+        let mut heard = Heard { replicas, saving: Vec::new() };
         let shards = || groups.iter().filter_map(|group| group.shard);
-        let logs = shards().flat_map(|shard| heard.running(Some(shard)));
-        let followed = join_all(logs.map(|(peer, _)| self.node.call(peer, &Followed, ASK_TIMEOUT))).await;
-        heard.followed = followed.into_iter().flatten().max().unwrap_or(0);
         // A shard may be out of this machine's reach only.
         if shards().any(|shard| wanted(shard) && !heard.silent(Some(shard)).is_empty())
             && heard.running(None).count() > 0
@@ -61,10 +54,10 @@ impl Heard {
     }
 
     /// Why a group must not be replaced by this copy.
-    pub fn objection(&self, shard: Option<u16>, copy: Option<&Examined>) -> Option<String> {
+    pub fn objection(&self, shard: Option<u16>, copy: Option<&Examined>, register: Option<&Held>) -> Option<String> {
         let entries = copy.map_or(1, |copy| copy.entries);
         for (Peer { address, .. }, status) in self.running(shard) {
-            let of_another = status.history.is_some_and(|own| own != copy.map(|it| it.history).unwrap_or_default());
+            let of_another = status.epoch.is_some_and(|own| own != copy.map(|it| it.epoch).unwrap_or_default());
             if status.logged > entries && !of_another {
                 return Some(format!("its replica at {address} is running, and has more"));
             } else if of_another {
@@ -73,7 +66,14 @@ impl Heard {
                 return Some("it is working, and has all that the copy has".into());
             }
         }
-        let is_whole = |status: &Status| status.history.is_some() && status.logged == entries;
+        let is_enough = |epoch| {
+            register.is_none_or(|held| held.epoch == epoch && held.committed().is_none_or(|last| last.index < entries))
+        };
+        let is_whole = |status: &Status| {
+            status.epoch.is_some_and(is_enough)
+                && status.logged == entries
+                && !matches!(status.phase, Phase::Behind | Phase::Divided)
+        };
         let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
         if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {
             return Some("most of its replicas are running, and have all that the copy has".into());
@@ -98,13 +98,8 @@ impl Heard {
         (clocks.len() > 1).then(|| clocks[clocks.len() / 2])
     }
 
-    /// Whether a log replica has followed the directory since it started.
-    pub fn has_followed(&self) -> bool {
-        self.followed > 0
-    }
-
-    /// The highest term, entry or position that any has met.
+    /// The highest term or entry that any has met.
     pub fn highest(&self) -> u64 {
-        self.statuses().flat_map(|status| [status.term, status.logged]).fold(self.followed, u64::max)
+        self.statuses().flat_map(|status| [status.term, status.logged]).max().unwrap_or(0)
     }
 }
