@@ -20,6 +20,7 @@ mod orders;
 mod reading;
 mod restoring;
 mod retention;
+mod seat;
 mod shards;
 mod status;
 mod store;
