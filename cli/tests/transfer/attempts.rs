@@ -65,14 +65,14 @@ fn every_shard_is_asked_and_one_that_is_down_leaves_the_count_open() {
         .unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
-    network.await_status("2 shards");
+    network.await_status("saves to 2 of 2 shards");
     let first_shard = Vec::from_iter(network.names().into_iter().filter(|name| name.starts_with("log-710")));
     first_shard.iter().for_each(|name| network.kill(name));
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(code == Some(1) && told["earlier"].is_null() && told["bytes"]["record_lost"] == true, "{told}");
 
     first_shard.iter().for_each(|name| network.start_node(name));
-    network.await_status("2 shards");
+    network.await_status("saves to 2 of 2 shards");
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
     assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");

@@ -258,7 +258,7 @@ impl Demo<'_> {
             "\nThe network stays up until Ctrl-C. In another terminal, each of these scripts is `alibi` for one person:\n\n  \
              cd {}\n  \
              ./madrid send 'Hello again' --service echo --never CN --story mine\n  \
-             ./sydney doctor --never CN\n  \
+             ./sydney doctor --service echo --never CN\n  \
              ./editor audit --story mine --never CN --export mine.jsonl\n  \
              ./editor verify mine.jsonl --network network.toml",
             quoted(self.folder)
