@@ -31,14 +31,10 @@ pub trait Machine: Send + Sync + Sized + 'static {
     fn save(&self) -> Vec<u8>;
 
     /// A short account of the state, which the witnesses keep. It may take up to 16 KiB.
-    fn head(&self) -> Vec<u8> {
-        Vec::new()
-    }
+    fn head(&self) -> Vec<u8>;
 
     /// Whether a head, of any replica in this epoch, is of this state or of an earlier one from which this one came.
     ///
     /// A replica that says no has parted from its group, and is refilled. An error says that it cannot tell for now.
-    fn descends_from(&self, _head: &[u8]) -> io::Result<bool> {
-        Ok(true)
-    }
+    fn descends_from(&self, head: &[u8]) -> io::Result<bool>;
 }

@@ -417,6 +417,14 @@ mod tests {
             self.0.read("bytes", 0, 1).map(drop)
         }
 
+        fn head(&self) -> Vec<u8> {
+            Vec::new()
+        }
+
+        fn descends_from(&self, _: &[u8]) -> io::Result<bool> {
+            Ok(true)
+        }
+
         fn save(&self) -> Vec<u8> {
             Vec::new()
         }

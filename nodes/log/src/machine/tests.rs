@@ -43,6 +43,14 @@ impl Machine for Lender {
         Ok(())
     }
 
+    fn head(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn descends_from(&self, _: &[u8]) -> io::Result<bool> {
+        Ok(true)
+    }
+
     fn save(&self) -> Vec<u8> {
         Vec::new()
     }
