@@ -50,3 +50,15 @@ A stop of 45 ms during a reply's detour, made up at 25% to 400%, is Proved under
 In the simulator, 1% of offers waited over 352 ms when half the bureaus lost the directory. She turned to a working instance, and then asked for her plan by the oldest spare circuit,
 which led to another that was cut off. She also sat out the 700 ms that the cut-off one had asked for. She now prefers a circuit to the instance that she wants, and drops that wait.
 Together those bring it under the test's 300 ms. I did not measure them apart.
+
+## Coming back from an overload
+
+The simulator's machine with 1.4 times the usual packets is tighter now, since a round trip takes fewer packets and a rebuild does not. From 5 to 15 s after a burst of eight times
+the load, 84.9% were Proved, where the test wants 89.2%. Traces showed the network free after 4 s, and half of the clients still rebuilding at one cell a second, having left
+circuits that were sound. Each row adds to the one before, on the test's one seed.
+
+| Change | Proved |
+|---|---|
+| A new circuit's first probe does not wait for the allowance. | 87.6% |
+| A circuit is not left while each probe is a quarter less late than the last. | 88.5% |
+| A silent circuit whose entry answers through a queue gets 12 s, and not 6. | 90.2% |

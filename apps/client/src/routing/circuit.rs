@@ -273,7 +273,9 @@ impl Circuit {
         if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn) {
             return Some(hop);
         }
-        if self.health.is_due(turn) && allowance.take(turn) {
+        // Its handshakes were allowed, and would only be wasted while its first probe waited.
+        let is_first = self.role == Role::Trying && self.health.probes == 0;
+        if self.health.is_due(turn) && (is_first || allowance.take(turn)) {
             let pinged = self.health.probe(timeout, any_heard, turn);
             self.wire.probe(turn.now).ok();
             // A ping goes half of the way on average.

@@ -204,6 +204,8 @@ impl Health {
         let far = slack_us.is_some_and(|slack_us| self.slack.is_surprise(slack_us));
         let queued =
             slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us < 0 && us.abs_diff(before) > QUEUED_US);
+        // A queue that is draining will be gone before another circuit could be built.
+        let is_draining = queued && slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us > before / 4 * 3);
         self.score += match slack_us {
             Some(slack_us) if self.slack.is_convincing(slack_us) && self.passed => PASS - self.score,
             Some(slack_us) if self.slack.is_convincing(slack_us) && self.score >= 0 => PASS,
@@ -230,7 +232,7 @@ impl Health {
             self.score = if self.score > 0 { PASS } else { FAIL };
         }
         self.passed |= self.score >= PASS;
-        if self.score <= FAIL || if self.passed { far && self.give_up_at <= turn.now } else { queued } {
+        if self.score <= FAIL || if self.passed { far && !is_draining && self.give_up_at <= turn.now } else { queued } {
             return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far, queued });
         }
         Ok(())
@@ -252,6 +254,8 @@ impl Health {
         let silence = self.silence.as_ref().filter(|silence| silence.lost > WITNESSED.into())?;
         let is_traced = silence.warned || silence.overdue == self.relays;
         let longest = match silence.answered {
+            // Its entry answers through a queue, which a new circuit would have to pass too.
+            1.. if any_heard.is_none() => 2 * LONGEST_SILENCE,
             _ if silence.witnessed < WITNESSED || any_heard.is_none() || !is_traced => LONGEST_SILENCE,
             answered if answered == self.relays => ENDPOINT_SILENCE,
             _ => LEAST_SILENCE,
