@@ -69,7 +69,7 @@ fn of_thousands_of_passing_queues_only_one_as_steady_as_a_detour_costs_a_circuit
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_no_passing_queue_costs_a_circuit() {
-    assert!(!passing_queue_costs_a_circuit(&2230), "a known issue: four times that agree by chance look like a detour");
+    assert!(!passing_queue_costs_a_circuit(&2362), "a known issue: four times that agree by chance look like a detour");
 }
 
 #[test]
