@@ -400,6 +400,7 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
     let members = network.run(&["admin", "members"]).ok();
     let key = &members.lines().find(|line| line.contains("mast: ")).unwrap()[..12];
     network.signal("relay-7301", Signal::STOP);
+    network.copy(&network.home_of("relay-7301"), "its-host");
     network.run(&["admin", "revoke", "mast"]).ok();
 
     network.stop("directory");
@@ -409,7 +410,9 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
     network.signal("relay-7301", Signal::CONT);
     network.await_log("relay-7301", "does not allow this key");
     // It registers as it starts, and so before a volunteer that starts later is reached.
-    network.restart("relay-7301");
+    network.kill("relay-7301");
+    fs::rename(network.path("its-host"), network.home_of("relay-7301")).unwrap();
+    network.start_node("relay-7301");
     eventually("its start", || {
         (network.log_of("relay-7301").matches("is listening").count() == 2).then_some(()).ok_or(())
     });

@@ -220,8 +220,10 @@ impl Server {
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
         });
-        self.serve(Callers::Historians, |server, _, GetDeltas(first)| async move {
-            server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await
+        self.serve(Callers::Historians, |server, caller, GetDeltas(first)| async move {
+            let deltas = server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await?;
+            // The last of them may be newer than the read that confirmed the caller.
+            if server.must_confirm(Callers::Historians, &caller) { server.tell(|_| deltas).await } else { Ok(deltas) }
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
