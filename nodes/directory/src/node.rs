@@ -221,7 +221,8 @@ impl Server {
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
         });
         self.serve(Callers::Historians, |server, caller, GetDeltas(first)| async move {
-            let deltas = server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await?;
+            let deltas =
+                server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await?;
             // The last of them may be newer than the read that confirmed the caller.
             if server.must_confirm(Callers::Historians, &caller) { server.tell(|_| deltas).await } else { Ok(deltas) }
         });
