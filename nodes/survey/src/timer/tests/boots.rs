@@ -172,7 +172,7 @@ fn a_survey_is_open_only_for_the_very_first_boot() {
     world.run(2);
     let copies = [1, 2].map(|anchor| world.clone_of(anchor, city(STOCKHOLM)));
     world.start(copies[0]);
-    assert_eq!(world.run(3), [0; 0]);
+    assert_eq!(world.run(3), [2], "only the last has yet to start");
     assert!((0..2).all(|anchor| is_proved(&world, anchor)));
 
     // The last may have been booted before a restore that lost that.
