@@ -105,8 +105,9 @@ fn a_world_drawn_from_a_seed() {
     holds("seeded", 7, &["/detoured"]);
 }
 
-/// The bureau restarts in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing.
-fn move_the_endpoint(added_ms: f64) {
+/// The bureau reboots in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing, and
+/// the judge objects to any receipt whose disc does not hold it.
+fn move_the_endpoint(added_ms: f64, shown: &[&str]) {
     let mut world = small("demo", 7);
     let busy = Client { per_minute: 1_200.0, max_unproved: Some(1_000), ..world.clients[0].clone() };
     let never = "CN".parse().unwrap();
@@ -114,19 +115,18 @@ fn move_the_endpoint(added_ms: f64) {
     world.clients.iter_mut().for_each(|client| client.policy.never = never);
     let action = Action::Displace { node: Node::Endpoint(0), to: Place::new(31.6, -8.0), ms: added_ms };
     world.events = vec![Event { at_s: 2.0, action }];
-    let report = run_honestly(&world);
-    assert_eq!(report["proved_saved_by_second"][7], 0);
+    holds_in("demo", &world, shown);
 }
 
 #[test]
-fn a_moved_endpoint_proves_nothing_from_its_new_place() {
-    move_the_endpoint(0.0);
+fn a_moved_endpoint_proves_only_in_a_disc_that_holds_it() {
+    move_the_endpoint(0.0, &["/proved_saved_by_second/7"]);
 }
 
 /// With this delay no anchor answers it sooner than light would allow from Paris.
 #[test]
 fn delay_does_not_hide_a_moved_endpoint() {
-    move_the_endpoint(15.0);
+    move_the_endpoint(15.0, &[]);
 }
 
 /// The first wiped replica cannot catch up while it is cut off, so the second keeps its disk until it has.
