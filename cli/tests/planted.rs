@@ -101,12 +101,14 @@ fn log_outage(duration_s: f64, actions: &[(f64, Action)]) -> World {
     world
 }
 
-/// The leader still hears the endpoint, and no longer its followers.
+/// The leader still hears the endpoint, and no longer its followers, nor the witnesses, who would keep its receipts from
+/// being overwritten.
 #[test]
 fn saved_before_a_majority_has_it() {
     let node = Node::Log(Which::Leader);
-    let cut = Action::Cut { node, from: Some(Node::Log(Which::All)), one_way: false };
-    let mut world = log_outage(12.0, &[(2.0, cut), (10.0, Action::Heal { node, from: None })]);
+    let cut = |from| Action::Cut { node, from: Some(from), one_way: false };
+    let [unwitnessed, alone] = [Node::Witnesses, Node::Log(Which::All)].map(cut);
+    let mut world = log_outage(12.0, &[(2.0, unwitnessed), (2.0, alone), (10.0, Action::Heal { node, from: None })]);
     // Busy clients send their claims in step, and the leader may be deposed between two bursts. These fill the gaps.
     let seldom = |number| Client { name: format!("s{number}"), per_minute: 30.0, ..world.clients[0].clone() };
     let seldom = Vec::from_iter((0..80).map(seldom));
@@ -116,17 +118,22 @@ fn saved_before_a_majority_has_it() {
 
 /// Of the two replicas that hold some receipts, one is wiped and one paused. The third, which lacks them, comes back.
 /// That one is restarted first, so that it does not lead: a stranded leader would carry on with no vote at all.
+/// The witnesses hear of none of those receipts, or they would stop the vote.
 #[test]
 fn a_vote_from_an_empty_disk() {
     let [wiped, lagging, paused] = [0, 1, 2].map(|number| Node::Log(Which::Number(number)));
+    let log = Node::Log(Which::All);
     let actions = [
         (0.0, Action::Kill(lagging)),
         (3.0, Action::Start(lagging)),
+        (6.0, Action::Cut { node: log, from: Some(Node::Witnesses), one_way: false }),
         (7.0, Action::Cut { node: lagging, from: None, one_way: false }),
         (11.0, Action::Pause(paused)),
         (11.0, Action::Wipe(wiped)),
         (11.0, Action::Heal { node: lagging, from: None }),
+        (11.0, Action::Heal { node: wiped, from: None }),
         (21.0, Action::Resume(paused)),
+        (21.0, Action::Heal { node: paused, from: None }),
     ];
     catches("EmptyVote", &log_outage(24.0, &actions), Fault::ReceiptLost);
 }
