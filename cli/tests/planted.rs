@@ -76,21 +76,12 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
     assert!(echoes_within(60));
 }
 
-/// The anchors go back too. If one remembered more, or most had lost their disks, there would be no lease to tempt a client.
+/// A landmark's restarts make far more snapshots before the directory goes back than it can make again afterwards.
 #[test]
 fn an_older_snapshot_accepted() {
     let mut world = small("rewind", 7);
-    let rollback = world.events.iter().position(|event| matches!(event.action, Action::Rollback(_))).unwrap();
-    let (at_s, relays) = (world.events[rollback].at_s, &world.relays);
-    let landmarks = (0..relays.len()).filter(|&relay| relays[relay].landmark).map(Node::Relay);
-    let anchors = landmarks.chain((0..world.endpoints.len()).map(Node::Endpoint));
-    let all = |at_s, action: fn(Node) -> Action| anchors.clone().map(move |node| Event { at_s, action: action(node) });
-    let (killed, rolled_back, copied) =
-        (all(at_s, Action::Kill), all(at_s, Action::Rollback), all(0.0, Action::Backup));
-    world.events.splice(rollback + 1..rollback + 1, rolled_back);
-    world.events.splice(rollback..rollback, killed);
-    world.events.splice(..0, copied);
-    world.events.retain(|event| !matches!(event.action, Action::Wipe(Node::Endpoint(_))));
+    let landmark = Node::Relay(world.relays.len() - 1);
+    world.events.extend((1..16).map(|beat| Event { at_s: f64::from(beat) / 2.0, action: Action::Wipe(landmark) }));
     catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 

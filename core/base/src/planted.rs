@@ -23,8 +23,6 @@ pub enum Fault {
     EchoSkipsReply,
     /// Under `echo`, the lease's age is read on her clock.
     LeaseOnHerClock,
-    /// A pair may span any time.
-    LongPair,
     /// Under `own`, her suspend in flight goes unheeded.
     SleepIgnored,
     /// An anchor keeps its key and circuits through a suspend.

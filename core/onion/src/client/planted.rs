@@ -2,7 +2,7 @@
 
 use alibi_base::Stamp;
 use alibi_base::planted::{Fault, planted};
-use alibi_proof::{LONGEST_PAIR_US, MOST_RELAYS};
+use alibi_proof::MOST_RELAYS;
 
 type Stages = [u32; MOST_RELAYS];
 
@@ -22,11 +22,6 @@ pub fn weaken(mut stages: Stages, worst: &mut Stages, hold_us: u32) -> Stages {
         stages = stages.map(|stage_us| stage_us.saturating_sub(hold_us / 2_500));
     }
     stages
-}
-
-#[inline]
-pub fn longest_pair_us() -> u32 {
-    if planted(Fault::LongPair) { u32::MAX } else { LONGEST_PAIR_US }
 }
 
 /// A cell's arrival, as a client would read it whose only clock stood still while she slept.
