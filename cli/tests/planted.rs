@@ -76,6 +76,15 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
     assert!(echoes_within(60));
 }
 
+/// A landmark's restarts make far more snapshots before the directory goes back than it can make again afterwards.
+#[test]
+fn an_older_snapshot_accepted() {
+    let mut world = small("rewind", 7);
+    let landmark = Node::Relay(world.relays.len() - 1);
+    world.events.extend((1..16).map(|beat| Event { at_s: f64::from(beat) / 2.0, action: Action::Wipe(landmark) }));
+    catches("OlderSnapshot", &world, Fault::OlderSnapshot);
+}
+
 /// Only the log fails. A restarted log replica waits for the directory, whose own outage could hold back the bug.
 fn log_outage(duration_s: f64, actions: &[(f64, Action)]) -> World {
     let mut world = lisbon_to_paris(&["CN"; 10], PATIENT, duration_s);
@@ -83,12 +92,14 @@ fn log_outage(duration_s: f64, actions: &[(f64, Action)]) -> World {
     world
 }
 
-/// The leader still hears the endpoint, and no longer its followers.
+/// The leader still hears the endpoint, and no longer its followers, nor the witnesses, who would keep its receipts from
+/// being overwritten.
 #[test]
 fn saved_before_a_majority_has_it() {
     let node = Node::Log(Which::Leader);
-    let cut = Action::Cut { node, from: Some(Node::Log(Which::All)), one_way: false };
-    let mut world = log_outage(12.0, &[(2.0, cut), (10.0, Action::Heal { node, from: None })]);
+    let cut = |from| Action::Cut { node, from: Some(from), one_way: false };
+    let [unwitnessed, alone] = [Node::Witnesses, Node::Log(Which::All)].map(cut);
+    let mut world = log_outage(12.0, &[(2.0, unwitnessed), (2.0, alone), (10.0, Action::Heal { node, from: None })]);
     // Busy clients send their claims in step, and the leader may be deposed between two bursts. These fill the gaps.
     let seldom = |number| Client { name: format!("s{number}"), per_minute: 30.0, ..world.clients[0].clone() };
     let seldom = Vec::from_iter((0..80).map(seldom));
@@ -98,17 +109,22 @@ fn saved_before_a_majority_has_it() {
 
 /// Of the two replicas that hold some receipts, one is wiped and one paused. The third, which lacks them, comes back.
 /// That one is restarted first, so that it does not lead: a stranded leader would carry on with no vote at all.
+/// The witnesses hear of none of those receipts, or they would stop the vote.
 #[test]
 fn a_vote_from_an_empty_disk() {
     let [wiped, lagging, paused] = [0, 1, 2].map(|number| Node::Log(Which::Number(number)));
+    let log = Node::Log(Which::All);
     let actions = [
         (0.0, Action::Kill(lagging)),
         (3.0, Action::Start(lagging)),
+        (6.0, Action::Cut { node: log, from: Some(Node::Witnesses), one_way: false }),
         (7.0, Action::Cut { node: lagging, from: None, one_way: false }),
         (11.0, Action::Pause(paused)),
         (11.0, Action::Wipe(wiped)),
         (11.0, Action::Heal { node: lagging, from: None }),
+        (11.0, Action::Heal { node: wiped, from: None }),
         (21.0, Action::Resume(paused)),
+        (21.0, Action::Heal { node: paused, from: None }),
     ];
     catches("EmptyVote", &log_outage(24.0, &actions), Fault::ReceiptLost);
 }
