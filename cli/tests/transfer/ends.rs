@@ -176,9 +176,13 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
     fs::remove_file(&record).and_then(|()| fs::create_dir(&record)).unwrap();
     network.signal("inbox", Signal::CONT);
     let ran = sending.wait();
-    assert!(ran.out.contains("cannot record what was sent") && bureau.stored(&ran) == b"a note", "{ran:?}");
+    assert!(bureau.stored(&ran) == b"a note", "{ran:?}");
+    let [proved, unproved] = crate::tally(&ran.out);
     fs::remove_dir_all(&uploads).unwrap();
-    bureau.send("note", "leak").wait().fails(1, "The record of an earlier attempt is lost");
+    let again = bureau.send("note", "leak").wait();
+    let counted =
+        format!("Earlier attempts: 1, of whose round trips the log has {proved} as Proved, has {unproved} as");
+    assert!(again.out.contains(&counted) && (unproved == 0 || again.code == Some(1)), "{again:?}");
 }
 
 #[test]

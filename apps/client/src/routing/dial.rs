@@ -313,15 +313,17 @@ impl Dialer {
 
     /// Why no circuit is open, once she can tell. One lost circuit must not pass for silence.
     pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
-        let silence = match (self.reach, self.roll_call.is_answered()) {
+        let calls = &self.roll_call;
+        let silence = match self.reach {
             // On such a link any hop can seem silent.
-            (_, true) if !self.roll_call.is_clear() => Some(Refusal::RelaysAnswerLate),
-            (Reach::AllRelays, _) => Some(Refusal::BureauSilent),
-            (Reach::ShortPackets, _) => Some(Refusal::OnlyShortPackets),
-            (Reach::Unknown, false) => Some(Refusal::NoRelayAnswers),
-            (Reach::Unknown, true) | (Reach::SomeRelays, _) => None,
+            _ if calls.is_answered() && !calls.is_clear() => Refusal::RelaysAnswerLate,
+            Reach::AllRelays => Refusal::BureauSilent,
+            Reach::Unknown if !calls.is_answered() => Refusal::NoRelayAnswers,
+            _ if !calls.was_quick => Refusal::RelaysAnswerLate,
+            Reach::ShortPackets => Refusal::OnlyShortPackets,
+            Reach::Unknown | Reach::SomeRelays => Refusal::NoCircuit,
         };
-        self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(silence.filter(|_| self.roll_call.has_tried(now)))
+        self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(calls.has_tried(now).then_some(silence))
     }
 }
 

@@ -32,6 +32,8 @@ pub struct RollCall {
     next_at: Option<Stamp>,
     /// Whether a prompt answer has come since the call before the latest.
     prompt: [bool; 2],
+    /// Whether a relay answered its first challenge promptly. A later answer may be a late one to an earlier challenge.
+    pub was_quick: bool,
     /// It was called from another network, and begins anew.
     pub is_outdated: bool,
 }
@@ -43,6 +45,7 @@ struct Called {
     due: bool,
     /// When its latest challenge left, until that is answered.
     sent: Option<Stamp>,
+    first_sent: Option<Stamp>,
     answered: bool,
 }
 
@@ -86,6 +89,7 @@ impl RollCall {
             let bytes = Challenge { node: called.relay.key, nonce: called.nonce }.encode();
             out(Outgoing { to: called.relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
             (called.due, called.sent) = (false, Some(now));
+            called.first_sent.get_or_insert(now);
         }
     }
 
@@ -94,6 +98,7 @@ impl RollCall {
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
         if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
             self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + PROMPT);
+            self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + PROMPT);
             called.answered = true;
         }
         was_silent && self.is_answered()
@@ -132,6 +137,6 @@ impl Called {
     fn new(relay: Peer, is_last_resort: bool, turn: &mut Turn) -> Self {
         let nonce = turn.shared.random.random();
         turn.act(Action::Listen(LinkId(nonce)));
-        Self { relay, is_last_resort, nonce, due: false, sent: None, answered: false }
+        Self { relay, is_last_resort, nonce, due: false, sent: None, first_sent: None, answered: false }
     }
 }

@@ -26,7 +26,7 @@ fn silence_is_blamed_on_the_first_thing_that_does_not_answer() {
 
 #[test]
 fn a_link_that_is_too_slow_for_a_circuit_is_not_taken_for_a_dead_bureau() {
-    for delay_ms in [3_000, 5_000] {
+    for delay_ms in [2_500, 3_000, 4_000, 5_000, 7_000] {
         let slow = move |from, _, _| Some(Duration::from_millis(if from == CLIENT { delay_ms } else { 0 }));
         assert_eq!(causes(|sim| sim.detour = Box::new(slow)), [Refusal::RelaysAnswerLate], "{delay_ms} ms");
     }
