@@ -72,17 +72,7 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     let mut network = Network::start();
     let [invitation, another] = ["Ana", "Ana again"].map(|name| network.invite(name));
     let join = ["join", &invitation, "--at", PLACE, "--never", FAR];
-    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
-    let restart_directory = |network: &mut Network, script: &str| {
-        replicas.iter().for_each(|name| network.kill(name));
-        for name in &replicas {
-            let done = Command::new("sh").args(["-c", script]).current_dir(network.home_of(name)).status();
-            assert!(done.unwrap().success());
-            network.start_node(name);
-        }
-    };
-    restart_directory(&mut network, "cp -r data earlier");
-    network.await_status("");
+    network.run(&["admin", "backup", "backup"]).ok();
 
     // It is cut short at its last step but one.
     fs::create_dir_all(network.path("ana/town.toml")).unwrap();
@@ -91,8 +81,10 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     let joined = ana(&network, &join).ok();
     network.send("ana", "harbour", "hello").ok();
 
-    // The directory goes back to before she joined. That suspends the anchors, but joining needs none.
-    restart_directory(&mut network, "rm -r data && mv earlier data");
+    // The directory is restored from before she joined. That voids the surveys, but joining needs none.
+    DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    network.start_listed(&told);
     network.kill("endpoint-7400");
     network.start_node("endpoint-7400");
     let again = eventually("she joins again", || match ana(&network, &["join", &invitation]) {
