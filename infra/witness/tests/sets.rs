@@ -48,7 +48,8 @@ impl Rig {
             name: "test".into(),
             operator_keys: vec![key(99).public(), operator().public()],
             snapshot_keys: vec![key(102).public()],
-            log_keys: vec![key(98).public(), log_key().public()],
+            // One that was changed, the one in use, and the spare.
+            log_keys: vec![key(98).public(), log_key().public(), key(97).public()],
             directory: Vec::new(),
             witnesses: Some(WitnessSet::first(&operator(), peers[..size].into())),
         };
