@@ -255,10 +255,15 @@ fn the_manuals_layout_founds_a_network_and_a_bad_one_is_refused() {
     init(&layout.replace("planners", "planers")).fails(2, "unknown field `planers`");
     init(&layout.replace(":7200", ":7001")).fails(2, "used twice");
     init(&layout.replace(PLACE, BUREAU)).fails(2, "LAT,LON");
-    init(&layout.replace("planners =", "witnesses = [\"192.0.2.1:7100\"]\nplanners =")).fails(2, "used twice");
-    let told = init(layout).ok();
-    assert!(told.contains("endpoint-7400") && told.contains("198.51.100.1/witness-7910"), "{told}");
-    assert_eq!(told.matches("/witness-").count(), 4);
+    init(&layout.replace("198.51.100.1:7910", "198.51.100.1:7300")).fails(2, "used twice");
+    for (layout, last) in
+        [(&*layout.replace("witnesses =", "#"), "192.0.2.3/witness-7913"), (layout, "100.5/witness-7910")]
+    {
+        fs::remove_dir_all(folder.path().join("alibi-network")).ok();
+        let told = init(layout).ok();
+        assert!(["endpoint-7400", "198.51.100.1/witness-7910", last].iter().all(|it| told.contains(it)), "{told}");
+        assert_eq!(told.matches("/witness-").count(), 4);
+    }
     init(layout).fails(2, "already exists");
 }
 
