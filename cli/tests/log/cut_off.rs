@@ -39,7 +39,9 @@ impl Switchboard {
         files::write_toml(&Home::new(rig.path().join("directory-0")).network_path(), &moved).unwrap();
         rig.start_directory(0).unwrap();
         let board = Self::default();
-        tokio::spawn(board.clone().run(UdpSocket::bind(listed).await.unwrap().into(), moved.directory[0].address));
+        let witnesses = moved.witnesses.iter().flat_map(|set| &set.members).map(|peer| peer.address).collect();
+        let front = UdpSocket::bind(listed).await.unwrap().into();
+        tokio::spawn(board.clone().run(front, moved.directory[0].address, witnesses));
         rig.directory.refresh().await.unwrap();
         for number in 0..REPLICAS {
             rig.start_log(0, number).unwrap();
@@ -54,11 +56,15 @@ impl Switchboard {
         self.callers.lock().unwrap()[replica + 1].is_cut = is_cut;
     }
 
-    async fn run(self, front: Arc<UdpSocket>, directory: SocketAddr) {
+    async fn run(self, front: Arc<UdpSocket>, directory: SocketAddr, witnesses: Vec<SocketAddr>) {
         let mut packet = vec![0; 1 << 16];
         while let Ok((length, caller)) = front.recv_from(&mut packet).await {
-            // The directory also watches its own listed address, which it can do without.
-            if caller != directory && self.callers.lock().unwrap().iter().all(|line| line.caller != caller) {
+            // The directory also watches its own listed address, which it can do without. And witnesses may still answer
+            // the process that had that address.
+            if caller != directory
+                && !witnesses.contains(&caller)
+                && self.callers.lock().unwrap().iter().all(|line| line.caller != caller)
+            {
                 let onward = Arc::new(UdpSocket::bind((directory.ip(), 0)).await.unwrap());
                 tokio::spawn(self.clone().answer(onward.clone(), front.clone(), caller));
                 self.callers.lock().unwrap().push(Line { caller, onward, is_cut: false });

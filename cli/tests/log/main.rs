@@ -33,7 +33,8 @@ const FRANKFURT: &str = "50.11,8.68";
 struct Newsroom {
     rig: Rig,
     endpoint: (Identity, Entry),
-    landmark: Entry,
+    /// Those that a new session's circuit passes.
+    landmarks: Vec<Entry>,
     editor: Identity,
     submitter: Submitter,
     snapshot: SnapshotId,
@@ -60,7 +61,7 @@ impl Newsroom {
         let [endpoint, (_, landmark)] = anchors.try_into().unwrap();
         let submitter = rig.submitter(&endpoint.0).await.unwrap();
         let snapshot = rig.directory.view().snapshot().unwrap();
-        Self { rig, endpoint, landmark, editor, submitter, snapshot }
+        Self { rig, endpoint, landmarks: vec![landmark], editor, submitter, snapshot }
     }
 
     /// A newly enrolled reporter, on a circuit through the landmark.
@@ -71,8 +72,9 @@ impl Newsroom {
     fn session(&self, identity: Identity, shard: u16, story: &str, policy: Policy) -> Reporter {
         let nonce = *Identity::generate().seed().first_chunk().unwrap();
         let session = Session { client: identity.public(), nonce, shard, story: Some(story.into()), item: None };
-        let hops = [Hop::Volunteer(PublicKey([1; 32])), Hop::of(&self.landmark), Hop::Volunteer(PublicKey([3; 32]))];
-        Reporter::new(identity, session, policy, hops.into(), &self.endpoint.1).unwrap()
+        let [entry, exit] = [1, 3].map(|key| [Hop::Volunteer(PublicKey([key; 32]))]);
+        let hops = entry.into_iter().chain(self.landmarks.iter().map(Hop::of)).chain(exit);
+        Reporter::new(identity, session, policy, hops.collect(), &self.endpoint.1).unwrap()
     }
 
     async fn submit(&self, signed: &Signed) -> Result<Saved, NotSaved> {

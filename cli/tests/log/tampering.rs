@@ -54,7 +54,11 @@ fn mutations(value: &Value) -> Vec<Value> {
 
 /// Saves a story with every kind of field, and writes `all.jsonl` and `all.bundle`.
 async fn exported() -> Newsroom {
-    let room = Newsroom::start().await;
+    let mut room = Newsroom::start().await;
+    // Never-twice needs a last stage that stays out of the first one's country.
+    let (_, orleans) = room.rig.add_anchors(&[(None, point("47.90,1.91"))]).await.unwrap().remove(0);
+    room.landmarks.push(orleans);
+    room.snapshot = room.rig.directory.view().snapshot().unwrap();
     let alliances = vec![Alliance { name: "two".into(), members: never(&["NO", "SE"]).never }];
     let areas = vec![Disc::new(point("41.9,12.5"), 20_000)];
     let mut both = room.reporter("story", Policy { never_twice: true, alliances, areas, ..never(&["BY", "RU"]) }).await;

@@ -20,7 +20,7 @@ async fn only_a_fast_fresh_round_trip_between_listed_anchors_is_proved() {
     let limits = honest.run(room.snapshot, [true, false]);
     room.save(&limits).await;
 
-    let landmark = Anchor::of(&room.landmark).unwrap();
+    let landmark = Anchor::of(&room.landmarks[0]).unwrap();
     let lies: [&dyn Fn(&mut Context); 6] = [
         &|it| it.hops[1] = Hop::SteadyLandmark(Anchor { disc: Disc { radius_m: 0, ..landmark.disc }, ..landmark }),
         &|it| it.hops[1] = Hop::SteadyLandmark(Anchor { circuit_key: CircuitKey([9; 32]), ..landmark }),
