@@ -12,7 +12,8 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_anchor_s_survey_pardons_a_volunteer_that_was_found_misplaced() {
-    let (Newsroom { rig, landmark, .. }, volunteer) = (Newsroom::start().await, Identity::generate());
+    let (Newsroom { rig, landmarks, .. }, volunteer) = (Newsroom::start().await, Identity::generate());
+    let landmark = &landmarks[0];
     let key = volunteer.public();
     rig.register(&volunteer, point(BERLIN)).await.unwrap();
     let run = async || rig.directory.view().entries.get(&key).map(|entry| entry.circuit_key);

@@ -35,3 +35,25 @@ async fn with_no_quorum_of_witnesses_claims_are_saved_and_nothing_else_is_confir
     assert!(hold.wait().unwrap().success());
     assert_says(&room.alibi("audit --home editor --story open", 0), "4 Proved");
 }
+
+/// A closing count takes the same path as an opening, but for the witnesses.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "prints what the witnesses add to an opening"]
+async fn measure() {
+    let room = Newsroom::start().await;
+    let (client, mut times) = (room.rig.enrol("reporter", Role::Client).await.unwrap(), [Vec::new(), Vec::new()]);
+    for _ in 0..200 {
+        let session = room.session(client.clone(), 0, "story", never(&["RU"]));
+        for (run, times) in [session.open(), session.close()].iter().zip(&mut times) {
+            // No batch is then gathering.
+            tokio::time::sleep(std::time::Duration::from_millis(35)).await;
+            let began = std::time::Instant::now();
+            room.save(run).await;
+            times.push(began.elapsed());
+        }
+    }
+    for (kind, mut times) in ["opening", "closing"].into_iter().zip(times) {
+        times.sort();
+        println!("{kind}: median {:.1?}, 90th percentile {:.1?}, worst {:.1?}", times[100], times[180], times[199]);
+    }
+}
