@@ -163,7 +163,7 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters_allow() {
+async fn after_the_directory_and_every_witness_go_back_a_replica_that_saw_more_shows_nobody_a_receipt() {
     let mut room = Newsroom::start().await;
     room.save_session(room.reporter("secret", never(&["RU"])).await, 1).await;
     let before = room.rig.enrol("revoked before", Role::Editor { stories: None }).await.unwrap();
@@ -180,8 +180,9 @@ async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters
 
     room.roll_back();
     room.rig.admin().remove(vec![after.public()]).await.unwrap();
-    assert_eq!(eventually("a read", served).await.unwrap(), Ok(2));
-    assert_eq!(revoked.records(replica, "secret").await, Err(Error::CutOff));
+    for reader in [&kept, &revoked] {
+        assert_eq!(reader.records(replica, "secret").await, Err(Error::CutOff));
+    }
     assert!(matches!(before.records(replica, "secret").await, Err(Error::Denied | Error::NotReady)));
 }
 

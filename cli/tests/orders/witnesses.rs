@@ -17,6 +17,11 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     network.say(&format!("admin add-witnesses {}", network.address(7100))).fails(2, "already the address");
     network.say(&format!("admin replace-witness {0} --new {0}", network.address(7999))).fails(2, "no witness has");
 
+    let before_upgrade = network.copy_folder();
+    let file = alibi_records::Network { witnesses: None, ..network.keys() };
+    alibi_base::files::write_toml(&network.path(before_upgrade).join("network.toml"), &file).unwrap();
+    network.say(&format!("admin add-witnesses --home {before_upgrade}")).fails(2, "has its witnesses: copy");
+
     network.grow_witnesses();
     network.kill(WITNESS);
     fs::remove_dir_all(network.home_of(WITNESS).join("data")).unwrap();

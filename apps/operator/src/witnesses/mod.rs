@@ -107,6 +107,11 @@ impl Session {
     pub async fn add_first_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
         let mut folder = self.folder.lock()?;
         ensure!(folder.network.witnesses.is_none(), "another command has just added witnesses");
+        // No replica of this release runs without witnesses, and a second first set would forget all unseen.
+        ensure!(
+            self.statuses(&folder.network.directory_peers()).await.is_empty(),
+            BadInput::new("the network has its witnesses: copy a replica's `network.toml` into this folder")
+        );
         let addresses = if addresses.is_empty() { folder.place_witnesses()? } else { addresses.to_vec() };
         folder.name_witnesses(&[], &addresses, WitnessSet::first)?;
         Ok(folder.witness_homes(&addresses))
@@ -175,10 +180,15 @@ impl Session {
         Ok(folder.witness_homes(&addresses))
     }
 
+    /// Of those that answer.
+    async fn statuses(&self, replicas: &[Peer]) -> Vec<alibi_replica::Status> {
+        let answers = join_all(replicas.iter().map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
+        answers.into_iter().flatten().collect()
+    }
+
     /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass.
     async fn latest_clock(&self, replicas: &[Peer]) -> Duration {
-        let answers = join_all(replicas.iter().map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
-        let mut clocks = Vec::from_iter(answers.into_iter().flatten().map(|status| status.clock));
+        let mut clocks = Vec::from_iter(self.statuses(replicas).await.into_iter().map(|status| status.clock));
         clocks.sort();
         clocks.get(clocks.len() / 2).copied().unwrap_or_default().max(alibi_net::clock::wall())
     }

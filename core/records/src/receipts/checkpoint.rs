@@ -121,6 +121,21 @@ mod tests {
     }
 
     #[test]
+    fn each_epoch_has_an_origin_of_its_own_and_those_of_earlier_releases_keep_theirs() {
+        let (key, head) = (Identity::from_seed([1; 32]), TreeHead { size: 7, root: Hash([9; 32]) });
+        let (name, log_keys, [operator_keys, snapshot_keys]) = ("a/b".into(), vec![key.public()], Default::default());
+        let network =
+            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory: Vec::new(), witnesses: None };
+        let (released, moved) = (Epoch(1 << 63 | 5), Epoch::after(Epoch::default()));
+        let [old, new] = [released, moved].map(|epoch| Checkpoint::sign_in(epoch, &network, 3, &head, &key));
+        assert!(old.0.starts_with("alibi/a/b/log/3\n") && old == Checkpoint::sign(&network, 3, &head, &key));
+        assert_eq!((new.shard(), new.verify(&network, 3)), (Some(3), Ok(head)));
+        assert!(new.is_of(moved) && !new.is_of(released) && !new.is_of(Epoch(moved.0 ^ 1)) && !old.is_of(moved));
+        let renamed = Checkpoint(new.0.replace(&log_name(moved), "log"));
+        assert_eq!(renamed.verify(&network, 3), Err(Flaw::Checkpoint));
+    }
+
+    #[test]
     fn a_note_is_written_as_in_the_specifications_example() {
         let decode = |text| BASE64_STANDARD.decode(text).unwrap();
         let key = PublicKey(*decode("AekyeRrm56hApGFkyQR4ZCbV54Id2LKaANYcrnKv3U2k").last_chunk().unwrap());
