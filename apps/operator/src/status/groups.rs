@@ -158,7 +158,8 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
         Phase::CatchingUp => ("catching up", Some(Cause::ReplicaStarting)),
         Phase::Waiting => ("waiting for the directory", Some(Cause::ReplicaStarting)),
         Phase::Divided => (
-            "waiting, since most of the group's disks are empty or of different restores: restore the group",
+            "waiting, since most of the group's disks are empty or from before its last restore: start it on the homes \
+             that `restore` filled, or restore it from its newest disk",
             Some(Cause::ReplicaStarting),
         ),
         Phase::Behind => (
