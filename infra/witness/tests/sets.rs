@@ -180,7 +180,9 @@ async fn a_move_fences_the_old_epoch_and_whoever_sees_it_completes_it() {
     rig.start(3).await;
     assert!(swap(&writer, &first, "abc", A_WHILE).await.is_err());
     let again = client.move_on(&operator(), SHARD, voters, Epoch::default(), PATIENCE).await.unwrap();
-    assert_eq!((again.epoch.number(), &again.before), (2, &moved.before));
+    // The witness that missed the move may have taken the refused value, which then shows too.
+    let confirmed = Vec::from_iter(again.before.iter().filter(|value| value.head != b"abc").cloned());
+    assert_eq!((again.epoch.number(), &confirmed), (2, &moved.before));
     swap(&writer, &again, "x", PATIENCE).await.unwrap();
 }
 
