@@ -5,14 +5,16 @@ use std::time::Duration;
 use super::sim::{CLIENT, ENDPOINT, Sim};
 use crate::Refusal;
 
-/// The causes of a first offer's refusal under this fault, over many seeds, each once.
+/// The causes of a first offer's refusal under this fault, over many seeds, each once. Where a circuit did open, it is true
+/// that none has passed its probes yet, and that is left out.
 fn causes(fault: impl Fn(&mut Sim)) -> Vec<Refusal> {
     let refusal = |seed| {
         let mut sim = Sim::new(seed, |_| {});
         fault(&mut sim);
-        sim.try_one().refused.expect("nothing can be sent")
+        let cause = sim.try_one().refused.expect("nothing can be sent");
+        (cause != Refusal::NoCircuit || sim.core.control().is_none()).then_some(cause)
     };
-    let mut causes = Vec::from_iter((0..20).map(refusal));
+    let mut causes = Vec::from_iter((0..20).filter_map(refusal));
     causes.dedup();
     causes
 }
