@@ -130,7 +130,7 @@ fn unstarted(roster: &Roster, started: &Started, shard: u16) -> anyhow::Result<V
     ensure!(
         !roster.has_started(shard) && !started.contains_key(&shard),
         BadInput(format!(
-            "log-{shard} may hold receipts: it has started, or the directory was restored after it was added. Replace \
+            "log-{shard} may hold receipts: it has started. Replace \
              its replicas. If most are gone for good, `alibi admin restore BACKUP --group log-{shard}`, with `--replace \
              OLD=NEW` for each lost address, gives up what the backup lacks, and audits of those days then fail"
         ))

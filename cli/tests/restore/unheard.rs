@@ -83,7 +83,7 @@ fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() 
         network.kill("log-7120");
         first.iter().for_each(|name| network.start_node(name));
     });
-    network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started, or the directory was restored");
+    network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started");
 }
 
 #[test]
