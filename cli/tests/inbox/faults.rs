@@ -72,6 +72,37 @@ fn a_store_that_is_wiped_or_damaged_while_the_inbox_runs_costs_no_answer_and_is_
 }
 
 #[test]
+fn what_is_on_its_way_as_the_inboxs_own_folder_is_lost_does_not_pass_for_taken() {
+    let mut site = site(THREE);
+    start(&mut site, "a", PORT);
+    for _ in 0..4 {
+        let load = Load::on(&[site.address(PORT)]);
+        load.await_more();
+        lose(&site, "a");
+        let (stored, _) = load.end();
+        await_copies(&site, &FOLDERS, &stored);
+    }
+}
+
+#[test]
+fn an_item_whose_last_copy_is_damaged_is_reported_as_lost() {
+    let mut site = site(THREE);
+    start(&mut site, "a", PORT);
+    let address = site.address(PORT);
+    let stored = [message(&address, noise(1, 200)), file(&address, noise(2, 200))].map(Result::unwrap);
+    await_copies(&site, &FOLDERS, &stored);
+    await_whole(&site, &stored);
+    site.kill("a");
+    stored.iter().for_each(|item| fs::write(site.path("a").join(&item.path), &item.bytes[..100]).unwrap());
+    ["b", "c"].into_iter().for_each(|folder| lose(&site, folder));
+    start(&mut site, "a", PORT);
+    eventually("both to be missed", || {
+        let found = call_roll(&site, &stored);
+        (found.missing.len() == 2).then_some(()).ok_or(found)
+    });
+}
+
+#[test]
 fn a_hung_or_dead_store_costs_no_answer_and_without_a_majority_nothing_is_called_stored() {
     let hung = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut site = site(&format!("folders = ['b']\n{}", bucket_at(&hung.local_addr().unwrap().to_string())));

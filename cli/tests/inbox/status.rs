@@ -1,7 +1,10 @@
 //! The default inbox, with one folder, behind a real endpoint.
 
 use std::fs;
-use std::net::TcpStream;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use alibi_protocol::service::INBOX_IS_WELL;
 
 use crate::common::{Network, Ran, eventually, own_ip};
 use crate::{PORT, copy, lose};
@@ -102,5 +105,32 @@ fn an_older_releases_items_are_missed_if_lost_and_copied_to_new_stores() {
     bureau.network.await_status("");
     for store in ["b", "c"] {
         assert_eq!(fs::read(bureau.network.path(store).join(old)).unwrap(), b"news");
+    }
+}
+
+#[test]
+fn through_the_proxy_a_message_goes_on_the_roll_and_nobody_can_call_it() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    bureau.network.join("ana");
+    let listen = bureau.network.address(1080);
+    bureau.network.spawn("proxy", &["proxy", "--home", "ana", "--listen", &listen]);
+    eventually("the proxy listens", || bureau.network.log_of("proxy").find("Listening").ok_or(()));
+    let ask = |port: u16, bytes: &[u8]| {
+        let (mut stream, mut reply) = (TcpStream::connect(&listen)?, Vec::new());
+        stream.write_all(&[b"\x05\x01\x00\x05\x01\x00\x03\x05inbox", &port.to_be_bytes()[..]].concat())?;
+        stream.read_exact(&mut [0; 12])?;
+        stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write))?;
+        stream.read_to_end(&mut reply)?;
+        io::Result::Ok(String::from_utf8_lossy(&reply).into_owned())
+    };
+    assert_eq!(ask(80, b"").unwrap(), INBOX_IS_WELL);
+    let name = ask(80, b"news").unwrap().strip_prefix("Stored as ").unwrap().to_owned();
+    assert_eq!(fs::read(bureau.network.path("inbox").join(name.trim_end())).unwrap(), b"news");
+    lose(&bureau.network, "inbox");
+    assert_eq!(bureau.lost(&[]).out, name);
+    for port in [0, 80] {
+        let answer = ask(port, b"\0\xffalibi-roll\0\x01\n");
+        assert!(answer.is_err(), "{answer:?}");
     }
 }

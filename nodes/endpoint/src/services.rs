@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step, UPLOAD_PORT};
+use alibi_inbox::roll;
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -62,11 +63,11 @@ impl Services {
         match step {
             Step::Open { host, port } => {
                 let (name, service) = self.find(&host, port)?;
-                let stored = (port == UPLOAD_PORT && service.is_inbox(name)).then(|| self.stored.clone());
+                let stored = service.is_inbox(name).then(|| self.stored.clone());
                 let address = service.address.clone();
                 let connected = async move {
                     match stored {
-                        Some(stored) => stored.connect_upload(address).await,
+                        Some(stored) => stored.connect_stream(address).await,
                         None => connect(address).await,
                     }
                 };
@@ -93,6 +94,9 @@ impl Services {
     async fn forward(&self, name: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
         let listed =
             self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
+        if listed.service.is_inbox(name) && body.starts_with(roll::MARK) {
+            return Err(Failure::Malformed);
+        }
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
         match timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))? {
             reply if !listed.service.is_inbox(name) => reply,
@@ -250,6 +254,7 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let services = serving(&listed.into(), &data);
         assert_eq!(ask(&services, "desk", b"503 no server").await, Reply::Failed(Failure::NotTheInbox));
+        assert_eq!(ask(&services, "desk", roll::MARK).await, Reply::Failed(Failure::Malformed));
         assert!(matches!(ask(&services, "desk", b"Stored as messages/1.txt\n").await, Reply::Body(_)));
     }
 

@@ -15,6 +15,7 @@ use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Condition, Roll};
 use alibi_protocol::service::{Failure, INBOX_STORED};
 use alibi_protocol::upload::{Answer, MAX_FRAME_BYTES};
+use alibi_stream::end_cleanly;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -81,21 +82,22 @@ impl Stored {
         noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
     }
 
-    /// Connects to an inbox for an upload, by way of a task that reads the answers. A stream can carry only a socket.
-    pub async fn connect_upload(self: Arc<Self>, address: String) -> Result<TcpStream, Failure> {
+    /// Connects to an inbox for a stream, by way of a task that reads what passes. A stream can carry only a socket.
+    pub async fn connect_stream(self: Arc<Self>, address: String) -> Result<TcpStream, Failure> {
         let mut inbox = connect(address).await?;
         let (near, mut far) = socket_pair().await.or(Err(Failure::Unreachable))?;
         tokio::spawn(async move {
-            let ((mut asks, mut to_sender), (answers, mut to_inbox)) = (far.split(), inbox.split());
-            let pass_asks = async {
-                tokio::io::copy_buf(&mut BufReader::with_capacity(1 << 16, &mut asks), &mut to_inbox).await?;
-                to_inbox.shutdown().await
+            let ((asks, mut to_sender), (answers, mut to_inbox)) = (far.split(), inbox.split());
+            let pass_answers = async {
+                self.pass_answers(BufReader::new(answers), &mut to_sender).await?;
+                end_cleanly(&mut to_sender).await
             };
-            tokio::try_join!(pass_asks, self.pass_answers(BufReader::new(answers), &mut to_sender)).ok();
+            tokio::try_join!(pass_asks(asks, &mut to_inbox), pass_answers).ok();
         });
         Ok(near)
     }
 
+    /// An inbox answers an upload in frames, and a message in words, which read as a length that no frame has.
     async fn pass_answers(
         self: &Arc<Self>,
         mut inbox: impl AsyncRead + Unpin,
@@ -105,8 +107,11 @@ impl Stored {
             let length = inbox.read_u32().await?;
             let mut frame = length.to_be_bytes().to_vec();
             if length > MAX_FRAME_BYTES {
-                // This is enough for her to see that it is no inbox, and to end the stream.
-                return sender.write_all(&frame).await;
+                if INBOX_STORED.as_bytes().starts_with(&frame) {
+                    (&mut inbox).take(MAX_FRAME_BYTES.into()).read_to_end(&mut frame).await?;
+                    self.note_reply(&frame).await.map_err(io::Error::other)?;
+                }
+                return tokio::io::copy(&mut frame.chain(inbox), sender).await.map(drop);
             }
             frame.resize(4 + length as usize, 0);
             inbox.read_exact(&mut frame[4..]).await?;
@@ -160,6 +165,17 @@ impl Stored {
         let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
         Ok(Called { missing: missing.unwrap_or_default(), unwhole })
     }
+}
+
+/// Passes on anything but a roll call, which is not for reporters to make.
+async fn pass_asks(mut sender: impl AsyncRead + Unpin, inbox: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    let mut start = Vec::new();
+    while roll::MARK.starts_with(&start) && sender.read_buf(&mut start).await? > 0 {}
+    if start.starts_with(roll::MARK) {
+        return Err(ErrorKind::PermissionDenied.into());
+    }
+    tokio::io::copy_buf(&mut BufReader::with_capacity(1 << 16, start.chain(sender)), inbox).await?;
+    inbox.shutdown().await
 }
 
 /// The items that were said to be stored through an endpoint, and are in no store. The endpoint need not run.
@@ -224,5 +240,21 @@ mod tests {
         let names = ["files/ab", "messages/1.txt"].map(|name| Name::at(name).unwrap());
         assert_eq!(Roll::in_folder(folder.path()).read().unwrap(), names.into());
         assert_eq!(heard(&folder.path().join("stored")).await, (taken, Err(Failure::NoReply)));
+
+        let (unwritable, mut heard) = (Stored::new(&folder.path().join("stored"), &BTreeMap::new()), Vec::new());
+        unwritable.pass_answers(&b"Stored as messages/2.txt\n"[..], &mut heard).await.unwrap_err();
+        assert_eq!(heard, []);
+    }
+
+    #[tokio::test]
+    async fn a_roll_call_does_not_pass_however_it_is_cut_and_all_else_does() {
+        let call = [roll::MARK, b"\n"].concat();
+        for cut in 0..roll::MARK.len() {
+            let ((start, rest), mut passed) = (call.split_at(cut), Vec::new());
+            pass_asks(start.chain(rest), &mut passed).await.unwrap_err();
+            assert_eq!(passed, []);
+            pass_asks(start.chain(&b"news"[..]), &mut passed).await.unwrap();
+            assert_eq!(passed, [start, b"news"].concat());
+        }
     }
 }

@@ -45,11 +45,16 @@ impl Check {
 
     /// Checks an upload that has every piece, or a file that was stored before, since it may have changed.
     pub fn run(&self, folders: &Folders, stores: &Stores, id: UploadId, manifest: &Manifest) -> Answer {
-        let is_stored = folders.stored(id).exists();
-        let checked = if is_stored { self.stored(folders, id, manifest) } else { self.upload(folders, id, manifest) };
+        let (name, is_stored) = (Name::of_file(id), folders.stored(id).exists());
+        let checked = stores.begin_record(&name, manifest).and_then(|record| {
+            match if is_stored { self.stored(folders, id, manifest) } else { self.upload(folders, id, manifest) }? {
+                Ok(file) => record().map(|()| Ok(file)),
+                unchecked => Ok(unchecked),
+            }
+        });
         match unless_gone(checked) {
             Ok(Some(Ok(file))) => {
-                let kept = stores.keep_file(&Name::of_file(id), manifest.clone(), file, self.read_bytes.clone());
+                let kept = stores.keep_file(&name, manifest.clone(), file, self.read_bytes.clone());
                 kept.map_or_else(refusal, |()| Answer::Stored(Folders::shown(id, manifest)))
             }
             Ok(Some(Err(answer))) => answer,

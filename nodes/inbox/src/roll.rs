@@ -25,7 +25,7 @@ use crate::store::{make_folder, sync};
 use crate::stores::Stores;
 
 /// Starts a call, which has a name on each line and ends with an empty one. It starts the answer too.
-pub(crate) const MARK: &[u8] = b"\0\xffalibi-roll\0\x01";
+pub const MARK: &[u8] = b"\0\xffalibi-roll\0\x01";
 const STORED: &str = "stored";
 const ACCEPTED: &str = "accepted-as-lost";
 const MAX_LINE_BYTES: u64 = 128;
@@ -39,7 +39,7 @@ pub struct Roll {
     is_linked: AtomicBool,
 }
 
-/// An inbox's answer to a call. It has no path and no name that it was not given, since a reporter could call too.
+/// An inbox's answer to a call. An endpoint passes on no reporter's call.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Attendance {
     /// The inbox's own folder first, then the listed folders, then the buckets.

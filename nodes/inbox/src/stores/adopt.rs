@@ -30,7 +30,7 @@ impl Stores {
                 }),
             };
             match manifest {
-                Ok(manifest) => own.record(name, &manifest)?,
+                Ok(manifest) => own.begin_record(name, &manifest)?()?,
                 Err(error) => tracing::warn!(%name, %error, "cannot record an item, so it is copied nowhere"),
             }
         }

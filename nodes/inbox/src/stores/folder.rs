@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::files;
 
-use super::medium::Medium;
+use super::medium::{Finish, Medium};
 use super::member::{BUFFER_BYTES, verify};
 use crate::abandoned::{self, SAFE};
 use crate::files::{RESERVED_BYTES, free_bytes};
@@ -82,9 +82,19 @@ impl Medium for Folder {
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        self.begin_write(path.into(), bytes.into())?()
+    }
+
+    fn begin_write(&self, path: String, bytes: Vec<u8>) -> io::Result<Finish<'_>> {
         let path = self.0.join(path);
         make_folder(files::folder_of(&path))?;
-        files::write_durably(&path, bytes)
+        let mut draft = tempfile::NamedTempFile::new_in(files::folder_of(&path))?;
+        Ok(Box::new(move || {
+            draft.write_all(&bytes)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&path)?;
+            sync(files::folder_of(&path))
+        }))
     }
 
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {

@@ -5,6 +5,9 @@ use std::io::{self, Read};
 use crate::item::Name;
 use alibi_protocol::upload::Manifest;
 
+/// The rest of a write that was begun.
+pub type Finish<'a> = Box<dyn FnOnce() -> io::Result<()> + 'a>;
+
 /// Paths are relative to the store. A write is durable when it returns, and a failed one leaves no part of itself.
 pub trait Medium: Send + Sync {
     /// Says where the store is. It is the same for any two ways of naming one store that can be told apart.
@@ -17,6 +20,11 @@ pub trait Medium: Send + Sync {
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>>;
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// The same in two steps. In a folder, the second fails if the folder was emptied or replaced since the first.
+    fn begin_write(&self, path: String, bytes: Vec<u8>) -> io::Result<Finish<'_>> {
+        Ok(Box::new(move || self.write(&path, &bytes)))
+    }
 
     /// Writes an item from a source, which it reads to its end first.
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()>;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::medium::Medium;
+use super::medium::{Finish, Medium};
 use crate::item::{KINDS, Name, Verified};
 use crate::partial::unless_gone;
 use crate::store::FORMAT_FILE;
@@ -61,9 +61,9 @@ impl Stock {
         self.taken.contains(name) || self.is_desk && self.recorded.contains(name) && !self.present.contains(name)
     }
 
-    /// Whether it has the item, or editors have had it from here and may have changed it.
+    /// A copy that is known to have changed accounts for nothing, since nothing shows that an editor did that.
     pub fn accounts_for(&self, name: &Name) -> bool {
-        self.has_copy(name) || self.taken.contains(name) || self.is_desk && self.recorded.contains(name)
+        self.has_copy(name) || self.shows_taken(name)
     }
 }
 
@@ -116,12 +116,13 @@ impl Member {
         is_arriving || self.read_record(name).is_ok()
     }
 
-    /// The item must have reached this store's disk.
-    pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
-        self.medium
-            .write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
-        self.flaws.lock().remove(name);
-        Ok(())
+    /// Call this before the item is written, and its result once the item is on disk.
+    ///
+    /// That fails if the folder was replaced meanwhile. A record without its item would pass for an editor's taking.
+    pub fn begin_record(&self, name: &Name, manifest: &Manifest) -> io::Result<Finish<'_>> {
+        let (name, text) = (name.clone(), toml::to_string(manifest).map_err(io::Error::other)?);
+        let finish = self.medium.begin_write(format!("{KEPT}/{name}"), text.into())?;
+        Ok(Box::new(move || finish().map(|()| _ = self.flaws.lock().remove(&name))))
     }
 
     pub fn record_taken(&self, name: &Name) -> io::Result<()> {
@@ -130,8 +131,9 @@ impl Member {
 
     /// Writes an item, if the source has its hash, and then its record.
     pub fn put(&self, name: &Name, manifest: &Manifest, source: impl Read) -> io::Result<()> {
+        let record = self.begin_record(name, manifest)?;
         self.medium.write_item(name, manifest, &mut Verified::new(source, manifest))?;
-        self.record(name, manifest)
+        record()
     }
 
     /// Reads an item and its record through, and remembers how they were. Returns whether both are sound.

@@ -25,6 +25,7 @@ use serde::Deserialize;
 
 use self::bucket::Bucket;
 use self::folder::Folder;
+use self::medium::Finish;
 use self::member::Member;
 pub use self::survey::Survey;
 use crate::item::Name;
@@ -173,10 +174,15 @@ impl Stores {
         self.keep(name, move |_, member, name| member.put(name, &manifest, &bytes[..]))
     }
 
-    /// Takes a file that has been checked and handed to the editors in the inbox's own folder, and counts the bytes read.
+    /// Begins the record, in the inbox's own folder, of a file that may be about to appear there.
+    pub fn begin_record(&self, name: &Name, manifest: &Manifest) -> io::Result<Finish<'_>> {
+        self.0[OWN].begin_record(name, manifest)
+    }
+
+    /// Takes a file that the inbox's own folder has handed to the editors and recorded, and counts the bytes read.
     pub fn keep_file(&self, name: &Name, manifest: Manifest, file: File, read_bytes: Arc<AtomicU64>) -> io::Result<()> {
         self.keep(name, move |index, member, name| match index {
-            OWN => member.record(name, &manifest),
+            OWN => Ok(()),
             _ => member.put(name, &manifest, Shared { file: &file, offset: 0, read_bytes: &read_bytes }),
         })
     }
