@@ -9,6 +9,7 @@ use alibi_directory::surveys::{Boot, Run};
 use alibi_proof::{Disc, Point};
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::snapshot::CircuitKey;
 use anyhow::{Context, ensure};
 
 use crate::Session;
@@ -141,7 +142,7 @@ impl Session {
         }
     }
 
-    /// Challenges the last two runs of each. A run that answers with its own circuit key is in the boot that it declared.
+    /// Challenges each at its last two addresses. A run that answers with its own circuit key is in the boot that it declared.
     async fn find_running(&self, members: &[Member]) -> anyhow::Result<Vec<Found>> {
         let surveys = self.directory.surveys().await.context(UNREAD)?;
         let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
@@ -151,20 +152,26 @@ impl Session {
         let own = self.node.peer().address.ip();
         let answers = tokio::task::spawn_blocking(move || circuit_keys(own, &peers)).await??;
         let find = |member: &Member| {
-            let heard = runs.iter().zip(&answers).filter(|((key, _), answer)| *key == member.key && answer.is_some());
-            let alive = heard.clone().filter(|((_, run), answer)| **answer == Some(run.circuit_key));
-            match alive.map(|((_, run), _)| run).collect::<Vec<_>>()[..] {
-                [one, other] => anyhow::bail!(
-                    "two machines run under the key of {}, at {} and {}: stop the one that you did not survey",
-                    member.name,
-                    one.address,
-                    other.address
-                ),
-                [&Run { address, declared: Some((boot, _)), .. }] => Ok(Found::Running(address, boot)),
-                _ => Ok(if heard.count() > 0 { Found::Starting } else { Found::Nothing }),
-            }
+            let own = runs.iter().zip(&answers).filter(|((key, _), _)| *key == member.key);
+            found(&member.name, &Vec::from_iter(own.filter_map(|(&(_, run), &answer)| Some((run, answer?)))))
         };
         members.iter().map(find).collect()
+    }
+}
+
+/// Takes the circuit keys that answered at the addresses of an anchor's runs, the latest run's first.
+fn found(name: &str, heard: &[(Run, CircuitKey)]) -> anyhow::Result<Found> {
+    match heard {
+        [(one, key), (other, its_key)] if key != its_key => anyhow::bail!(
+            "two machines run under the key of {name}, at {} and {}: stop the one that you did not survey",
+            one.address,
+            other.address
+        ),
+        &[(Run { address, circuit_key, declared: Some((boot, _)), .. }, key), ..] if key == circuit_key => {
+            Ok(Found::Running(address, boot))
+        }
+        [] => Ok(Found::Nothing),
+        _ => Ok(Found::Starting),
     }
 }
 
@@ -205,4 +212,28 @@ fn write_position(home: Home, role: &Role, position: Point) -> anyhow::Result<Ho
         files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
     }
     Ok(home)
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_directory::surveys::Surveys;
+
+    use super::*;
+
+    #[test]
+    fn restarts_of_either_machine_hide_no_clone() {
+        let (key, place, mut surveys) = (PublicKey([1; 32]), "51.5,0".parse().unwrap(), Surveys::default());
+        let role = Role::Landmark { surveyed: Disc::new(place, 1000), steady: true };
+        surveys.order(&[Member { key, name: "tower".into(), role }], &[], |_| true);
+        let [surveyed, clone] = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 7300)));
+        let run_of = |start| CircuitKey([start; 32]);
+        for (start, address) in (0..).zip([surveyed, clone, clone, clone]) {
+            surveys.register(&key, address, run_of(start), place);
+        }
+        let [latest, earlier] = surveys.get(&key).map(|it| [it.run, it.earlier_run].map(Option::unwrap)).unwrap();
+        assert_eq!([latest.address, earlier.address], [clone, surveyed]);
+        // Start 4 is the surveyed machine's, and has yet to register. Start 3 is one machine with two addresses.
+        let refuses = |start| found("tower", &[(latest, run_of(3)), (earlier, run_of(start))]).is_err();
+        assert_eq!([0, 4, 3].map(refuses), [true, true, false]);
+    }
 }

@@ -50,7 +50,7 @@ pub struct Anchor {
     pub stopped_by: Option<PublicKey>,
     /// The count at that stop. A later survey of another anchor outweighs this one's.
     stopped_at: u64,
-    /// The one that registered last, and the one before. If both answer, two machines hold its key.
+    /// The one that registered last, and the last at another address. If both answer, two machines hold its key.
     pub run: Option<Run>,
     pub earlier_run: Option<Run>,
     proved: Option<(Boot, Place)>,
@@ -233,7 +233,8 @@ impl Surveys {
     pub fn register(&mut self, key: &PublicKey, address: SocketAddr, circuit_key: CircuitKey, claimed: Point) {
         let Some(anchor) = self.anchors.get_mut(key) else { return };
         let replaced = anchor.run.take_if(|run| run.circuit_key != circuit_key);
-        anchor.earlier_run = replaced.or(anchor.earlier_run);
+        let is_elsewhere = |run: &Run| run.address != address;
+        anchor.earlier_run = replaced.filter(is_elsewhere).or(anchor.earlier_run.filter(is_elsewhere));
         anchor.run = Some(Run { address, circuit_key, claimed, declared: anchor.run.and_then(|run| run.declared) });
     }
 

@@ -122,9 +122,11 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
                 )
             };
             assert!(limits_us.len() == terms.stages().len() && !is_late(&limits_us));
-            for stage in (0..limits_us.len()).filter(|_| !goal.policy.never_twice) {
+            for stage in 0..limits_us.len() {
                 let mut times_us = limits_us.clone();
-                times_us[stage] += 2 * TICK_US as u32;
+                // Never-twice lets either end be longer at the other's cost.
+                let longer = if goal.policy.never_twice { vec![0, limits_us.len() - 1] } else { vec![stage] };
+                longer.into_iter().for_each(|stage| times_us[stage] += 2 * TICK_US as u32);
                 assert!(is_late(&times_us));
             }
         }

@@ -2,7 +2,9 @@
 
 use alibi_onion::survey::{Answer, Load, answer};
 use alibi_records::registration::Standing;
+use alibi_records::snapshot::Root;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::world::*;
@@ -115,6 +117,23 @@ fn rolling_reboots_need_no_person() {
         }
         assert!((0..4).all(|anchor| is_proved(&world, anchor) && world.radius_km(anchor) <= 1 + 61 * round));
     }
+}
+
+/// A disc may rest on only so many timers, and these are more.
+#[test]
+fn round_after_round_of_reboots_needs_no_person() {
+    let (mut world, mut random) = (World::of(&[PARIS; 12]), StdRng::seed_from_u64(1));
+    let mut order = Vec::from_iter(0..12);
+    world.jitter_us = 100;
+    for round in 0..20 {
+        order.shuffle(&mut random);
+        for &machine in &order {
+            world.reboot(machine, city(PARIS));
+            let returns = (0..40).any(|_| (world.step(), world.place(machine).is_ok()).1);
+            assert!(returns, "round {round}");
+        }
+    }
+    assert!((0..12).any(|anchor| world.place(anchor).unwrap().root.timers.len() == Root::MOST_TIMERS));
 }
 
 #[test]
