@@ -64,3 +64,9 @@ circuits that were sound. Each row adds to the one before, on the test's one see
 | A silent circuit whose entry answers through a queue gets 12 s, and not 6. | 90.3% |
 
 After those, two of the rig's 3,000 passing queues were taken for a detour, and its test allows one. A circuit whose probes have shown a queue now needs one more probe that agrees, which mends one of the two.
+
+## Small relays under `echo`
+
+I deleted never-twice's allowance of three packets a cell along with the legs' timing, and forgot that `echo` brings its own. An upload through relays of 2,000 packets a second
+was then paced at 1,000 cells, was shed or lost cells again and again, and stopped every circuit of a network of three volunteers after 1.7 MB. The relays of the first stage now count
+for a third of their capacity, or for 4,000 packets less if that is more. The same 12 MB upload is then stored, across a change of her address.

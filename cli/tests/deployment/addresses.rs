@@ -53,7 +53,9 @@ fn every_node_says_that_its_address_is_not_this_hosts() {
     for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
         let name = home.rsplit_once('/').unwrap().1;
         let program = name.split_once('-').unwrap().0;
-        internet.on(if program == "directory" { 1 } else { IPV4_ONLY }).spawn(name, &[program, "--home", home]);
+        internet
+            .on(if ["directory", "witness"].contains(&program) { 1 } else { IPV4_ONLY })
+            .spawn(name, &[program, "--home", home]);
     }
     let network = &internet.network;
     assert_eq!(network.names().len(), 6);

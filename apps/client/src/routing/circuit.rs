@@ -5,7 +5,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::{Route, Trip};
 use alibi_onion::{Binding, ClientCircuit, LinkId};
-use alibi_proof::{Policy, Reason, Timings};
+use alibi_proof::{Policy, Reason, Timing, Timings};
 use alibi_protocol::{Hello, Up};
 use alibi_prover::{Calendar, Course, Gate, Moment, Session, Tuning};
 use alibi_records::snapshot::Entry;
@@ -28,6 +28,9 @@ const JUST_HEARD: Duration = Duration::from_secs(1);
 const NO_QUEUE_US: u32 = 6_000;
 /// The least and the most that cells may wait to share an echo, which spares packets and spends slack.
 const ECHO_WAITS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(5)];
+/// Under `echo` a cell may bring a question and an answer, until cells come so fast that they share those.
+const ECHOED_PACKETS: u32 = 3;
+const MOST_ECHO_PACKETS_PER_S: u32 = 4_000;
 
 /// In the order in which circuits are taken for control messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,13 +82,22 @@ pub struct Proving {
 
 impl Proving {
     fn new(course: Course, hops: &[Entry], choice: Choice) -> Box<Self> {
+        let echoed = if course.timing() == Timing::Echo {
+            hops.iter().position(Entry::is_anchor).map_or(hops.len(), |first| first + 1)
+        } else {
+            0
+        };
+        let cells_per_s = |(hop, &Entry { capacity, .. }): (usize, &Entry)| match hop < echoed {
+            true => (capacity / ECHOED_PACKETS).max(capacity.saturating_sub(MOST_ECHO_PACKETS_PER_S)),
+            false => capacity,
+        };
         Box::new(Self {
             memory: Memory { process: course.process(), record: 0 },
             course,
             gate: Gate::default(),
             hops: hops.to_vec(),
             flights: HashMap::default(),
-            cells_per_s: hops.iter().fold(u32::MAX, |least, relay| least.min(relay.capacity)),
+            cells_per_s: hops.iter().enumerate().map(cells_per_s).fold(u32::MAX, u32::min),
             choice,
             service: Service::default(),
             slowness: Slowness::default(),
