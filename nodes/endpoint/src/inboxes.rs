@@ -3,16 +3,44 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use alibi_directory::Examine;
 use alibi_protocol::service::INBOX_IS_WELL;
 use alibi_stream::FarEnd;
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::config::{INBOX, Service};
 use crate::services::{call_plain, connect};
 
 /// Time for a forwarder to find that its server is down.
 const FORWARDING: Duration = Duration::from_millis(300);
+/// A trial writes to the inbox's stores, so reporters share one for this long.
+const TRIAL_LASTS: Duration = Duration::from_millis(500);
+
+/// When a trial ended, and whether the inbox was down.
+type Tried = Option<(Instant, bool)>;
+
+/// Tries a service when a reporter asks.
+pub struct Trials(BTreeMap<String, (Service, Mutex<Tried>)>);
+
+impl Trials {
+    pub fn new(services: &BTreeMap<String, Service>) -> Self {
+        Self(services.iter().map(|(name, service)| (name.clone(), (service.clone(), Mutex::default()))).collect())
+    }
+
+    pub async fn is_down(&self, name: &str) -> bool {
+        let Some((service, last)) = self.0.get(name) else { return false };
+        let mut last = last.lock().await;
+        match *last {
+            Some((ended, is_down)) if ended.elapsed() < TRIAL_LASTS => is_down,
+            _ => {
+                let is_down = any_is_down(&[(name.to_owned(), service.clone())].into(), Examine::TRYING).await;
+                last.insert((Instant::now(), is_down)).1
+            }
+        }
+    }
+}
 
 /// Whether any of the inboxes among these services fails to show, within `patience`, that it is at work.
 pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
@@ -94,7 +122,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let service = Service { address: listener.local_addr().unwrap().to_string(), protocol: Protocol::Plain };
         std::thread::spawn(move || forward(listener.accept()?.0));
-        let is_down = any_is_down(&[("inbox".into(), service)].into(), alibi_directory::Examine::TRYING).await;
+        let is_down = any_is_down(&[("inbox".into(), service)].into(), Examine::TRYING).await;
         assert!(is_down, "the forwarder takes the connection and waits, as a working service does");
     }
 }

@@ -51,7 +51,9 @@ impl Core {
 
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
-        self.session_bar(turn).or_else(|| {
+        let active = self.circuits.in_role(Role::Active).map(|id| self.circuits[id].endpoint);
+        let inbox = active.filter(|&endpoint| self.questions.is_inbox_down(endpoint)).map(|_| Refusal::InboxDown);
+        self.session_bar(turn).or(inbox).or_else(|| {
             match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
@@ -60,6 +62,22 @@ impl Core {
                 refusal => Some(refusal),
             }
         })
+    }
+
+    /// Names her bureau in place of circuits that fail, if that is where they stop. Another bureau may be serving her plans.
+    fn traced(&self, cause: Refusal) -> Refusal {
+        let is_vague = match &cause {
+            Refusal::Plan(plan) => plan.cause == Cause::ProbesFail,
+            other => *other == Refusal::NoCircuit,
+        };
+        let heard = || self.circuits.iter().filter(|circuit| circuit.is_open() && !circuit.health.is_silent());
+        let reaches = |hers| heard().any(|circuit| self.is_her_bureau(circuit.endpoint) == hers);
+        // Only an answer from elsewhere shows that the silence is not her own link's.
+        if is_vague && self.bureau_was_silent && reaches(false) && !reaches(true) {
+            Refusal::BureauSilent
+        } else {
+            cause
+        }
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
@@ -90,9 +108,7 @@ impl Core {
         if !self.offers.waiting.is_empty() && self.session.as_ref().and_then(|session| session.as_open(now)).is_none() {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
-        if let Some(trial) = &self.trial {
-            return Err(Refusal::NotOpened(trial.trouble));
-        }
+        self.questions.trouble(circuit.endpoint).map_or(Ok(()), Err)?;
         let full = self.outbox.full(self.traffic.allowance.is_swamped(turn.now), turn.now);
         full.map_or(Ok(id), |why| Err(Refusal::OutboxFull(why)))
     }
@@ -152,7 +168,7 @@ impl Core {
         self.open_session(turn);
         self.return_to_streams(turn);
         let bar = self.bar(turn);
-        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err);
+        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause));
         self.report(&ready, bar.is_some(), turn);
         if ready.is_err() {
             self.offers.backlog.hold();

@@ -155,7 +155,9 @@ impl fmt::Display for Cause {
             }
             Self::Unplaced => write!(out, "no relay answered your pings, so the planner cannot tell where you are"),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
-            Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
+            Self::Busy => {
+                write!(out, "the relays that could prove this are full, or your own connection is; try again shortly")
+            }
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
             Self::OverShare => write!(out, "your requests have had their share of the planners' time"),
             Self::NoIpv6Entry => write!(out, "you have only IPv6, and no relay that could be your entry has it"),

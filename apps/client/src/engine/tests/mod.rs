@@ -1,6 +1,7 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod bureau;
+mod causes;
 mod clock;
 mod clocks;
 mod entries;
