@@ -268,12 +268,16 @@ mod tests {
 
     #[test]
     fn no_neighbour_can_crash_a_relay() {
-        let script = |rng: &mut StdRng, step| match step {
-            // Its last field asks for stamps.
-            0 => Some([&[0; 42][..], &[rng.random_range(0..2)]].concat()),
-            _ => (step < 300).then(|| vec![rng.random_range(0..11), rng.random_range(0..3), 0, rng.random_range(0..2)]),
-        };
-        let built = (0..60).filter_map(|seed| hostile_neighbour(seed, &script)).count();
-        assert!(built > 45, "only {built} circuits were built, though only an entry refuses to stamp");
+        let [plain, stamping] = [0, 1].map(|stamps| {
+            let script = |rng: &mut StdRng, step| match step {
+                // Its last field asks for stamps.
+                0 => Some([&[0; 42][..], &[stamps]].concat()),
+                _ => (step < 300)
+                    .then(|| vec![rng.random_range(0..11), rng.random_range(0..3), 0, rng.random_range(0..2)]),
+            };
+            (0..60).filter_map(|seed| hostile_neighbour(seed, &script)).count()
+        });
+        assert_eq!(plain, 60);
+        assert!((40..60).contains(&stamping), "{stamping} circuits were built, where an entry alone refuses to stamp");
     }
 }

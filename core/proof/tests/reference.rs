@@ -256,3 +256,23 @@ fn legs_that_could_both_visit_one_country_never_meet_never_twice() {
         }
     });
 }
+
+#[test]
+fn outer_stages_that_could_both_visit_one_country_never_meet_never_twice() {
+    let land = Land::of_cities();
+    let attainable = (0..200).into_par_iter().filter(|&seed| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let [first, bureau] = [(); 2].map(|()| cities().choose(random).unwrap().point);
+        let anchors = [first, wander(random, bureau, 1e6), bureau].map(|at| Disc::new(at, 15_000));
+        let terms = Terms::new(Borders::current(), &Policy::new([], true), &anchors).unwrap();
+        for &country in land.0.keys() {
+            let first_m = 2.0 * (geodesic(first, land.best_stop(country, first, first)) - 45_000.0) - 10_000.0;
+            let [bare_m, surrounded_m] =
+                Case { ordinary: false, country, waypoints: anchors[1..].to_vec() }.reference_m(&land);
+            let [first_us, last_us] = [first_m, bare_m.min(surrounded_m)].map(|m| (m / METRES_PER_US).ceil() as u32);
+            assert!(!terms.legs_allow(first_us, last_us), "seed {seed}: {country}");
+        }
+        terms.attainable()
+    });
+    assert!(attainable.count() > 100, "too few of the circuits could prove at all");
+}

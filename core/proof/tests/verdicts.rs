@@ -90,6 +90,26 @@ fn landmarks_lead_around_a_country_but_not_out_of_one() {
 }
 
 #[test]
+fn a_wider_margin_or_policy_only_tightens_each_limit() {
+    let most = |policy: &Policy| limits(&terms(policy, &[BERLIN, PARIS]).unwrap());
+    let [both, russia, spain] = ["RU ES", "RU", "ES"].map(|never| most(&policy(never, false)));
+    let radio = |policy| Policy { margin_ppm: 450_000, ..policy };
+    for (stage, by_radio) in most(&radio(policy("RU", false))).into_iter().enumerate() {
+        assert_eq!(both[stage], russia[stage].min(spain[stage]));
+        assert!(by_radio.abs_diff(russia[stage] * 102 / 145) <= 1, "stage {stage}");
+    }
+
+    let ways = |policy| terms(&policy, &[LISBON, "47.90,1.90", PARIS]).unwrap().leg_limits().unwrap().to_vec();
+    let (by_glass, by_radio) = (ways(policy("", true)), ways(radio(policy("", true))));
+    assert!(!by_radio.is_empty() && by_radio.len() == by_glass.len());
+    for (glass, radio) in by_glass.iter().zip(by_radio) {
+        for (glass_us, radio_us) in [(glass.entry_rtt_us, radio.entry_rtt_us), (glass.exit_rtt_us, radio.exit_rtt_us)] {
+            assert!(u64::from(radio_us).abs_diff(u64::from(glass_us) * 102 / 145) <= 1, "{glass:?}, {radio:?}");
+        }
+    }
+}
+
+#[test]
 fn the_frontier_is_the_never_twice_rule_applied_to_every_country() {
     let (borders, mut attainable) = (Borders::current(), 0);
     for (round, three) in cities()[..24].chunks(3).enumerate() {
@@ -147,6 +167,7 @@ fn a_policy_or_circuit_that_cannot_be_judged_gives_its_reason() {
         (policy("UK", false), Reason::UnknownCountry),
         (allied("DE ZZ"), Reason::UnknownCountry),
         (Policy { margin_ppm: 19_999, ..policy("RU", false) }, Reason::BadMargin),
+        (Policy { areas: vec![Disc::coarse(PARIS.parse().unwrap()); 257], ..Policy::default() }, Reason::PastLimits),
     ] {
         assert_eq!(terms(&bad, &[PARIS]), Err(reason));
     }
@@ -163,6 +184,8 @@ fn huge_radii_prove_nothing() {
             assert!(!Terms::new(Borders::current(), &policy, anchors).unwrap().attainable());
         }
     }
+    let own_area = Policy { areas: vec![everywhere], ..Policy::default() };
+    assert!(!Terms::new(Borders::current(), &own_area, &[paris]).unwrap().attainable());
 }
 
 #[test]

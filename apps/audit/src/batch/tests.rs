@@ -41,7 +41,7 @@ fn logged(
         Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: true, root: None },
     );
     let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
-    let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
+    let mut endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
     let mut context = Context {
         session: Session::start(client.public(), [6; 16], &[0], None),
         policy: Policy::new(["CN".parse().unwrap()], false),
@@ -52,6 +52,9 @@ fn logged(
         basis: Basis::Stages { timing: Timing::Echo, link: Link::Udp },
     };
     let claim = Claim { seq: 0, snapshot: FIRST, lease_age_ms: 0, measured: Ok(timed(&mut context)) };
+    if let Kind::Endpoint { surveyed, .. } = &mut endpoint.kind {
+        *surveyed = context.endpoint.disc;
+    }
     let run = Run::sign(&client, context.hash(), vec![claim]);
     let (mut record, mut anchors) =
         (Record { day: Day(1), run, verdicts: vec![Verdict::FORGED].into() }, vec![endpoint]);
@@ -112,13 +115,21 @@ fn the_logs_word_alone_proves_nothing() {
 #[test]
 fn superseded_borders_prove_only_what_the_newest_would() {
     let second = Borders::by_hash(&Hash::of_parts(&[include_bytes!("../../../../core/proof/borders/2.bin")])).unwrap();
-    for newest_proves in [true, false] {
+    for (newest_proves, is_released) in [(true, true), (false, true), (true, false), (false, false)] {
         let timed = |context: &mut Context| {
             // From Sabang, the nearest of Malaysia is Pulau Perak, which the second set lacks.
-            context.basis = Basis::Position(Disc::new("5.89,95.32".parse().unwrap(), 1000).into());
+            let sabang = Disc::new("5.89,95.32".parse().unwrap(), 1000);
+            if is_released {
+                context.basis = Basis::Position(sabang.into());
+            } else {
+                context.endpoint.disc = sabang;
+            }
             (context.borders, context.policy) = (second.hash(), Policy::new(["MY".parse().unwrap()], false));
             let terms = context.terms(if newest_proves { Borders::current() } else { second }, &context.policy);
-            let rtt_us = terms.unwrap().max_whole_rtt_us().unwrap();
+            let terms = terms.unwrap();
+            let Some(rtt_us) = terms.max_whole_rtt_us() else {
+                return one_stage(terms.stages()[0].max_rtt_us().unwrap());
+            };
             let stages = released::StageTimes::None;
             Times::Released(released::Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages })
         };
@@ -139,7 +150,8 @@ fn superseded_borders_prove_only_what_the_newest_would() {
         let export = serde_json::to_vec(&line).unwrap();
         let checked = verify_file(export.as_slice(), Trust::Network(verifier.network().clone())).unwrap();
         assert_eq!(checked.passed(), newest_proves, "{checked:?}");
-        assert_eq!((report.by_released_rule, checked.by_released_rule), (1, newest_proves.into()));
+        let released = [is_released, is_released && newest_proves].map(u64::from);
+        assert_eq!([report.by_released_rule, checked.by_released_rule], released);
     }
 }
 

@@ -72,6 +72,29 @@ fn an_exit_cannot_alter_a_stamp_or_give_a_cell_another_cells() {
 }
 
 #[test]
+fn an_exit_cannot_move_any_landmarks_stamp_to_another_cell_or_another_landmark() {
+    const SLOT_BYTES: usize = 16;
+    // Counted from the cell's end, the first and third slots hold stamps, and the second is a volunteer's.
+    let moves = [(0, 0, true), (2, 2, true), (0, 2, false), (2, 0, false)];
+    for (timing, (from, to, is_earlier)) in [Own, Echo].into_iter().flat_map(|timing| moves.map(|it| (timing, it))) {
+        let (mut net, mut first) = (Network::shaped(2, timing, "vLvLv").opened(), None);
+        net.plot = Box::new(move |cell| {
+            (cell.node == 5 && cell.direction == Direction::Forward && cell.tag != 0).then_some(())?;
+            let first: &Seen = first.get_or_insert_with(|| cell.clone());
+            (cell.tag == 2).then_some(())?;
+            let slot = |nth: usize| cell.layers.len() - (nth + 1) * SLOT_BYTES..cell.layers.len() - nth * SLOT_BYTES;
+            let mut spliced = cell.clone();
+            spliced.layers[slot(to)].copy_from_slice(&if is_earlier { first } else { cell }.layers[slot(from)]);
+            Some(vec![spliced])
+        });
+        net.trip(400, 400).unwrap();
+        let trip = net.send(request(400, 400), 2);
+        net.run(2 * TIMEOUT);
+        assert!(net.outcome(trip).is_err() && net.served == [0], "{timing:?}, slot {from} to {to}");
+    }
+}
+
+#[test]
 fn an_early_copy_of_a_reply_lends_its_stamp_to_no_later_one() {
     let mut net = staged(3, "vLv");
     // The exit sends junk at once and the reply late. The landmark stamps both, and only the reply opens.

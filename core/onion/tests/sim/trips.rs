@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_onion::client::{Event, Flaw};
-use alibi_onion::{CELL_BYTES, MAX_MESSAGE_BYTES, SendError, WINDOW};
+use alibi_onion::{CELL_BYTES, MAX_MESSAGE_BYTES, Purpose, SendError, WINDOW};
 use alibi_proof::Timing::{Echo, Own};
 use rand::prelude::*;
 
@@ -83,13 +83,55 @@ fn losing_any_one_payload_packet_spoils_the_round_trip_but_not_its_reply() {
             let mut net = Network::shaped(5, timing, shape).opened();
             net.drop_nth(nth, |_| true);
             match net.trip(bytes, bytes as u32) {
-                Ok(timed) if lost.tag == 0 && timing == Echo => {
+                // Only a question or an answer can be done without, and those stay in the first stage.
+                Ok(timed) if lost.tag == 0 && timing == Echo && net.stage_of(lost.link()) == 0 => {
                     net.check_against_the_log(1, &request(bytes, bytes as u32), timed)
                 }
                 outcome => assert_eq!(outcome, Err(Flaw::Lost), "{shape}, {timing:?}, packet {nth}"),
             }
             assert_eq!(net.reply(0), clean.reply(0));
             assert_eq!(net.served, [0]);
+        }
+    }
+}
+
+#[test]
+fn a_withheld_list_of_holds_is_a_flaw_of_its_own_round_trip() {
+    for (shape, timing) in every_circuit() {
+        let (mut net, mut has_replied) = (Network::shaped(5, timing, shape).opened(), false);
+        // Two lists do not fit beside a whole chunk, so the reply's next cell has holds.
+        net.link = Box::new(move |packet| {
+            if packet.from == ENDPOINT && std::mem::replace(&mut has_replied, packet.tag == 1) {
+                packet.extra = None;
+            }
+            Vec::new()
+        });
+        let reply_bytes = net.route.chunk_bytes() as u32;
+        assert_eq!(net.trip(MAX_MESSAGE_BYTES, reply_bytes), Err(Flaw::Lost), "{shape}, {timing:?}");
+        assert!(net.reply(0).is_some() && net.log.iter().all(|packet| packet.tag == 0 || packet.extra.is_some()));
+        let next = net.send(request(400, 400), 2);
+        net.run(ms(500));
+        assert!(net.outcome(next).is_ok(), "the next round trip has its own timings");
+    }
+}
+
+#[test]
+fn a_cells_delays_on_the_links_of_one_stage_add_up() {
+    for (seed, (shape, timing)) in (0..160).zip(every_circuit().cycle()) {
+        let (mut net, mut rng) = (Network::shaped(seed, timing, shape).opened(), StdRng::seed_from_u64(seed));
+        net.link = Box::new(move |packet| {
+            packet.extra = Some(Duration::from_micros(rng.random_range(0..4_000) * packet.tag));
+            Vec::new()
+        });
+        let (timed, least_us) = (net.trip(400, 400).unwrap(), net.least_us());
+        for (stage, least_us) in least_us.into_iter().enumerate() {
+            let [out_us, back_us] = [Purpose::Forward, Purpose::Backward].map(|way| {
+                let cells = net.log.iter().filter(|cell| cell.purpose == way && net.stage_of(cell.link()) == stage);
+                cells.map(|cell| cell.extra.unwrap().as_micros() as u32).sum::<u32>()
+            });
+            // Under `echo` the request and the reply are in different pairs of the first stage.
+            let added_us = if (timing, stage) == (Echo, 0) { out_us.max(back_us) } else { out_us + back_us };
+            assert_near(timed.stages[stage], least_us + added_us, 60);
         }
     }
 }
