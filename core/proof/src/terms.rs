@@ -44,6 +44,11 @@ impl Terms {
         Stage::tightest(self.timed(timings))
     }
 
+    /// The first stage that took less time than the discs of its two anchors allow.
+    pub fn too_fast(&self, timings: &Timings) -> Option<usize> {
+        self.timed(timings).position(|(stage, rtt_us)| rtt_us < stage.least_rtt_us())
+    }
+
     /// The ways to meet never-twice, by rising limit for the first stage and falling limit for the last; any one
     /// suffices. Empty if one country is within reach of both at any speed, and `None` if the policy does not ask for it.
     pub fn leg_limits(&self) -> Option<&[LegLimits]> {
@@ -71,7 +76,7 @@ impl Terms {
             return Some(Reason::WrongStages);
         }
         // This comes before the rest, so that nothing hides the alarm.
-        if self.timed(timings).any(|(stage, rtt_us)| rtt_us < stage.least_rtt_us()) {
+        if self.too_fast(timings).is_some() {
             return Some(Reason::TooFast);
         }
         if lease_age_ms > LEASE_MS {

@@ -57,7 +57,13 @@ fn apply(desk: &Desk, batch: Vec<News>) {
     desk.note(move |map| {
         for News { surveys, feedback } in &batch {
             surveys.iter().for_each(|(surveyor, timings)| map.surveyed(surveyor, timings));
-            feedback.iter().for_each(|feedback| map.heard(feedback));
+            for report in feedback {
+                map.heard(report);
+                if let Some(alarm) = map.alarm(&report.feedback) {
+                    metrics::counter!("alibi_planner_too_fast_total").increment(1);
+                    tracing::error!("{alarm}");
+                }
+            }
         }
     });
 }

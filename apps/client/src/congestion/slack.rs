@@ -118,7 +118,7 @@ pub fn slack_us(terms: &Terms, timings: &Timings) -> Option<i32> {
     let once =
         terms.tightest(timings).map_or(ENDLESS_US, |(_, us)| us.clamp((-ENDLESS_US).into(), ENDLESS_US.into()) as i32);
     let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
-    terms.timed(timings).all(|(stage, time_us)| time_us >= stage.least_rtt_us()).then_some(once.min(twice))
+    terms.too_fast(timings).is_none().then_some(once.min(twice))
 }
 
 #[cfg(test)]

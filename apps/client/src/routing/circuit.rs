@@ -101,6 +101,8 @@ impl Proving {
         if let Some((stage, ..0)) = self.course.terms().tightest(&timings).filter(|_| timings.stages.len() > 1) {
             self.choice.late_stage = Some(stage as u8);
         }
+        let fast_stage = self.course.terms().too_fast(&timings).map(|stage| stage as u8);
+        self.choice.fast_stage = self.choice.fast_stage.or(fast_stage);
         self.slowness.note(timings.rtt_us - self.least_rtt_us);
         slack.measure(self.course.terms(), &timings)
     }

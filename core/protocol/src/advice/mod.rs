@@ -170,6 +170,8 @@ pub enum Outcome {
     Tight,
     /// It broke, or was too slow although it should have had plenty of room.
     Spoiled,
+    /// This later stage took less time than light needs, so one of its two anchors is not in its disc.
+    TooFast { stage: u8 },
 }
 
 /// What one surveyor's challenge showed.

@@ -1,5 +1,6 @@
 //! A planner's picture of the network: who is where, and what has been measured.
 
+mod alarm;
 mod blame;
 mod links;
 mod node;
@@ -62,6 +63,8 @@ pub struct Map {
     tables: Tables,
     now_s: u32,
     refitted_s: u32,
+    /// When an alarm about a stage from each landmark was last given.
+    alarmed_s: HashMap<RelayId, u32>,
 }
 
 impl Map {
@@ -166,7 +169,7 @@ impl Map {
             match feedback.outcome {
                 Outcome::Good => node.blame.lay(0.0, report),
                 Outcome::Spoiled => node.blame.lay(unexplained * prior / priors.iter().sum::<f32>(), report),
-                Outcome::Tight => {}
+                Outcome::Tight | Outcome::TooFast { .. } => {}
             }
             self.supplies.recount(node);
         }

@@ -237,6 +237,21 @@ fn a_late_stage_is_held_only_against_its_own_volunteers() {
 }
 
 #[test]
+fn a_stage_that_beat_light_raises_one_alarm_about_its_own_anchors_and_blames_no_volunteer() {
+    let mut network = Iberia::new(|_, _| {});
+    (200..202).for_each(|number| network.map.list(&landmark(number, MADRID)));
+    let relays = Hops::from_iter([0, 200, 1, 201].map(id));
+    let alarms = [0, 3, 2, 1, 1].map(|stage| {
+        let feedback =
+            Feedback { relays, outcome: Outcome::TooFast { stage }, pings_us: Hops::new(), late_stage: None };
+        network.map.heard(&Report::new(&key(0), feedback));
+        network.map.alarm(&feedback).map(|alarm| (alarm.from, alarm.to))
+    });
+    assert_eq!(alarms, [None, None, Some((key(201), None)), Some((key(200), Some(key(201)))), None]);
+    assert!(relays.iter().all(|&id| network.map.node(id).unwrap().blame.suspicion() == 0.0));
+}
+
+#[test]
 fn tiny_relays_are_drawn_only_when_no_others_fit() {
     let mut network = Iberia::new(|number, entry| entry.capacity = if number < 90 { 100 } else { 4_000 });
     assert_eq!(network.share_of(0..90), 0.0);

@@ -7,7 +7,7 @@ use alibi_base::{Hash, Identity, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Verdict};
-use alibi_protocol::advice::{Answer, Plan, Route};
+use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
@@ -45,6 +45,7 @@ pub struct Bureau {
     pub lease_delay: Duration,
     pub planner_down: bool,
     pub plans_asked: usize,
+    pub feedback: Vec<Feedback>,
     /// A relay drops every plan on the first circuit that asks for one.
     pub loses_plans: bool,
     pub first_asker: Option<Handle>,
@@ -89,6 +90,7 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
+            Up::Feedback(feedback) => return self.feedback.push(feedback),
             Up::Contacts => (
                 Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
                 Duration::ZERO,

@@ -456,7 +456,7 @@ impl Chooser {
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, entry, pings_us, ample },
+            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample },
         })
     }
 
@@ -464,6 +464,7 @@ impl Chooser {
         let pings_us = choice.pings_us.into_iter().collect::<Option<_>>().unwrap_or_default();
         if self.feedback.len() < MOST_FEEDBACK {
             let late_stage = choice.late_stage.filter(|_| outcome != Outcome::Good);
+            let outcome = choice.fast_stage.map_or(outcome, |stage| Outcome::TooFast { stage });
             self.feedback.push(Feedback { relays: choice.relays, outcome, pings_us, late_stage });
         }
     }

@@ -38,6 +38,8 @@ pub struct Choice {
     pub pinged_hops: usize,
     /// The stage that was late last, if it has several.
     pub late_stage: Option<u8>,
+    /// A stage that was ever faster than light. Whatever else the circuit does, its feedback says that.
+    pub fast_stage: Option<u8>,
     /// Where she reaches its entry.
     pub(super) entry: Peer,
     pub(super) pings_us: Hops<Option<u32>>,
