@@ -60,7 +60,7 @@ fn a_later_stage_that_beats_light_carries_no_payload_and_is_reported() {
     let mut sim = Sim::new(62, |_| {});
     sim.bureau.listed[LANDMARK].kind = landmark("38.72,-9.14");
     (sim.bureau.planned, sim.bureau.routes) = (sim.bureau.listed[..RELAYS].to_vec(), vec![vec![0, LANDMARK as u8, 2]]);
-    assert!(sim.try_one().refused.is_some() && sim.payload_cells.is_empty());
+    assert!(sim.try_one().refused == Some(Cause::ProbesFail.into()) && sim.payload_cells.is_empty());
     let outcomes = Vec::from_iter(sim.bureau.feedback.iter().map(|feedback| feedback.outcome));
     assert!(!outcomes.is_empty() && outcomes.iter().all(|it| *it == Outcome::TooFast { stage: 1 }), "{outcomes:?}");
 }
