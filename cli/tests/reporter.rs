@@ -204,11 +204,19 @@ fn after_every_volunteer_has_gone_a_landmark_is_used_only_if_she_says_so() {
         listed => Err(listed),
     });
     let (send, join) = (["send", "--service", "echo", "hello"], ["join", &invitation, "--home", "bo"]);
+    // Silence alone is what a network that blocks UDP gives too.
+    let is_not_advised = |ran: common::Ran| {
+        assert!(!ran.err.contains("landmark"), "{ran:?}");
+        ran.fails(1, "a new invitation");
+    };
     std::thread::scope(|scope| {
-        scope.spawn(|| ana(&network, &send).fails(1, "--via-landmark"));
+        scope.spawn(|| is_not_advised(ana(&network, &send)));
         scope.spawn(|| network.run(&[&join[..], &["--via-landmark"]].concat()).ok());
-        network.run(&["join", &invitation, "--home", "thief"]).fails(1, "--via-landmark");
+        is_not_advised(network.run(&["join", &invitation, "--home", "thief"]));
     });
+    let days_ago = std::time::SystemTime::now() - std::time::Duration::from_secs(2 * 24 * 3600);
+    fs::File::open(network.path("ana/contacts.toml")).unwrap().set_modified(days_ago).unwrap();
+    ana(&network, &send).fails(1, "--via-landmark");
     ana(&network, &[&send[..], &["--via-landmark"]].concat()).ok();
     ana(&network, &send).ok();
 }

@@ -1,6 +1,7 @@
 //! Getting back in when no volunteer or no instance that she knows is left.
 
-use std::time::Duration;
+use std::fs::File;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::PublicKey;
 use alibi_net::clock;
@@ -9,12 +10,15 @@ use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
+use super::reporter::contacts_path;
 use crate::platform::address;
 use crate::{Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
 const ROUND: Duration = Duration::from_millis(400);
 const ROUNDS: usize = 30;
+/// Hosts that she knew more lately than this have hardly all gone.
+const AWAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
 pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::Result<Contacts> {
@@ -53,6 +57,17 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
 }
 
 impl Reporter {
+    /// Notes that the hosts which she knows have just served her, in the time of the file that names the first of them.
+    pub fn note_contact(&self) {
+        File::open(contacts_path(&self.home)).and_then(|file| file.set_modified(SystemTime::now())).ok();
+    }
+
+    /// Whether what she knows of the network may be outdated, which is the only trouble that a landmark can mend.
+    pub fn has_been_away(&self) -> bool {
+        let noted = contacts_path(&self.home).metadata().and_then(|it| it.modified());
+        noted.is_ok_and(|noted| noted.elapsed().is_ok_and(|time| time > AWAY))
+    }
+
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
     pub fn find_hosts(&self) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
