@@ -22,3 +22,10 @@ A stop must cover a detour, and the catching up must then fall in her wait befor
 - **Only a virtual client's clock may stop or hurry.** A steady client is suspended instead, which her machine shows. A world that says otherwise is refused when it is read, since its false proofs would be the world's fault.
 - **A client never jumps with her address and her circuits while she runs.** The rule allows her 10 km in 30 s, so a jump would give false proofs that no real client can. She jumps with a new address, or while she is asleep.
 - **`steady_share` stays,** although every built-in world now leaves it at 1. With it the search stops the clocks of anchors that are not stated steady, and the judge objects if any payload passes one.
+- **A clone takes turns with its original.** A second live machine would need a second node of the Earth with one identity. Instead the clone has the address for a while, and the original then carries on with its memory. Two machines that register at once are left to the survey's own tests.
+
+## What went wrong
+
+- The first search on the new rule reported 14 receipts whose anchor was elsewhere. The one that was traced was the simulator's fault: a cell sent to a clone's place was handed to the original 3 ms later. Such a cell is now lost.
+- The `stages` world went quiet under the new rule, with 22 round trips sent of about 2,400 offered at the tests' size. Most of its clients had no landmark near enough. Drawing only those for whom landmarks offer a way brought that to 2,019.
+- The world in which delay changes sides diverted no payload under `echo`. Its 5 ms hijack took her question, and the request left after it. It now takes the cells that come to her.
