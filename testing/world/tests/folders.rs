@@ -132,3 +132,25 @@ fn pings_set_each_links_delay_and_suspect_hosts_are_left_out() {
     let delays = [(BERLIN, PARIS), (PARIS, BERLIN), (Place::new(52.52, 13.41), PARIS)];
     assert_eq!(delays.map(|(a, b)| (links.plain(a, b).delay_us / 1e3).round()), [10.0, 15.0, 10.0]);
 }
+
+#[test]
+fn only_a_virtual_clients_clock_stops_and_a_released_worlds_column_is_ignored() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    write("world.toml", "");
+    write("relays.csv", "name,lat,lon,behaviours\nr,1,2,withhold_doorbells\n");
+    write("endpoints.csv", "name,lat,lon\nparis,48,2\n");
+    write("clients.csv", "name,lat,lon,endpoint,fixed,virtual,town\nvm,1,2,*,,true,none\nmetal,1,2,*,true,,3 -4\n");
+    let read = |events: &str| {
+        write("events.csv", &format!("at_s,action,target,args\n{events}"));
+        World::read(folder.path())
+    };
+    for event in ["1,clock,metal,stop_ms=5", "1,hurry,metal,ms=5 for_s=0"] {
+        assert!(read(event).unwrap_err().to_string().contains("only a `virtual` client's"), "{event}");
+    }
+    let clocks = "1,clock,vm,stop_ms=5\n2,hurry,vm,ms=5 for_s=0\n3,sleep,metal,for_s=1\n";
+    let world = read(&format!("{clocks}4,sleep,paris,for_s=1 lat=5 lon=6\n5,clone,paris,for_s=1 lat=5 lon=6")).unwrap();
+    assert_eq!([0, 1].map(|client| world.clients[client].hint()), [None, Some(alibi_world::Place::new(3.0, -4.0))]);
+    world.write(folder.path()).unwrap();
+    assert!(World::read(folder.path()).unwrap() == world);
+}
