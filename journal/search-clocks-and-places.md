@@ -29,3 +29,14 @@ A stop must cover a detour, and the catching up must then fall in her wait befor
 - The first search on the new rule reported 14 receipts whose anchor was elsewhere. The one that was traced was the simulator's fault: a cell sent to a clone's place was handed to the original 3 ms later. Such a cell is now lost.
 - The `stages` world went quiet under the new rule, with 22 round trips sent of about 2,400 offered at the tests' size. Most of its clients had no landmark near enough. Drawing only those for whom landmarks offer a way brought that to 2,019.
 - The world in which delay changes sides diverted no payload under `echo`. Its 5 ms hijack took her question, and the request left after it. It now takes the cells that come to her.
+
+## The new rule
+
+`alibi lab search --first-seed 1000` ran at commit 512f1aa7 for 33 minutes, on ten threads of a busy machine. It was stopped after 146 whole worlds, and found no broken promise.
+
+| Round trips | Sent | Detoured | Proved |
+|---|---|---|---|
+| All | 20,276,953 | 1,796,033 | 15,199,500 |
+| Of those, by `echo` | 12,119,119 | 908,494 | 9,424,543 |
+
+Before the worlds were made busier, and their hijacks wider, a world sent 43,000 round trips on average, and 6.5% were detoured. After both it sent 139,000, and 8.9% were.
