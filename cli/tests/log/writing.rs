@@ -39,6 +39,7 @@ async fn only_a_fast_fresh_round_trip_between_listed_anchors_is_proved() {
 
     // Once the endpoint has restarted, its old circuit key proves under the old snapshot only.
     room.rig.register(&room.endpoint.0, point(PARIS)).await.unwrap();
+    room.rig.directory.refresh().await.unwrap();
     let newer = async || room.rig.directory.view().snapshot().filter(|newest| *newest > room.snapshot);
     let newer = eventually("a snapshot", newer).await.unwrap();
     let claims = [honest.claim(room.snapshot, true), (honest.claim(newer, true).0, unlisted)];

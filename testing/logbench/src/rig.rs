@@ -326,7 +326,13 @@ impl Rig {
         };
         let standing = eventually("a registration", attempt).await?;
         if standing == Standing::Unchecked {
-            return self.declare(identity, &keys).await;
+            // Waiting for each step's snapshot makes their number the same in every run.
+            let (follower, key) = (self.follower(), identity.public());
+            let is_listed =
+                async || follower.refresh().await.ok().map(|()| follower.view().anchors.get(&key).is_some());
+            eventually("the old entry to go", async || is_listed().await.filter(|it| !it)).await?;
+            self.declare(identity, &keys).await?;
+            return eventually("the new entry", async || is_listed().await.filter(|it| *it)).await.map(drop);
         }
         ensure!(standing.is_listed(), "{standing}");
         Ok(())
