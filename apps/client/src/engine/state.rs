@@ -6,11 +6,11 @@ use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
-use alibi_records::receipts::NotSaved;
 use serde::de::DeserializeOwned;
 
 use super::offers::Offers;
 use super::outbox::Outbox;
+use super::questions::Questions;
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
@@ -44,11 +44,13 @@ pub struct Core {
 
     pub(super) offers: Offers,
     pub(super) outbox: Outbox,
-    pub(super) trial: Option<Trial>,
+    pub(super) questions: Questions,
     pub(super) traffic: Traffic,
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
+    /// Whether a circuit has found her bureau silent behind relays that answered, since one last opened there.
+    pub(super) bureau_was_silent: bool,
     pub(super) renewal: Renewal,
     pub(super) listed: Listed,
     pub(super) prospects: Prospects,
@@ -77,12 +79,6 @@ pub enum Phase {
     /// It takes no more offers, and finishes those that it has.
     Closing,
     Closed,
-}
-
-/// A trial of the log that has not passed yet.
-pub struct Trial {
-    pub trouble: NotSaved,
-    pub ask_at: Stamp,
 }
 
 fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
@@ -117,10 +113,11 @@ impl Core {
             counts: Counts::new(profile.max_unproved, profile.stop_after),
             offers: Offers::default(),
             outbox: Outbox::new(kept),
-            trial: None,
+            questions: Questions::default(),
             traffic: Traffic::new(&profile.identity.public(), now),
             circuits: Circuits::default(),
             dialer,
+            bureau_was_silent: false,
             renewal: Renewal::default(),
             listed: Listed::default(),
             prospects: Prospects::default(),
@@ -164,6 +161,11 @@ impl Core {
     pub(super) fn control(&self) -> Option<LinkId> {
         self.circuits
             .control(self.progress.goal().map(|goal| goal.endpoint), |endpoint| self.renewal.gives_none(endpoint))
+    }
+
+    /// Whether her payload may go to this instance.
+    pub(super) fn is_her_bureau(&self, endpoint: PublicKey) -> bool {
+        self.dialer.bureaus().any(|bureau| bureau.peer.key == endpoint && self.profile.bureaus.allows(&bureau.name))
     }
 
     /// Why no payload may leave on any circuit.

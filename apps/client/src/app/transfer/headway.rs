@@ -42,7 +42,7 @@ impl Headway {
     }
 }
 
-pub const SILENT: &str = "the inbox does not answer";
+pub const SILENT: &str = "no answer comes from the inbox, which may hang, or your connection may be too slow";
 const STUCK: &str = "the inbox has all of the file, but does not finish checking it";
 
 #[cfg(test)]
