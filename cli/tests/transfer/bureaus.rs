@@ -120,3 +120,16 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_dead() {
     });
     assert!(times.iter().all(|time| *time < Duration::from_secs(3)), "{times:?}");
 }
+
+#[test]
+fn a_dead_bureau_is_named_although_another_serves_her_plans() {
+    let mut network = Network::start();
+    add_endpoint(&mut network, "desk", 2, &format!("services.echo.address = \"{}\"", echo_service()));
+    network.join(REPORTER);
+    let doctor = ["doctor", "--home", REPORTER, "--bureau", "paris"];
+    network.run(&doctor).ok();
+    network.kill("endpoint-7400");
+    let ran = network.run(&doctor);
+    let problem = ran.out.lines().find(|line| line.starts_with("Problem:"));
+    assert!(problem.is_some_and(|it| it.contains("bureau")) && !ran.err.contains("landmark"), "{ran:?}");
+}

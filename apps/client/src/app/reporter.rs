@@ -198,6 +198,7 @@ impl Reporter {
             max_unproved,
             stop_after,
             story,
+            item: None,
             local_ip: None,
         })
     }
@@ -208,7 +209,7 @@ pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
     made.with_context(|| home.path().display().to_string())
 }
 
-fn contacts_path(home: &Home) -> PathBuf {
+pub(super) fn contacts_path(home: &Home) -> PathBuf {
     home.path().join("contacts.toml")
 }
 

@@ -43,7 +43,9 @@ impl Core {
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);
                 self.traffic.lateness.opened(circuit.rtt());
-                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(circuit.endpoint) {
+                let endpoint = circuit.endpoint;
+                self.bureau_was_silent &= !self.is_her_bureau(endpoint);
+                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(endpoint) {
                     self.renewal.ask_again();
                 }
             }
@@ -133,7 +135,9 @@ impl Core {
                 }
                 self.outbox.not_saved(run, why, turn);
             }
-            Down::LogTried(outcome) => self.log_tried(outcome),
+            Down::LogTried(outcome) => self.questions.log_tried(outcome),
+            Down::InboxTried { is_down } => self.questions.inbox_tried(self.circuits[id].endpoint, is_down),
+            Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
                 self.take_contacts(contacts, turn)
@@ -173,7 +177,9 @@ impl Core {
             self.suspect(id, hop, turn);
         }
         let endpoint = self.circuits[id].endpoint;
-        let moves_on = *ending == (Ending::Hop { hop: far_end, cause: Cause::Silent }) && self.passes_over(id, turn);
+        let is_silent = *ending == (Ending::Hop { hop: far_end, cause: Cause::Silent });
+        self.bureau_was_silent |= is_silent && self.is_her_bureau(endpoint);
+        let moves_on = is_silent && self.passes_over(id, turn);
         let way = moves_on.then(|| self.way_that_served(turn.now)).flatten();
         if way.is_some() {
             // Its relays are not to blame.

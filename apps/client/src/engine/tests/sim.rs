@@ -105,6 +105,8 @@ pub struct Sim {
     /// Whether somebody drops every payload cell, and nothing else.
     pub drops_payload: bool,
     pub loss: f64,
+    /// Her link drops longer packets.
+    pub mtu: usize,
     /// Added to every packet.
     pub queue: Duration,
     /// The share of packets that her own link loses, and the mean of its jitter, each way.
@@ -170,6 +172,7 @@ impl Sim {
             max_unproved: Some(3),
             stop_after: None,
             story: None,
+            item: None,
             local_ip: Some(address(CLIENT).ip().into()),
         };
         adjust(&mut profile);
@@ -205,6 +208,7 @@ impl Sim {
             request_bytes: 400,
             drops_payload: false,
             loss: 0.0,
+            mtu: usize::MAX,
             queue: Duration::ZERO,
             last_mile: Default::default(),
             diversion: Duration::ZERO,
@@ -401,6 +405,7 @@ impl Sim {
             let mut draw = || self.random.random_range(f64::EPSILON..1.0);
             let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
             let lost = loss > 0.0 && draw() < loss || self.drops_payload && tag != 0 && from != CLIENT;
+            let lost = lost || from.max(to) == CLIENT && bytes.len() > self.mtu;
             if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
                 self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }
