@@ -243,7 +243,7 @@ mod tests {
 
         let (unwritable, mut heard) = (Stored::new(&folder.path().join("stored"), &BTreeMap::new()), Vec::new());
         unwritable.pass_answers(&b"Stored as messages/2.txt\n"[..], &mut heard).await.unwrap_err();
-        assert_eq!(heard, []);
+        assert_eq!(heard, b"");
     }
 
     #[tokio::test]
@@ -252,7 +252,7 @@ mod tests {
         for cut in 0..roll::MARK.len() {
             let ((start, rest), mut passed) = (call.split_at(cut), Vec::new());
             pass_asks(start.chain(rest), &mut passed).await.unwrap_err();
-            assert_eq!(passed, []);
+            assert_eq!(passed, b"");
             pass_asks(start.chain(&b"news"[..]), &mut passed).await.unwrap();
             assert_eq!(passed, [start, b"news"].concat());
         }
