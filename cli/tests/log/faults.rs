@@ -179,6 +179,7 @@ async fn a_full_disk_refuses_receipts_and_loses_none() {
     room.alibi("audit --home editor", 0);
 }
 
+/// The submitter's own test says how soon.
 #[tokio::test(flavor = "multi_thread")]
 async fn another_shard_saves_the_runs_of_one_that_is_down_and_readers_count_each_once() {
     let mut room = Newsroom::start().await;
@@ -189,12 +190,11 @@ async fn another_shard_saves_the_runs_of_one_that_is_down_and_readers_count_each
     room.save(&before).await;
 
     room.rig.logs.retain(|(shard, _), _| *shard != 0);
-    let (during, died) = (reporter.run(room.snapshot, [true]), std::time::Instant::now());
+    let during = reporter.run(room.snapshot, [true]);
     // The first is a run whose notice was lost, so both shards hold it.
     for signed in [&before, &during] {
         assert_eq!(room.submit(signed).await.unwrap().verdicts(), signed.verdicts.as_slice());
     }
-    assert!(died.elapsed() < Duration::from_secs(3), "{:?}", died.elapsed());
 
     (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
     let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();

@@ -9,7 +9,6 @@ mod suspends;
 mod switch;
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, VOLUNTEERS, echo_service, eventually};
 use serde_json::Value;
@@ -184,8 +183,9 @@ fn longer_routes_and_a_dead_neighbour_stop_no_anchor_and_status_names_the_dead_o
     assert_eq!(status(&network)["bureaus"][0]["carries_payload"], true);
 }
 
+/// The simulator's tests say how soon.
 #[test]
-fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_the_directory() {
+fn a_new_command_passes_over_an_instance_that_is_cut_off_from_the_directory() {
     let (mut network, switch) = start();
     let (second, echo) = (network.address(ENDPOINT + 1), echo_service());
     let site =
@@ -202,15 +202,12 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
     }
     switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
     switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
-    let send = |reporter: &String| {
-        let start = Instant::now();
-        network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
-        assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
-    };
+    let send = |reporter: &String| network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
     // Both before the instance has found out for itself, and after.
-    std::thread::scope(|scope| {
-        reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));
-        std::thread::sleep(Duration::from_secs(7));
+    std::thread::scope(|scope| reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter))));
+    eventually("the instance finds out", || {
+        let problems = status(&network)["problems"].to_string();
+        if problems.contains("cut_off_from_directory") { Ok(()) } else { Err(problems) }
     });
     reporters.iter().for_each(send);
 }

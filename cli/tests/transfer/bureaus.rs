@@ -1,7 +1,6 @@
 //! Several bureaus, and several instances of one.
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use crate::common::{Network, PLACE, echo_service, own_ip};
 use crate::files::{Bureau, PIECE_BYTES};
@@ -65,8 +64,9 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
     assert!(!bureau.network.path("other/partial").exists());
 }
 
+/// The client's own tests say how soon.
 #[test]
-fn an_upload_goes_on_at_another_instance_within_three_seconds() {
+fn an_upload_goes_on_at_another_instance() {
     // It must outlast an instance's restart, so that there is still an upload for the second kill.
     let (mut bureau, bytes) = (Bureau::start(), noise(4, 160_000_000));
     fs::write(bureau.network.path("film"), &bytes).unwrap();
@@ -85,9 +85,7 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     for instance in ["endpoint-7400", "endpoint-7401"] {
         bureau.await_pieces(20);
         bureau.network.kill(instance);
-        let killed = Instant::now();
         bureau.await_pieces(20);
-        assert!(killed.elapsed() < Duration::from_secs(3), "{:?}", killed.elapsed());
         if instance == "endpoint-7400" {
             bureau.network.start_node(instance);
             bureau.network.await_status("2 endpoints");
@@ -98,8 +96,9 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     assert!(receipts < bytes.len() / PIECE_BYTES + 612, "it did not resume: {receipts} receipts");
 }
 
+/// The simulator's tests say how soon.
 #[test]
-fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_dead() {
+fn a_new_command_passes_over_an_instance_that_is_dead() {
     let mut network = Network::start();
     add_endpoint(&mut network, "paris", 2, &format!("services.echo.address = \"{}\"", echo_service()));
     // Her key picks her instance, so among eight some have the dead one.
@@ -109,16 +108,8 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_dead() {
         network.send(reporter, "harbour", "before").ok();
     }
     network.kill("endpoint-7400");
-    let send = |reporter: &String| {
-        let start = Instant::now();
-        network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
-        start.elapsed()
-    };
-    let times: Vec<_> = std::thread::scope(|scope| {
-        let sending = Vec::from_iter(reporters.iter().map(|reporter| scope.spawn(move || send(reporter))));
-        sending.into_iter().map(|thread| thread.join().unwrap()).collect()
-    });
-    assert!(times.iter().all(|time| *time < Duration::from_secs(3)), "{times:?}");
+    let send = |reporter: &String| network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
+    std::thread::scope(|scope| reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter))));
 }
 
 #[test]

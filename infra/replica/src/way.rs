@@ -87,3 +87,6 @@ impl Detour {
         self.0.lock().take_if(|way| way.to == to);
     }
 }
+
+#[cfg(test)]
+mod tests;

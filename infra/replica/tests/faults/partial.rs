@@ -1,13 +1,10 @@
 //! A caller is cut off from some replicas, which still hear each other.
+//!
+//! The cuts last until the call is answered. What they may cost is tested on virtual time, in src/way/tests.rs.
 
-use std::time::{Duration, Instant};
-
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PATIENCE};
 use crate::history::History;
 use crate::table::Count;
-
-/// The most that such a cut may cost. A connection takes longer than this to notice it.
-const IN_TIME: Duration = Duration::from_secs(3);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn calls_reach_a_leader_that_is_cut_off_from_the_caller_through_whichever_replica_is_left() {
@@ -18,9 +15,7 @@ async fn calls_reach_a_leader_that_is_cut_off_from_the_caller_through_whichever_
         history.fill(&group, 3, 1).await;
         for host in [leader, (leader + 1) % 3] {
             ways.iter().for_each(|&outward| cluster.cut_caller(host, outward));
-            let start = Instant::now();
-            history.write(&group, 40, IN_TIME).await.unwrap();
-            println!("outward {ways:?}: a write took {:?}", start.elapsed());
+            history.write(&group, 40, PATIENCE).await.unwrap();
         }
         (0..3).for_each(|host| cluster.heal(host));
     }
@@ -33,7 +28,7 @@ async fn a_read_leaves_a_replica_that_has_fallen_silent() {
     let (group, read) = (cluster.group(), Count { confirmed: true });
     for left in 0..3 {
         (0..3).filter(|&host| host != left).for_each(|host| cluster.cut_caller(host, left == 0));
-        group.call_any(&read, IN_TIME).await.unwrap();
+        group.call_any(&read, PATIENCE).await.unwrap();
         (0..3).for_each(|host| cluster.heal(host));
         cluster.settle(0..3).await;
     }

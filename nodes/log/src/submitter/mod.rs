@@ -2,6 +2,8 @@
 
 mod asking;
 mod lines;
+#[cfg(test)]
+mod tests;
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;

@@ -30,7 +30,7 @@ use crate::app::transfer::record::Record;
 use crate::app::transfer::{Account, Line, Tally, pace};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
-const FIRST_WAIT: Duration = Duration::from_millis(100);
+pub(crate) const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// After this long with no answer, the inbox is asked on a new connection, since this one may have died unseen.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(45);

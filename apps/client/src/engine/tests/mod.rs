@@ -14,6 +14,7 @@ mod room;
 mod sim;
 mod storms;
 mod trouble;
+mod uploads;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -14,7 +14,7 @@ use alibi_onion::survey::Load;
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy, Timing};
 use alibi_protocol::Contacts;
-use alibi_protocol::service::Welcome;
+use alibi_protocol::service::{Request, Welcome};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -29,6 +29,8 @@ pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
 pub const CLIENT: usize = RELAYS + 1;
+/// Another instance of her bureau, which runs only in place of the first.
+const SIBLING: usize = RELAYS + 2;
 pub const LINK: Duration = Duration::from_millis(3);
 /// Berlin is too near Paris for never-twice. If she is here, every middle is a landmark in her town and every exit one in
 /// Paris, and the link between those takes this much longer.
@@ -58,7 +60,7 @@ struct Sent(Vec<(usize, Vec<u8>, u64)>, bool);
 
 impl Host for Sent {
     fn send(&mut self, packet: Outgoing<'_>) {
-        let node = (0..=CLIENT).find(|&node| address(node) == packet.to).unwrap();
+        let node = (0..=SIBLING).find(|&node| address(node) == packet.to).unwrap();
         self.0.push((node, packet.bytes.to_vec(), packet.tag));
     }
 
@@ -124,6 +126,8 @@ pub struct Sim {
     pub sheds: bool,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
+    /// The node that `endpoint` is.
+    instance: usize,
     in_flight: BTreeMap<(u64, u64), Packet>,
     storing: Option<(Stamp, u64)>,
     wake: Stamp,
@@ -194,6 +198,7 @@ impl Sim {
                 .map(|keys| Relay::new(keys.clone(), Default::default(), &mut random))
                 .collect(),
             endpoint: Endpoint::new(keys[ENDPOINT].clone(), Default::default(), &mut random),
+            instance: ENDPOINT,
             now,
             random,
             profile,
@@ -266,13 +271,38 @@ impl Sim {
         self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
     }
 
+    /// Lists a second instance, and tells her of it. Returns its keys.
+    pub fn list_sibling(&mut self) -> NodeKeys {
+        let identity = Identity::from_seed([SIBLING as u8; 32]);
+        let keys = NodeKeys::new(&identity, &mut self.random);
+        self.bureau.listed.push(Entry {
+            key: identity.public(),
+            address: address(SIBLING),
+            circuit_key: CircuitKey(keys.circuit_key()),
+            ..self.bureau.listed[ENDPOINT].clone()
+        });
+        self.bureau.snapshot += 1;
+        self.core.dialer.cache(Contacts::sample(self.bureau.listed.iter(), 0));
+        self.core.list_bureaus();
+        keys
+    }
+
+    /// The first instance dies without a word, and the second answers from now on.
+    pub fn fail_over(&mut self, keys: NodeKeys) {
+        (self.instance, self.bureau.process) = (SIBLING, keys.circuit_key());
+        self.bureau.answers.clear();
+        self.bureau.streams.clear();
+        self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
+    }
+
     pub fn offer(&mut self) -> u64 {
+        let body = vec![(self.offered + 1) as u8; self.request_bytes];
+        self.offer_request(Request::Message { service: "echo".into(), body })
+    }
+
+    pub fn offer_request(&mut self, request: Request) -> u64 {
         self.offered += 1;
-        self.core.offer(
-            Offer::message(self.offered, "echo", vec![self.offered as u8; self.request_bytes]),
-            self.own_now(),
-            &mut self.shared,
-        );
+        self.core.offer(Offer { tag: self.offered, request }, self.own_now(), &mut self.shared);
         self.offered
     }
 
@@ -323,7 +353,8 @@ impl Sim {
                     self.in_flight.insert((goes_on.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
                 }
                 CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
-                ENDPOINT => {
+                ENDPOINT | SIBLING if to != self.instance => {}
+                ENDPOINT | SIBLING => {
                     let welcome = Welcome {
                         record: self.bureau.record,
                         date_s: now.raw_ns / 1_000_000_000,
@@ -346,7 +377,7 @@ impl Sim {
         let warning =
             |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
         sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
-        self.post(ENDPOINT, sent);
+        self.post(self.instance, sent);
         if let Some((_, number)) = self.storing.take_if(|(at, _)| *at <= now) {
             self.disk.insert(Slot::Snapshot, codec::encode(&number));
             self.core.snapshot_stored(number);

@@ -1,0 +1,100 @@
+//! How long a shard that is down keeps a run, on virtual time. The connections are real, and their far ends only answer.
+
+use std::future::{pending, ready};
+
+use alibi_base::{Identity, Peer};
+use alibi_directory::calls::{Feed, Follow};
+use alibi_directory::{FOLLOW_WAIT, View};
+use alibi_proof::{Borders, Disc, Policy, Timing};
+use alibi_records::Network;
+use alibi_records::network::DirectoryReplica;
+use alibi_records::receipts::{Anchor, Basis, Hop, Link, Session};
+use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::snapshot::CircuitKey;
+
+use super::*;
+use crate::calls::Trial;
+
+fn bind() -> Node {
+    Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap()
+}
+
+fn saving_replica() -> Node {
+    let (node, saved) = (bind(), |run: &Run| Ok(Saved::committed(run.id(), Vec::new())));
+    node.serve(|_| true, move |_, call: Submit| ready(Ok(call.runs.iter().map(saved).collect())));
+    node.serve(|_| true, |_, _: Trial| ready(Ok(Ok(()))));
+    node
+}
+
+/// Returns a directory that lists these, and a submitter that follows it.
+async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
+    let mut roster = Roster::default();
+    roster.insert(Member { key: client, name: "ana".into(), role: Role::Client });
+    for (shard, replicas) in (0..).zip(shards) {
+        for Peer { key, address } in replicas.iter().map(Node::peer) {
+            let role = Role::Log { shard, address, full: false, started: true };
+            roster.insert(Member { key, name: address.to_string(), role });
+        }
+    }
+    let (directory, endpoint, view) = (bind(), bind(), View { position: 1, roster: roster.into(), ..View::default() });
+    let feed = async |view, Follow { wait, .. }| {
+        sleep(FOLLOW_WAIT * u32::from(wait)).await;
+        Ok(Feed::Whole(Box::new(view)))
+    };
+    directory.serve(|_| true, move |_, follow: Follow| feed(view.clone(), follow));
+    let Peer { key, address } = directory.peer();
+    let network = Network {
+        format: 1,
+        name: "test".into(),
+        operator_keys: Vec::new(),
+        snapshot_keys: Vec::new(),
+        log_keys: Vec::new(),
+        directory: vec![DirectoryReplica { key, address, registry: address }],
+        witnesses: None,
+    };
+    let follower = Follower::start(&endpoint, &network);
+    follower.ready().await;
+    (directory, Submitter::new(endpoint, follower))
+}
+
+fn context(client: PublicKey) -> Context {
+    let disc = Disc::new("48.9,2.4".parse().unwrap(), 1000);
+    Context {
+        session: Session { client, nonce: [0; 16], shard: 0, story: None, item: None },
+        policy: Policy::new(["RU".parse().unwrap()], false),
+        borders: Borders::current().hash(),
+        endpoint_name: "paris".into(),
+        endpoint: Anchor { key: PublicKey([0; 32]), circuit_key: CircuitKey([0; 32]), disc },
+        hops: [1, 2, 3].map(|key| Hop::Volunteer(PublicKey([key; 32]))).into(),
+        basis: Basis::Stages { timing: Timing::Own, link: Link::Udp },
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds() {
+    // The paused clock leaps to the next timer even if a packet waits, so one is always due in a millisecond.
+    tokio::spawn(async {
+        loop {
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
+    let hang = |node: &Node| {
+        node.serve(|_| true, |_, _: Submit| pending());
+        node.serve(|_| true, |_, _: Trial| pending());
+    };
+    for fail in [Node::close, hang] {
+        let (client, shards) = (Identity::generate(), [(); 2].map(|()| [(); 3].map(|()| saving_replica())));
+        let ((_directory, submitter), context) = (start(client.public(), &shards).await, context(client.public()));
+        let (hash, context) = (context.hash(), Arc::new(context));
+        let save = async |run| submitter.submit(context.clone(), run).await.unwrap();
+        save(Run::open(&client, hash, 0)).await;
+
+        shards[0].iter().for_each(fail);
+        let died = Instant::now();
+        // Openings have a queue of their own, which must not find out afresh.
+        for run in [Run::close(&client, hash, 1), Run::open(&client, hash, 1), Run::close(&client, hash, 2)] {
+            save(run).await;
+        }
+        assert!(died.elapsed() < Duration::from_secs(3), "{:?}", died.elapsed());
+    }
+}
