@@ -5,6 +5,7 @@ mod common;
 use std::fs;
 use std::io::Write;
 use std::process::Stdio;
+use std::time::Duration;
 
 use common::{BUREAU, FAR, LOG_PORTS, Network, PLACE, Ran, eventually};
 

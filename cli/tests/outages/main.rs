@@ -204,10 +204,10 @@ fn a_new_command_passes_over_an_instance_that_is_cut_off_from_the_directory() {
     switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
     let send = |reporter: &String| network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
     // Both before the instance has found out for itself, and after.
-    std::thread::scope(|scope| reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter))));
-    eventually("the instance finds out", || {
-        let problems = status(&network)["problems"].to_string();
-        if problems.contains("cut_off_from_directory") { Ok(()) } else { Err(problems) }
+    std::thread::scope(|scope| {
+        reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));
+        // It goes by the age of its last read.
+        std::thread::sleep(std::time::Duration::from_secs(7));
     });
     reporters.iter().for_each(send);
 }

@@ -13,6 +13,8 @@ const PARIS: Place = Place { lat: 48.8566, lon: 2.3522 };
 /// Her key picks her instance and her shard, so some of these have the faulty one.
 const REPORTERS: usize = 16;
 const FAULT_AT_S: f64 = 1.0;
+/// With no fault, a message leaves sooner than this.
+const UNHINDERED: Duration = Duration::from_millis(200);
 
 /// Every reporter has sent before the fault, and starts a command this long after it.
 fn world(seed: u64, fault: Action, start_s: f64) -> World {
@@ -40,32 +42,32 @@ fn world(seed: u64, fault: Action, start_s: f64) -> World {
     }
 }
 
-/// The longest time from a command's start until its first message was Proved and saved.
-fn longest_wait(fault: &Action, after_s: f64) -> Duration {
-    let start_s = FAULT_AT_S + after_s;
-    let longest_us = (0..3).flat_map(|seed| {
-        let folder = tempfile::tempdir().unwrap();
-        let findings = alibi_sim::simulate(&world(seed, fault.clone(), start_s), Some((folder.path(), 1.0))).unwrap();
-        assert_eq!(findings.summary.broken_promises(), [""; 0]);
-        let (start_us, mut firsts) = ((start_s * 1e6) as i64, BTreeMap::new());
-        let history = fs::read_to_string(folder.path().join("history.jsonl")).unwrap();
-        let mut trips = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
-        trips.sort_by_key(|trip| trip["offered_us"].as_i64());
-        for trip in trips.iter().filter(|trip| trip["offered_us"].as_i64() >= Some(start_us)) {
-            assert_eq!(trip["outcome"], "proved", "{trip}");
-            firsts.entry(trip["client"].to_string()).or_insert(trip["saved_us"].as_i64().unwrap() - start_us);
-        }
-        assert_eq!(firsts.len(), REPORTERS);
-        firsts.into_values()
-    });
-    Duration::from_micros(longest_us.max().unwrap() as u64)
+/// For each reporter, the times from her command's start until its first message left, and until that was Proved and saved.
+fn waits(seed: u64, fault: &Action, start_s: f64) -> Vec<[Duration; 2]> {
+    let folder = tempfile::tempdir().unwrap();
+    let findings = alibi_sim::simulate(&world(seed, fault.clone(), start_s), Some((folder.path(), 1.0))).unwrap();
+    assert_eq!(findings.summary.broken_promises(), [""; 0]);
+    let history = fs::read_to_string(folder.path().join("history.jsonl")).unwrap();
+    let mut trips = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    trips.sort_by_key(|trip| trip["offered_us"].as_i64());
+    let (start_us, mut firsts) = ((start_s * 1e6) as u64, BTreeMap::new());
+    for trip in trips.iter().filter(|trip| trip["offered_us"].as_u64() >= Some(start_us)) {
+        assert_eq!(trip["outcome"], "proved", "{trip}");
+        let times = ["sent_us", "saved_us"].map(|at| Duration::from_micros(trip[at].as_u64().unwrap() - start_us));
+        firsts.entry(trip["client"].to_string()).or_insert(times);
+    }
+    assert_eq!(firsts.len(), REPORTERS);
+    firsts.into_values().collect()
 }
 
+/// These clients let their claims gather, as a lone message does not, so they take longer than a command would.
 #[track_caller]
 fn assert_kept_less_than(limit_s: u64, fault: &Action, after_s: f64) {
-    let wait = longest_wait(fault, after_s);
-    println!("{fault:?}, {after_s} s later: {wait:?}");
-    assert!(wait < Duration::from_secs(limit_s), "{fault:?}, {after_s} s later: {wait:?}");
+    let waits = Vec::from_iter((0..3).flat_map(|seed| waits(seed, fault, FAULT_AT_S + after_s)));
+    let [left, saved] = [0, 1].map(|which| waits.iter().map(|times| times[which]).max().unwrap());
+    println!("{fault:?}, {after_s} s later: left within {left:?}, and saved within {saved:?}");
+    assert!(left > UNHINDERED, "the fault kept nobody");
+    assert!(saved < Duration::from_secs(limit_s));
 }
 
 #[test]
@@ -87,4 +89,10 @@ fn a_new_command_is_not_kept_five_seconds_by_a_shard_that_is_down() {
     for shard in 0..2 {
         assert_kept_less_than(5, &Action::Kill(Node::Shard(shard)), 0.0);
     }
+}
+
+#[test]
+fn with_no_fault_a_new_command_is_not_kept() {
+    let waits = waits(0, &Action::Start(Node::Instance(0, 0)), FAULT_AT_S);
+    assert!(waits.iter().all(|[left, _]| *left < UNHINDERED), "{waits:?}");
 }

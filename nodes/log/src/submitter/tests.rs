@@ -6,11 +6,10 @@ use alibi_base::{Identity, Peer};
 use alibi_directory::calls::{Feed, Follow};
 use alibi_directory::{FOLLOW_WAIT, View};
 use alibi_proof::{Borders, Disc, Policy, Timing};
-use alibi_records::Network;
-use alibi_records::network::DirectoryReplica;
 use alibi_records::receipts::{Anchor, Basis, Hop, Link, Session};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
+use alibi_records::{DirectoryReplica, Network};
 
 use super::*;
 use crate::calls::Trial;
@@ -20,7 +19,7 @@ fn bind() -> Node {
 }
 
 fn saving_replica() -> Node {
-    let (node, saved) = (bind(), |run: &Run| Ok(Saved::committed(run.id(), Vec::new())));
+    let (node, saved) = (bind(), |run: &Run| Ok(Saved::committed(run.id(), Default::default())));
     node.serve(|_| true, move |_, call: Submit| ready(Ok(call.runs.iter().map(saved).collect())));
     node.serve(|_| true, |_, _: Trial| ready(Ok(Ok(()))));
     node

@@ -1,6 +1,6 @@
 //! An endpoint that also plays the directory, the planner and the log, each of which a test can make misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Stamp, codec};
@@ -8,7 +8,7 @@ use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Verdict};
 use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
-use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::service::{Failure, Reply, Request, Step, Token};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
@@ -53,6 +53,8 @@ pub struct Bureau {
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
+    /// Those that were opened at this instance. What they carry is thrown away.
+    pub streams: BTreeSet<u64>,
     /// The number of each session's latest opening.
     pub openings: BTreeMap<SessionId, u32>,
     pub counts: BTreeMap<SessionId, u64>,
@@ -70,8 +72,8 @@ impl Bureau {
         while let Some(event) = endpoint.next_event() {
             match event {
                 Event::Request { circuit, trip, request } => {
-                    if let Some((Request::Message { body, .. }, _)) = Request::decode(&request) {
-                        endpoint.reply(circuit, trip, codec::encode(&Reply::Body(body))).ok();
+                    if let Some((request, _)) = Request::decode(&request) {
+                        endpoint.reply(circuit, trip, codec::encode(&self.reply(request))).ok();
                     }
                 }
                 Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
@@ -80,6 +82,18 @@ impl Bureau {
         }
         for (_, circuit, answer, deadline) in self.answers.extract_if(.., |(ready, ..)| *ready <= now) {
             endpoint.send_control(circuit, codec::encode(&answer), deadline).ok();
+        }
+    }
+
+    fn reply(&mut self, request: Request) -> Reply {
+        match request {
+            Request::Message { body, .. } => Reply::Body(body),
+            Request::Stream { id, step: Step::Open { .. } } => {
+                self.streams.insert(id);
+                Reply::Opened(Token::default())
+            }
+            Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
+            Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
         }
     }
 
