@@ -53,6 +53,7 @@ pub struct Bureau {
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
+    pub answers_streams: bool,
     /// Those that were opened at this instance. What they carry is thrown away.
     pub streams: BTreeSet<u64>,
     /// The number of each session's latest opening.
@@ -72,8 +73,8 @@ impl Bureau {
         while let Some(event) = endpoint.next_event() {
             match event {
                 Event::Request { circuit, trip, request } => {
-                    if let Some((request, _)) = Request::decode(&request) {
-                        endpoint.reply(circuit, trip, codec::encode(&self.reply(request))).ok();
+                    if let Some(reply) = Request::decode(&request).and_then(|(request, _)| self.reply(request)) {
+                        endpoint.reply(circuit, trip, codec::encode(&reply)).ok();
                     }
                 }
                 Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
@@ -85,16 +86,17 @@ impl Bureau {
         }
     }
 
-    fn reply(&mut self, request: Request) -> Reply {
-        match request {
+    fn reply(&mut self, request: Request) -> Option<Reply> {
+        Some(match request {
             Request::Message { body, .. } => Reply::Body(body),
+            Request::Stream { .. } if !self.answers_streams => return None,
             Request::Stream { id, step: Step::Open { .. } } => {
                 self.streams.insert(id);
                 Reply::Opened(Token::default())
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-        }
+        })
     }
 
     fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {

@@ -37,6 +37,7 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
         Step::Exchange(Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 100 });
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..4).map(move |seed| (timing, seed))) {
         let mut sim = working_with(seed, |profile| (profile.timing, profile.max_unproved) = (timing, None));
+        sim.bureau.answers_streams = true;
         assert_eq!(persist(&mut sim, 1, &open, 1), Reply::Opened(token));
         let sibling = sim.list_sibling();
         (0..20).for_each(|_| assert_eq!(persist(&mut sim, 1, &piece, 8), Reply::Done));
