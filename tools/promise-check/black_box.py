@@ -22,12 +22,15 @@ from pathlib import Path
 from faults import Faults
 from findings import Findings, Json, read_lines
 from network import Network, await_true
+from old_disks import OldDisks
 from receipts import check_receipts
 from restores import Restores
 
 # From Paris: easy to avoid, so near that a busy machine often fails to prove it, and impossible.
 POLICIES = ["WS"] * 7 + ["DE"] * 2 + ["FR"]
 HANG_S = 120
+SAVED = r"(Proved|Unproved) and saved: receipt (\S+)"
+NOT_WHOLE = r"no closing count|no receipt\b"
 # The service is slow to answer some messages, so that faults meet them in flight and they are sent again.
 SLOW_SHARE, SLOW_S = 0.2, 1.5
 
@@ -118,7 +121,7 @@ def check_send(send: Send, receipts: list[Json], outages: list[tuple[float, floa
         findings.require(holds, promise, f"{send.story}: exit {send.code}: {send.err.strip()}")
 
     arrivals = Service.received[send.story]
-    told = re.search(r"(Proved|Unproved) and saved: receipt (\S+)", send.err)
+    told = re.search(SAVED, send.err)
     outcome = re.search("nothing was sent|not delivered|may have arrived|but Unproved|not saved yet", send.err)
     words = "killed" if send.code < 0 else "Proved and saved" if send.code == 0 else outcome and outcome[0]
     findings.counts[f"sends: {words}"] += 1
@@ -158,9 +161,20 @@ def check_openings(network: Network, sends: list[Send], by_story: dict[str, list
     """A message that arrived and left no receipt must still show, as a session that is not whole."""
     for send in [send for send in sends if Service.received[send.story] and not by_story[send.story]]:
         audit = network.run("audit", "--home", "editor", "--story", send.story)
-        shows = re.search("no closing count|no receipt\\b", audit.stdout, re.IGNORECASE)
+        shows = re.search(NOT_WHOLE, audit.stdout, re.IGNORECASE)
         findings.require(audit.returncode == 1 and shows, "a session is opened before its payload", send.story)
         findings.counts["messages that arrived and left only an opening"] += 1
+
+
+def check_losses(network: Network, sends: list[Send], verdicts: dict[str, str], findings: Findings) -> list[Send]:
+    """For a log that may have lost claims. Returns the commands that have lost none which they were told of."""
+    lost = [send for send in sends if (told := re.search(SAVED, send.err)) and told[2] not in verdicts]
+    for send in lost:
+        audit = network.run("audit", "--home", "editor", "--story", send.story)
+        shows = audit.returncode == 1 and re.search(NOT_WHOLE, audit.stdout, re.IGNORECASE)
+        findings.require(shows, "P3: a greater loss fails the audit", send.story)
+        findings.counts["saved receipts that were lost with most of their disks"] += 1
+    return [send for send in sends if send not in lost]
 
 
 def check_snapshots(sends: list[Send], by_story: dict[str, list[Json]], findings: Findings) -> None:
@@ -192,6 +206,7 @@ def check(
     outages: list[tuple[float, float]],
     seen: dict[str, Json],
     findings: Findings,
+    may_lose: bool = False,
 ) -> None:
     def empty_outbox(name: str) -> None:
         await_true(f"{name} can send again", lambda: network.run("doctor", "--home", name).returncode == 0)
@@ -217,7 +232,7 @@ def check(
     check_openings(network, sends, by_story, findings)
     check_searches(network, receipts, findings)
     check_snapshots(sends, by_story, findings)
-    for send in sends:
+    for send in check_losses(network, sends, verdicts, findings) if may_lose else sends:
         check_send(send, by_story[send.story], outages, findings)
     findings.require(not network.crashed, "no node ends by itself", network.crashed)
 
@@ -226,7 +241,8 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
     findings, stop = Findings(), threading.Event()
     names = [f"reporter-{number}" for number in range(options.reporters)]
     network.enrol(names)
-    faults = Restores(network, options.seed, findings) if options.restores else Faults(network, options.seed)
+    kind = Restores if options.restores else OldDisks if options.old_disks else None
+    faults = kind(network, options.seed, findings) if kind else Faults(network, options.seed)
     network.recover()
     with ThreadPoolExecutor(len(names) + 1) as pool:
         reporters = [pool.submit(report, network, number, options.seed, stop) for number in range(len(names))]
@@ -239,7 +255,7 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
         finally:
             stop.set()
         sends = list(itertools.chain.from_iterable(reporter.result() for reporter in reporters))
-    check(network, names, sends, faults.outages, editor.result(), findings)
+    check(network, names, sends, faults.outages, editor.result(), findings, faults.may_lose)
     findings.counts.update(faults.done)
     if isinstance(faults, Restores):
         faults.restore_the_log()
@@ -255,6 +271,8 @@ def main() -> int:
     parser.add_argument("--instances", type=int, default=1, help="of the bureau; if several, one fails in each round")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--restores", action="store_true", help="also give orders, and restore from older copies")
+    parser.add_argument("--old-disks", action="store_true", help="also put any number of replicas on old disks")
+    parser.add_argument("--witnesses", type=int, default=4)
     options = parser.parse_args()
     options.out.mkdir(parents=True)
     network = Network(options.alibi.resolve(), options.out.resolve())
@@ -262,7 +280,7 @@ def main() -> int:
     service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Service)
     threading.Thread(target=service.serve_forever, daemon=True).start()
     try:
-        network.found(service.server_address[1], options.instances)
+        network.found(service.server_address[1], options.instances, witnesses=options.witnesses)
         return drive(network, options).conclude()
     finally:
         network.kill(*network.running)

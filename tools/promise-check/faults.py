@@ -1,4 +1,4 @@
-"""Rounds of faults. In each, every group meets one, and no group ever has more than one bad disk."""
+"""Rounds of faults. In each, every group meets one and so do the witnesses, and none has more than one bad disk."""
 
 import random
 import shutil
@@ -6,10 +6,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from network import DIRECTORY, GROUPS, Network
+from network import DIRECTORY, GROUPS, Network, await_true, port_of
 
 OUTAGES = ["kill all", "kill all for long", "pause two", "wipe the only other copy", "wipe a stranded leader"]
 KINDS = ["kill", "pause", "wipe", "roll back", "corrupt", *OUTAGES]
+WITNESS_KINDS = ["kill", "pause", "kill all", "pause all", "replace"]
+# Only a set that can spare one witness survives these.
+WITNESS_LOSSES = ["roll back", "wipe", "replace beside an old disk"]
 
 
 class Faults:
@@ -18,7 +21,9 @@ class Faults:
         self.done: Counter[str] = Counter()
         self.outages: list[tuple[float, float]] = []
         """The spans in which no majority of the directory ran."""
-        for group in GROUPS:
+        self.may_lose = False
+        """Whether most of a shard's disks have gone back, which may lose a claim that was saved."""
+        for group in [*GROUPS, network.witnesses()]:
             for name in group:
                 self.back_up(name)
 
@@ -78,6 +83,46 @@ class Faults:
                 network.replace_disk(leader, None)
         self.done[f"replica faults: {kind}"] += 1
 
+    def replace_witness(self, old: str) -> None:
+        """The old one is left running."""
+        network = self.network
+        new = f"witness-{max(map(port_of, network.witnesses())) + 1}"
+        addresses = [f"{network.ip}:{port_of(name)}" for name in (old, new)]
+        order = ["admin", "replace-witness", addresses[0], "--new", addresses[1], "--wait-s"]
+        await_true("a new witness is named", lambda: new in network.run(*order, "0").stdout)
+        del network.commands[old]
+        network.learn_homes()
+        network.start(new)
+        await_true("a new witness joins", lambda: network.run(*order, "30").returncode == 0)
+        self.back_up(new)
+
+    def strike_witnesses(self) -> None:
+        network, everyone = self.network, self.network.witnesses()
+        first, *others = self.random.sample(everyone, len(everyone))
+        kind = self.random.choice(WITNESS_KINDS + (WITNESS_LOSSES if len(everyone) >= 4 else []))
+        match kind:
+            case "kill":
+                self.back_up(first)
+                network.kill(first)
+            case "pause":
+                network.pause(first)
+            case "kill all":
+                network.kill(*everyone)
+            case "pause all":
+                network.pause(*everyone)
+            case "replace":
+                self.replace_witness(first)
+            case "roll back":
+                network.replace_disk(first, self.backup_of(first))
+            case "wipe":
+                network.kill(first)
+                shutil.rmtree(network.data(first))
+                self.replace_witness(first)
+            case "replace beside an old disk":
+                network.replace_disk(others[0], self.backup_of(others[0]))
+                self.replace_witness(first)
+        self.done[f"witness faults: {kind}"] += 1
+
     def trouble_an_instance(self) -> None:
         """Its clients are warned. After a stall it still runs what they sent, which must then have gone to no other."""
         network = self.network
@@ -104,12 +149,14 @@ class Faults:
             began = time.monotonic()
             self.done["faults: every node killed at once"] += 1
         else:
+            self.strike_witnesses()
             for group in GROUPS:
                 kind = self.random.choice(KINDS)
                 self.strike(kind, group)
                 if group is DIRECTORY and kind in OUTAGES:
                     began = time.monotonic()
-            other = self.random.choice([name for name in network.commands if all(name not in g for g in GROUPS)])
+            struck = [name for group in [*GROUPS, network.witnesses()] for name in group]
+            other = self.random.choice([name for name in network.commands if name not in struck])
             self.random.choice([network.kill, network.pause])(other)
             self.done[f"faults: {other.rsplit('-', 1)[0]} killed or paused"] += 1
             volunteers = [name for name in network.running if name.startswith("volunteer")]

@@ -14,6 +14,7 @@ PLACE = "48.8566,2.3522"
 DIRECTORY = ["directory-7000", "directory-7002", "directory-7004"]
 SHARDS = [["log-7100", "log-7101", "log-7102"], ["log-7110", "log-7111", "log-7112"]]
 GROUPS = [DIRECTORY, *SHARDS]
+FIRST_WITNESS_PORT = 7910
 VOLUNTEERS = 8
 PATIENCE_S = 90
 
@@ -55,7 +56,8 @@ class Network:
             raise RuntimeError(f"{arguments}: {ran.stderr}")
         return ran
 
-    def found(self, service_port: int, instances: int = 1, service: str = "inbox") -> None:
+    def found(self, service_port: int, instances: int = 1, service: str = "inbox", witnesses: int = 4) -> None:
+        witnessing = [f"{self.ip}:{FIRST_WITNESS_PORT + number}" for number in range(witnesses)]
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
         bureau = "".join(
             f'[[endpoint]]\nsteady = true\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
@@ -64,7 +66,7 @@ class Network:
         )
         (self.folder / "layout.toml").write_text(
             f'name = "check"\ndirectory = {addresses[0]}\nlog_shards = {addresses[1:]}\n'
-            f'planners = ["{self.ip}:7200"]\n'
+            f'planners = ["{self.ip}:7200"]\nwitnesses = {witnessing}\n'
             f'[[landmark]]\nsteady = true\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n{bureau}'
         )
         self.run("init", "layout.toml", check=True)
@@ -84,6 +86,9 @@ class Network:
         for home in sorted(self.homes.iterdir()):
             program, port = home.name.split("-")
             self.commands[home.name] = [program, "--home", str(home), "--metrics", f"{self.ip}:{port}"]
+
+    def witnesses(self) -> list[str]:
+        return [name for name in self.commands if name.startswith("witness")]
 
     def enrol(self, reporters: list[str]) -> None:
         """Also makes an editor of all stories."""
@@ -135,5 +140,7 @@ class Network:
                 self.resume(name)
             else:
                 self.start(name)
-        replicas = [name for name in self.commands if name.startswith(("directory", "log"))]
-        await_true("every replica catches up", lambda: all(self.is_set("caught_up", name) for name in replicas))
+        await_true("every replica catches up", self.has_caught_up)
+
+    def has_caught_up(self) -> bool:
+        return all(self.is_set("caught_up", name) for name in self.commands if name.startswith(("directory", "log")))

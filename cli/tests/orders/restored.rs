@@ -261,3 +261,60 @@ fn a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk(
     network.start_listed(&told);
     eventually("it leads", || network.say("status --json").out.find(&format!("\"leader\":\"{new}\"")).ok_or(()));
 }
+
+#[test]
+fn a_second_restore_does_not_let_in_an_editor_whose_revocation_the_first_gave_up() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    network.say("admin revoke eve").ok();
+
+    let (replicas, source) = (DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "backup --group directory");
+    fs::write(&orders, &old_orders).unwrap();
+    network.restore(&replicas, &format!("{source} --give-up-lost-orders"));
+    eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
+
+    fs::write(&orders, &old_orders).unwrap();
+    replicas.iter().for_each(|name| network.kill(name));
+    network.say(&format!("admin restore {source}")).fails(2, "the witnesses know of orders");
+}
+
+#[test]
+fn a_folder_that_turns_up_after_its_orders_were_given_up_undoes_none_that_were_given_since() {
+    let mut network = Network::start();
+    ["eve", "fay", "gil"].iter().for_each(|name| network.add_editor(name));
+    network.say("admin backup backup").ok();
+    let lost_folder = network.copy_folder();
+    network.say(&format!("admin revoke eve --home {lost_folder}")).ok();
+    network.forget_orders();
+    for order in ["stories eve --story a", "stories gil --story a", "stories gil --story b", "revoke fay"] {
+        network.say(&format!("admin {order}")).ok();
+    }
+    network.say("admin backup later").ok();
+
+    fs::copy(network.path(lost_folder).join("orders"), network.path(FOLDER).join("orders")).unwrap();
+    network.say("status").fails(1, "may have forgotten orders");
+    network.restore(&DIRECTORY_PORTS.map(|port| format!("directory-{port}")), "later --group directory");
+    eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
+    assert_eq!([network.called("eve"), network.called("fay")].concat(), [""; 0]);
+    assert!(network.called("gil")[0].ends_with("editor of b"));
+}
+
+#[test]
+fn an_old_folder_restores_no_shard_onto_a_replica_that_the_running_directory_has_replaced() {
+    let mut network = Network::start();
+    network.say("admin backup backup").ok();
+    let orders = network.path(FOLDER).join("orders");
+    let old_orders = fs::read(&orders).unwrap();
+    let replace = format!("admin replace-replica {} --new {} --wait-s", network.address(7102), network.address(7112));
+    network.kill("log-7102");
+    network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+    network.start_node("log-7112");
+    network.say(&format!("{replace} 60")).ok();
+
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&["log-7100", "log-7101", "log-7112"].map(str::to_owned), "backup --group log-0");
+    assert!(network.await_status("log-0").contains(&network.address(7112)));
+}

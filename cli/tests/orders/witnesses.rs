@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Network, WITNESS};
+use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
 
 #[test]
 fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_replaced() {
@@ -35,4 +35,29 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     network.send("ana", "harbour", "third").ok();
     // Her network.toml names only the witness that is gone.
     assert!(network.say("audit --home eve --story harbour").ok().contains("3 Proved"));
+}
+
+#[test]
+fn a_witness_that_the_new_one_must_copy_from_keeps_its_address_and_its_home() {
+    let network = Network::start();
+    let (address, key) = (network.address(7910), network.key_in(network.home_of(WITNESS)));
+    network.say(&format!("admin replace-witness {address} --new {address} --wait-s 0")).fails(2, "another address");
+    assert_eq!(network.key_in(network.home_of(WITNESS)), key);
+    network.await_status("a quorum is 1 of 1");
+}
+
+#[test]
+fn an_audit_ends_while_the_shards_know_of_a_witness_that_has_yet_to_start() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.send("ana", "harbour", "hello").ok();
+    network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
+    for name in LOG_PORTS.map(|port| format!("log-{port}")) {
+        network.kill(&name);
+        network.start_node(&name);
+    }
+    eventually("the shard", || network.say("status").out.find("receipts: 1 Proved").ok_or(()));
+    network.spawn("audit", &["audit", "--home", "eve", "--story", "harbour"]);
+    eventually("the audit", || network.log_of("audit").find("Audit passed").ok_or(()));
 }

@@ -230,6 +230,14 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_anchor_has_restarted
         let answers = Vec::from_iter(log.iter().map(|it| runtime.block_on(reader.call(*it, &Latest, wait)).map(drop)));
         assert!(answers.iter().all(Result::is_err), "{answers:?}");
     }
+    // That is no mere silence: the one that ran on says why it refuses her, unless it has heard of her revocation.
+    let running = *log.iter().find(|it| it.address.port() == 7100).unwrap();
+    for reader in [&ana, &sacked] {
+        let is_final = |answer: &Result<_, _>| !matches!(answer, Err(Error::TimedOut | Error::Unreachable(_)));
+        let read = || runtime.block_on(reader.call(running, &Latest, wait)).map(drop);
+        let answer = eventually("an answer", || Some(read()).filter(is_final).ok_or(()));
+        assert!(matches!(answer, Err(Error::CutOff | Error::Denied | Error::NotReady)), "{answer:?}");
+    }
     for replica in Folder::open(&network.path("alibi-network")).unwrap().network.directory_peers() {
         let answers = runtime.block_on(async {
             [

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::SystemTime;
 
 use alibi_records::receipts::Day;
+use rustix::process::Signal;
 
 use crate::common::{Network, WITNESS, eventually};
 use crate::replaced::AUDIT;
@@ -34,4 +35,22 @@ fn after_a_new_set_is_founded_sessions_open_again_and_audits_of_earlier_days_say
     let from = |days| Day(Day::of(SystemTime::now()).0 + days).to_string();
     let later = network.run(&["audit", "--home", "eve", "--from", &from(2)]);
     assert!(later.out.contains("no receipts at all") && !later.out.contains(FORGOTTEN), "{later:?}");
+}
+
+#[test]
+fn no_audit_reads_a_shard_that_still_answers_to_the_witnesses_of_before() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.copy_folder_to("elsewhere");
+    network.signal(WITNESS, Signal::STOP);
+    let told = network.run(&["admin", "found-witnesses", &network.address(7920), "--home", "elsewhere"]).ok();
+    network.signal(WITNESS, Signal::CONT);
+    let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
+    network.spawn("new witness", &["witness", "--home", home]);
+    network.await_status("a quorum is 1 of 1");
+
+    fs::copy(network.path("elsewhere/network.toml"), network.path("eve/network.toml")).unwrap();
+    let from = Day(Day::of(SystemTime::now()).0 + 2).to_string();
+    network.run(&["audit", "--home", "eve", "--from", &from]).fails(1, "its witnesses hold nothing of");
+    network.run(&["status", "--home", "elsewhere"]).fails(1, "the witnesses hold nothing of it");
 }

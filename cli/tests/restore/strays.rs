@@ -114,5 +114,7 @@ fn a_forgotten_shard_is_noticed_after_a_power_cut_in_which_the_bureau_lost_its_d
     stopped.iter().for_each(|name| network.start_node(name));
     network.survey(&ANCHORS);
     eventually("the bureau is back", || network.run(&["status"]).out.find("saves to 1 of 1 shards").ok_or(()));
+    network.join("ana");
+    network.await_send();
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
 }

@@ -122,6 +122,7 @@ async fn founders_are_joined(founders: usize, size: usize, restarting: &[usize])
     cluster.wait_for(0, "called back", |status| status.voters.len() == size).await;
     history.fill(&cluster.group(), 3, 1).await;
     history.check(&cluster, 0..size).await;
+    assert!((0..founders).all(|host| !cluster.data(host).join("aside-1").exists()), "they have led alone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -183,7 +184,9 @@ async fn a_removed_replica_calls_nobody_back_even_after_a_restore_from_before_it
     cluster.settle(0..1).await;
     cluster.kill(1);
     History::default().fill(&cluster.group(), 1, 1).await;
-    assert!(!fs::read_to_string(cluster.path("log-0")).unwrap().contains("stops and recovers again, since its disk"));
+    let log = fs::read_to_string(cluster.path("log-0")).unwrap();
+    let mut recalls = log.lines().filter(|line| line.contains("stops and recovers again"));
+    assert!(recalls.all(|line| line.contains("the group has been restored")), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
