@@ -178,6 +178,7 @@ impl Editor {
             witnessed::check(&self.shards, self.verifier.network(), &now).await?;
             pinned.push(now);
         }
+        witnessed::check_held(&self.shards, &pinned).await?;
         let checkpoints = pinned.iter().map(|pinned| pinned.checkpoint.clone()).collect();
         let (scope, permit) = match pinned.first() {
             Some(first) => self.shards.read(first.shard, &AskScope { filter: asked.clone(), checkpoints }).await?,

@@ -7,6 +7,7 @@ use alibi_log::{Head, Loss, Shards};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
+use alibi_records::witness::GroupName;
 use anyhow::{Context, ensure};
 
 use crate::pages::Pinned;
@@ -29,6 +30,22 @@ pub async fn check(shards: &Shards, network: &Network, now: &Pinned) -> anyhow::
             tree.size,
             tree.root,
             now.tree.size
+        );
+    }
+    Ok(())
+}
+
+/// Fails unless the witnesses have come to hold as much as each checkpoint.
+///
+/// A shard signs only what its own witnesses hold. If these do not, it answers to others, and [`check`] shows nothing.
+pub async fn check_held(shards: &Shards, pinned: &[Pinned]) -> anyhow::Result<()> {
+    let registers = shards.registers_now().await?;
+    for Pinned { shard, checkpoint, tree } in pinned {
+        let held = registers.get(&GroupName::Shard(*shard)).filter(|held| checkpoint.is_of(held.epoch));
+        ensure!(
+            held.is_some_and(|held| held.heads().filter_map(Head::decode).any(|head| head.tree.size >= tree.size)),
+            "log shard {shard} has signed a checkpoint that its witnesses hold nothing of: if it was restored just now, \
+             audit again, or else have the operator run `alibi status`"
         );
     }
     Ok(())

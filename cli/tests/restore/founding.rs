@@ -53,4 +53,11 @@ fn no_audit_reads_a_shard_that_still_answers_to_the_witnesses_of_before() {
     let from = Day(Day::of(SystemTime::now()).0 + 2).to_string();
     network.run(&["audit", "--home", "eve", "--from", &from]).fails(1, "its witnesses hold nothing of");
     network.run(&["status", "--home", "elsewhere"]).fails(1, "the witnesses hold nothing of it");
+
+    // The old witness runs on, and no replica is restarted.
+    for name in network.names().iter().filter(|name| name.starts_with("log") || name.starts_with("directory")) {
+        fs::copy(network.path("elsewhere/network.toml"), network.home_of(name).join("network.toml")).unwrap();
+    }
+    eventually("all is well", || network.run(&["status", "--home", "elsewhere"]).out.find("All is well").ok_or(()));
+    network.run(&["audit", "--home", "eve", "--from", &from]).fails(1, "no receipts at all");
 }

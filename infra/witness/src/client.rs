@@ -10,18 +10,18 @@ use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Rea
 use alibi_rpc::Node;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
-use crate::Error;
 use crate::calls::{Outcome, Pass, Read, Write, Written};
 use crate::quorum::{Reply, Sets};
+use crate::{Error, REREAD_EVERY};
 
 /// A caller's handle on a network's witnesses. It follows their changes, and clones share what it has learnt.
 #[derive(Clone)]
 pub struct Witnesses {
     pub(crate) node: Node,
     sets: Arc<Mutex<Sets>>,
-    home: Option<Home>,
     pub(crate) pass: Option<Pass>,
 }
 
@@ -32,12 +32,22 @@ pub(crate) fn set_of(network: &Network) -> Result<WitnessSet, BadInput> {
 
 impl Witnesses {
     pub fn new(node: &Node, network: &Network) -> Result<Self, BadInput> {
-        Ok(Self { node: node.clone(), sets: Arc::new(Sets::new(set_of(network)?).into()), home: None, pass: None })
+        Ok(Self { node: node.clone(), sets: Arc::new(Sets::new(set_of(network)?).into()), pass: None })
     }
 
-    /// Looks for another set in this home's `network.toml` whenever no quorum answers.
+    /// Keeps looking for another set in this home's `network.toml`, since no witness tells of one that was founded anew.
     pub fn following(self, home: &Home) -> Self {
-        Self { home: Some(home.clone()), ..self }
+        let (sets, home) = (Arc::downgrade(&self.sets), home.clone());
+        tokio::spawn(async move {
+            while let Some(sets) = sets.upgrade() {
+                let home = home.clone();
+                if let Ok(Ok(Network { witnesses: Some(set), .. })) = spawn_blocking(move || Network::of(&home)).await {
+                    sets.lock().take(set);
+                }
+                sleep(REREAD_EVERY).await;
+            }
+        });
+        self
     }
 
     /// The newest set that it has heard of. The one in force is that of a [`Reading`].
@@ -129,12 +139,6 @@ impl Witnesses {
 
     pub(crate) fn sets(&self) -> MutexGuard<'_, Sets> {
         self.sets.lock()
-    }
-
-    pub(crate) fn reread(&self) {
-        if let Some(set) = self.home.as_ref().and_then(|home| Network::of(home).ok()?.witnesses) {
-            self.sets().take(set);
-        }
     }
 }
 

@@ -16,6 +16,9 @@ pub use client::Witnesses;
 pub use server::{Server, create, run, trial};
 pub use writer::{Proposal, Writer};
 
+/// How often a `network.toml` is looked at.
+const REREAD_EVERY: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// The most bytes that a group's head may take.
 pub const MAX_HEAD: usize = 16 << 10;
 

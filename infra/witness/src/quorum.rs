@@ -99,7 +99,6 @@ impl Witnesses {
                 (_, result) => failures.extend(result.err().map(|why| (peer, why))),
             }
         }
-        self.reread();
         failures.retain(|peer, _| !given.contains_key(&peer.key));
         let failures = failures.iter().map(|(peer, why)| format!("{}: {why}", peer.address)).collect();
         Err(Error { answered: given.len(), needed: self.set().quorum(), failures })

@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_records::Network;
@@ -15,11 +14,10 @@ use tokio::task::JoinSet;
 
 use crate::calls::{Outcome, Read, Write, Written};
 use crate::client::set_of;
-use crate::joining;
 use crate::registers::Registers;
 use crate::store::Store;
+use crate::{REREAD_EVERY, joining};
 
-const REREAD_EVERY: Duration = Duration::from_secs(1);
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
 

@@ -27,6 +27,8 @@ pub struct Shards {
     pub directory: Group,
     /// Those that gave the registers.
     pub witnesses: WitnessSet,
+    node: Node,
+    network: Network,
 }
 
 impl Shards {
@@ -41,10 +43,10 @@ impl Shards {
             let directory = registers.remove(&GroupName::Directory).map(|held| held.voters());
             let directory = Group::new(&node, &directory.unwrap_or(network.directory_peers()));
             let listed = listed_shards(&node, &directory, registers).await;
-            let known = reading.as_ref().ok().map(|reading| &reading.set).or(network.witnesses.as_ref());
-            let is_newer = |set: &WitnessSet| {
-                known.is_none_or(|known| (known.founded, known.generation) < (set.founded, set.generation))
-            };
+            // A set that a shard tells of need not be in force yet, so each is tried only once.
+            let age = |set: &WitnessSet| (set.founded, set.generation);
+            let known = reading.iter().map(|reading| &reading.set).chain(&network.witnesses).map(age).max();
+            let is_newer = |set: &WitnessSet| known < Some(age(set));
             let told = match listed.as_ref().ok().and_then(|shards| shards.first()) {
                 Some((shard, _)) => shard.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok(),
                 None => None,
@@ -52,7 +54,7 @@ impl Shards {
             match told.filter(|set| is_newer(set) && network.operator_keys.iter().any(|key| set.is_by(key))) {
                 Some(set) => network.witnesses = Some(set),
                 None if known.is_none() && listed.is_err() => return Err(listed.err().expect("it has failed")),
-                None => return Ok(Self { witnesses: reading?.set, shards: listed?, directory }),
+                None => return Ok(Self { witnesses: reading?.set, shards: listed?, directory, node, network }),
             }
         }
     }
@@ -63,6 +65,11 @@ impl Shards {
 
     pub fn register(&self, shard: u16) -> Option<&Held> {
         self.shards[usize::from(shard)].1.as_ref()
+    }
+
+    /// Every register once more, as of now.
+    pub async fn registers_now(&self) -> anyhow::Result<BTreeMap<GroupName, Held>> {
+        Ok(read_registers(&self.node, &self.network).await?.groups())
     }
 
     /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.

@@ -66,6 +66,7 @@ impl Session {
     pub async fn restore(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
         let _still = hold_still(&asked.source)?;
         let registers = self.registers().await?.groups();
+        self.learn_of_voters(&registers).await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
@@ -132,6 +133,19 @@ impl Session {
             orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
         })?;
         folder.fill_homes(&copies, &moves, start + rand::random_range(0..SPREAD), tell).await
+    }
+
+    /// A folder that lacks a shard's voter is old, and must not move the shard to replicas that were removed. Only a
+    /// directory that runs can bring it up to date.
+    async fn learn_of_voters(&self, registers: &BTreeMap<GroupName, Held>) -> anyhow::Result<()> {
+        let is_old = |group: &Group| {
+            let voters = registers.get(&group.name()).map(Held::voters).unwrap_or_default();
+            group.shard.is_some() && voters.iter().any(|voter| !group.members.contains(voter))
+        };
+        if self.folder.groups()?.iter().any(is_old) {
+            let _ = self.view().await;
+        }
+        Ok(())
     }
 
     /// Begins the group's next epoch, with the replicas that the folder has homes for. Its register then says how far

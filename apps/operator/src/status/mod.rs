@@ -95,7 +95,7 @@ impl Session {
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
-        let problems = strays.keys().map(forgotten).collect();
+        let problems = strays.keys().map(forgotten).chain(self.unwitnessed(&groups).await).collect();
         Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -8,8 +8,9 @@ use alibi_base::Peer;
 use alibi_records::witness::Answer;
 use serde::Serialize;
 
-use super::{Cause, Problem, TIMEOUT};
+use super::{Cause, GroupState, Problem, TIMEOUT};
 use crate::Session;
+use crate::replicas::Group;
 
 #[derive(Default, Serialize)]
 pub struct WitnessStates {
@@ -42,6 +43,16 @@ impl Session {
             },
         };
         WitnessStates { quorum: set.quorum(), members: answers.into_iter().map(state).collect() }
+    }
+
+    /// The groups that work and have no register, of these shards and the directory, which has just been read.
+    pub(super) async fn unwitnessed(&self, shards: &[GroupState]) -> Vec<Problem> {
+        let Ok(registers) = self.registers().await.map(|reading| reading.groups()) else { return Vec::new() };
+        let working = shards.iter().filter(|group| group.leader.is_some()).map(|group| group.shard).chain([None]);
+        let groups = working.map(|shard| Group { shard, members: Vec::new() });
+        let advice = "the witnesses hold nothing of it: give its replicas the present network.toml";
+        let lacking = groups.filter(|group| !registers.contains_key(&group.name()));
+        lacking.map(|group| Cause::CutOffFromWitnesses.of(group, advice)).collect()
     }
 }
 

@@ -136,6 +136,9 @@ impl Session {
             bail!(BadInput(format!("no witness has the address {old}; `alibi status` lists them")));
         }
         ensure!(!new.is_empty(), BadInput::new("the network has its witnesses; to add more, give their addresses"));
+        if let Some(old) = old.filter(|old| new.contains(old) && kept.len() < in_force.quorum()) {
+            bail!(BadInput(format!("the new witness must copy from the one at {old}: give it another address")));
+        }
         self.present_keys().await?;
         folder.name_witnesses(&kept, new, |operator, members| in_force.changed(operator, members))?;
         Ok(folder.witness_homes(new))
