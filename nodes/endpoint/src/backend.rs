@@ -26,6 +26,7 @@ pub struct Backend {
     pub planners: Planners,
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
+    pub inboxes: crate::inboxes::Trials,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
     /// As the newest `network.toml` names them.
@@ -56,6 +57,8 @@ impl Backend {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
+            Question::Attempts(question) => Down::Attempts(self.log.attempts(question).await?),
+            Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)

@@ -4,10 +4,11 @@ use std::io::{IsTerminal, stderr, stdin};
 
 use alibi_client::{Profile, Refusal, Reporter};
 
-const ALL_SILENT: &str =
-    "None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.";
-const BUREAU_SILENT: &str = "The bureau's hosts that you know do not answer. It may be down, or have moved.";
-const NONE_KNOWN: &str = "Your invitation is from an older release, and does not say which relays are volunteers'.";
+const ALL_GONE: &str = "\
+You have not connected for over a day, so the volunteers that you know may all be gone. If another network fares no better, --via-landmark finds \
+new ones, and shows your address, but not your key, to the cooperative.";
+const MOVED: &str = "\
+You have not connected for over a day. If the bureau has moved since, --via-landmark finds it, but shows a landmark your address.";
 const QUESTION: &str = "\
 A landmark can name new ones. It is the cooperative's own host, and would see your address, though not your key.
 Ask a landmark? [y/N]";
@@ -21,16 +22,22 @@ pub struct WayIn {
 
 impl WayIn {
     /// Whether the outcome is that she has no volunteer to go by or no bureau to go to, and she agrees to turn to a landmark.
-    pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>) -> bool {
-        let Err(error) = outcome else { return false };
+    ///
+    /// That shows her address, and mends nothing but outdated contacts. So it is put to her only if she `was_away`.
+    pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>, was_away: bool) -> bool {
+        let Some(cause) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Refusal>()) else {
+            return false;
+        };
+        let advice = match cause {
+            Refusal::NoRelayAnswers => Some(ALL_GONE),
+            Refusal::BureauSilent => Some(MOVED),
+            // Its own words advise it.
+            Refusal::NoVolunteerKnown => None,
+            _ => return false,
+        };
         // No client is running, and the question and the search both block.
-        let is_stopped = crate::signals::stop_listening;
-        match error.downcast_ref() {
-            Some(Refusal::NoRelayAnswers) if !is_stopped() => self.via_landmark || agrees(ALL_SILENT),
-            Some(Refusal::NoVolunteerKnown) if !is_stopped() => self.via_landmark || agrees(NONE_KNOWN),
-            Some(Refusal::BureauSilent) if !is_stopped() => self.via_landmark || agrees(BUREAU_SILENT),
-            _ => false,
-        }
+        !crate::signals::stop_listening()
+            && (self.via_landmark || (was_away || advice.is_none()) && agrees(cause, advice))
     }
 
     /// Runs `attempt`, and once more if it sent nothing for want of those and she has found new ones.
@@ -40,20 +47,25 @@ impl WayIn {
         profile: Profile,
         attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let outcome = attempt(&reporter, profile.clone()).await;
-        if !self.turns_to_landmark(&outcome) {
-            return outcome;
+        let mut outcome = attempt(&reporter, profile.clone()).await;
+        if self.turns_to_landmark(&outcome, reporter.has_been_away()) {
+            reporter.find_hosts()?;
+            outcome = attempt(&reporter, profile).await;
         }
-        reporter.find_hosts()?;
-        attempt(&reporter, profile).await
+        outcome.inspect(|_| reporter.note_contact())
     }
 }
 
-fn agrees(cause: &str) -> bool {
-    if !stdin().is_terminal() || !stderr().is_terminal() {
+fn agrees(cause: &Refusal, advice: Option<&str>) -> bool {
+    let can_ask = stdin().is_terminal() && stderr().is_terminal();
+    if can_ask {
+        eprintln!("alibi: {cause}");
+    }
+    advice.iter().for_each(|advice| eprintln!("{advice}"));
+    if !can_ask {
         return false;
     }
-    eprintln!("{cause}\n{QUESTION}");
+    eprintln!("{QUESTION}");
     let answer = stdin().lines().next().and_then(Result::ok).unwrap_or_default();
     ["y", "yes"].contains(&answer.trim().to_lowercase().as_str())
 }

@@ -1,0 +1,79 @@
+//! Counting a file's earlier attempts from the log.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::bureaus::add_endpoint;
+use crate::common::{Network, own_ip};
+use crate::files::Bureau;
+use crate::{REPORTER, Running, audit, noise};
+
+/// Makes `to` a copy of the home `from`.
+fn copy_home(network: &Network, from: &str, to: &str) {
+    assert!(Command::new("cp").arg("-a").args([from, to].map(|home| network.path(home))).status().unwrap().success());
+}
+
+/// The exit code and the JSON of a file that is stored.
+#[track_caller]
+fn send(network: &Network, home: &str, file: &str, options: &[&str]) -> (Option<i32>, Value) {
+    let ran = network.run(&[&["send-file", file, "--json", "--story", "leak", "--home", home], options].concat());
+    let told: Value = serde_json::from_str(&ran.out).unwrap();
+    assert!(told["stored_as"].is_string(), "{ran:?}");
+    (ran.code, told)
+}
+
+#[test]
+fn a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
+    let (mut bureau, address) = (Bureau::start(), format!("{}:7801", own_ip()));
+    fs::write(bureau.network.path("film"), noise(6, 12_000_000)).unwrap();
+    bureau.network.spawn("other-inbox", &["inbox", "--folder", "other", "--listen", &address]);
+    add_endpoint(&mut bureau.network, "desk", 2, &format!("services.inbox.address = \"{address}\""));
+    copy_home(&bureau.network, REPORTER, "old");
+
+    let arguments = ["send-file", "film", "--story", "leak", "--home", REPORTER, "--bureau", "paris"];
+    let sending = Running::start(&bureau.network, &arguments);
+    bureau.await_pieces(20);
+    bureau.network.kill("endpoint-7400");
+    sending.says("Waiting: ");
+    bureau.network.start_node("endpoint-7400");
+    sending.wait().fails(1, "delivered, but not all of it is Proved");
+    let verdicts = audit(&bureau.network, "leak").0;
+    let logged = |wanted| verdicts.iter().filter(|verdict| *verdict == wanted).count();
+
+    let (code, told) = send(&bureau.network, "old", "film", &["--bureau", "desk"]);
+    let earlier = &told["earlier"];
+    assert!(logged("unproved") > 0 && told["bytes"]["unproved"].as_u64() > Some(0), "{told}");
+    assert!(earlier["unproved"] == logged("unproved") && earlier["proved"] == logged("proved"), "{told}");
+    assert!(
+        code == Some(1) && earlier["sessions"] == 1 && earlier["unclosed"] == 0 && earlier["missing"] == 0,
+        "{told}"
+    );
+}
+
+#[test]
+fn every_shard_is_asked_and_one_that_is_down_leaves_the_count_open() {
+    let (mut bureau, ports) = (Bureau::start(), [7110, 7111, 7112]);
+    let network = &mut bureau.network;
+    fs::write(network.path("note"), "a note").unwrap();
+    network.join("bo");
+    assert_eq!(send(network, REPORTER, "note", &[]).1["earlier"]["sessions"], 0);
+    assert_eq!(send(network, "bo", "note", &[]).1["earlier"]["sessions"], 0);
+
+    fs::write(network.path("more.toml"), format!("log_shards = [{:?}]", ports.map(|port| network.address(port))))
+        .unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("saves to 2 of 2 shards");
+    let first_shard = Vec::from_iter(network.names().into_iter().filter(|name| name.starts_with("log-710")));
+    first_shard.iter().for_each(|name| network.kill(name));
+    let (code, told) = send(network, REPORTER, "note", &[]);
+    assert!(code == Some(1) && told["earlier"].is_null() && told["bytes"]["record_lost"] == true, "{told}");
+
+    first_shard.iter().for_each(|name| network.start_node(name));
+    network.await_status("saves to 2 of 2 shards");
+    let (code, told) = send(network, REPORTER, "note", &[]);
+    assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
+    assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");
+}
