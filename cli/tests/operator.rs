@@ -218,7 +218,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
 
     let nodes: Vec<String> =
         network.names().into_iter().filter(|name| !name.starts_with("volunteer") && name != common::WITNESS).collect();
-    for name in &nodes {
+    for name in nodes.iter().map(String::as_str).chain([common::WITNESS]) {
         network.kill(name);
         network.start_node(name);
         network.await_status("1 endpoints");

@@ -66,3 +66,17 @@ fn an_audit_ends_while_the_shards_know_of_a_witness_that_has_yet_to_start() {
     network.spawn("audit", &["audit", "--home", "eve", "--story", "harbour"]);
     eventually("the audit", || network.log_of("audit").find("Audit passed").ok_or(()));
 }
+
+#[test]
+fn a_lone_witness_that_runs_in_the_operators_folder_keeps_its_home_until_it_has_handed_over() {
+    let mut network = Network::start();
+    network.join("ana");
+    let replace = format!("admin replace-witness {} --new {} --wait-s", network.address(7910), network.address(7911));
+    network.say(&format!("{replace} 0")).fails(1, "has not joined");
+    network.send("ana", "harbour", "before").ok();
+    network.start_node("witness-7911");
+    network.say(&format!("{replace} 60")).ok();
+    assert!(!network.home_of(WITNESS).exists());
+    network.kill(WITNESS);
+    network.await_status("receipts: 1 Proved");
+}

@@ -56,7 +56,7 @@ pub struct Legacy {
 }
 
 impl Legacy {
-    /// An epoch in which nothing was witnessed passes on what it was owed. Any other has made that good, or given it up.
+    /// An epoch in which no order was witnessed passes on what it was owed.
     pub fn of(register: &Held) -> io::Result<Self> {
         let mut values = Vec::from_iter(register.before.iter().chain(&register.now));
         values.retain(|value| value.committed.is_some());

@@ -108,9 +108,27 @@ impl Restoring<'_> {
         let ids = Vec::from_iter(seen.orders.iter().copied());
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
         let (lacks_orders, key_changes) = (self.lacks_orders()?, legacy.key_changes.clone());
-        let last_order = legacy.last_order.filter(|_| !lacks_orders);
+        // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
+        let last_order = legacy.last_order;
         let last = Command::Succeed(Succession { start, last_order, key_changes, lacks_orders });
         let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_order_that_is_given_up_is_still_owed_from_the_first_entry_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let (source, data) = (&folder.path().join("source"), folder.path().join("data"));
+        let replicas = [Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() }];
+        alibi_replica::create(source, &replicas).unwrap();
+        let legacy = Legacy { last_order: Some(7), ..Legacy::default() };
+        let restoring = Restoring { source, seen: &Seen::default(), legacy };
+        restoring.fill(&data, &replicas, Epoch::after(Epoch::default()), 1000).await.unwrap();
+        assert_eq!(alibi_replica::replay::<State>(&data, &()).unwrap().last_order, Some(7));
     }
 }

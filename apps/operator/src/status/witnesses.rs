@@ -50,7 +50,7 @@ impl Session {
         let Ok(registers) = self.registers().await.map(|reading| reading.groups()) else { return Vec::new() };
         let working = shards.iter().filter(|group| group.leader.is_some()).map(|group| group.shard).chain([None]);
         let groups = working.map(|shard| Group { shard, members: Vec::new() });
-        let advice = "the witnesses hold nothing of it: give its replicas the present network.toml";
+        let advice = "the witnesses hold nothing of it: give them and its replicas the present network.toml";
         let lacking = groups.filter(|group| !registers.contains_key(&group.name()));
         lacking.map(|group| Cause::CutOffFromWitnesses.of(group, advice)).collect()
     }

@@ -68,7 +68,9 @@ impl Locked {
         new: &[SocketAddr],
         sign: impl FnOnce(&Identity, Vec<Peer>) -> WitnessSet,
     ) -> anyhow::Result<()> {
-        let leaving = Vec::from_iter(self.witnesses().iter().copied().filter(|old| !kept.contains(old)));
+        let (previous, gone) = (self.network.witnesses.iter().flat_map(|set| &set.previous), self.orders()?.gone);
+        let housed = self.witnesses().iter().chain(previous.filter(|old| !gone.contains(&old.key)));
+        let mut leaving = Vec::from_iter(housed.copied().filter(|old| !kept.contains(old)));
         for (place, &address) in new.iter().enumerate() {
             ensure!(!new[..place].contains(&address), BadInput(format!("{address} is named twice")));
             check_address(address)?;
@@ -77,9 +79,12 @@ impl Locked {
                 self.check_free(address)?;
             }
         }
-        let (new, draft) = (new_keys(new), self.pending(DRAFT));
+        let (addresses, new, draft) = (new, new_keys(new), self.pending(DRAFT));
         let members = kept.iter().copied().chain(new.iter().map(|(_, peer)| *peer)).collect();
-        let changed = Network { witnesses: Some(sign(&self.home().identity()?, members)), ..self.network.clone() };
+        let set = sign(&self.home().identity()?, members);
+        // One that has yet to hand over its registers may be running in its home here.
+        leaving.retain(|old| !set.previous.contains(old) || addresses.contains(&old.address));
+        let changed = Network { witnesses: Some(set), ..self.network.clone() };
         draft.discard()?;
         new.iter().try_for_each(|(identity, peer)| draft.add_witness(peer.address, identity, &changed).map(drop))?;
         self.record(|orders| orders.gone.extend(leaving.iter().map(|old| old.key)))?;
@@ -145,20 +150,27 @@ impl Session {
     }
 
     /// Waits until the witnesses that `network.toml` names are those in force, and those at these addresses answer.
+    /// It then retires the home of one that they have replaced.
     pub async fn await_witnesses(&self, addresses: &[SocketAddr], patience: Duration) -> anyhow::Result<()> {
         let (network, deadline) = (Folder::open(self.folder.home().path())?.network, Instant::now() + patience);
         let witnesses = Witnesses::new(&self.node, &network)?;
+        let set = witnesses.set();
         loop {
             let answers = witnesses.each(ASK_TIME).await;
-            let serves =
-                |answer: &Answer| answer.standing.serves() && network.witnesses.as_ref() == Some(&answer.standing.set);
+            let serves = |answer: &Answer| answer.standing.serves() && answer.standing.set == set;
             let has_joined = |address| {
                 answers.iter().any(|(peer, answer)| peer.address == address && answer.as_ref().is_ok_and(serves))
             };
-            let Some(late) = addresses.iter().find(|address| !has_joined(**address)) else { return Ok(()) };
+            let members = Vec::from_iter(set.members.iter().map(|peer| peer.address));
+            let is_in_force = members.iter().filter(|address| has_joined(**address)).count() >= set.quorum();
+            let mut awaited = addresses.iter().chain(members.iter().filter(|_| !is_in_force));
+            let Some(late) = awaited.find(|address| !has_joined(**address)) else { break };
             ensure!(Instant::now() < deadline, "the witness at {late} has not joined yet: is it running?");
             sleep(JOIN_POLL).await;
         }
+        let replaced = set.previous.iter().filter(|old| !set.has(&old.key));
+        self.folder.record(|orders| orders.gone.extend(replaced.map(|old| old.key)))?;
+        self.folder.lock().map(drop)
     }
 
     /// Replaces all the witnesses by ones that remember nothing, and returns their homes.
