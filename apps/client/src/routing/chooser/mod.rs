@@ -283,6 +283,7 @@ impl Chooser {
                 self.tries_left = 0;
                 (1.0, blame(true), Cause::ProbesFail)
             }
+            Ending::Late { .. } if choice.fast_stage.is_some() => (1.0, blame(false), Cause::ProbesFail),
             // The plan guessed her first link, so its other routes are as likely to be wrong.
             Ending::Late { by_us, .. } if self.pings.has_news && choice.pings_us[0] >= Some(by_us / 2) => {
                 self.tries_left = 0;
@@ -456,7 +457,7 @@ impl Chooser {
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, entry, pings_us, ample },
+            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample },
         })
     }
 
@@ -464,6 +465,7 @@ impl Chooser {
         let pings_us = choice.pings_us.into_iter().collect::<Option<_>>().unwrap_or_default();
         if self.feedback.len() < MOST_FEEDBACK {
             let late_stage = choice.late_stage.filter(|_| outcome != Outcome::Good);
+            let outcome = choice.fast_stage.map_or(outcome, |stage| Outcome::TooFast { stage });
             self.feedback.push(Feedback { relays: choice.relays, outcome, pings_us, late_stage });
         }
     }
