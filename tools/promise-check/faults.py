@@ -90,8 +90,8 @@ class Faults:
         addresses = [f"{network.ip}:{port_of(name)}" for name in (old, new)]
         order = ["admin", "replace-witness", addresses[0], "--new", addresses[1], "--wait-s"]
         await_true("a new witness is named", lambda: new in network.run(*order, "0").stdout)
-        del network.commands[old]
         network.learn_homes()
+        del network.commands[old]
         network.start(new)
         await_true("a new witness joins", lambda: network.run(*order, "30").returncode == 0)
         self.back_up(new)

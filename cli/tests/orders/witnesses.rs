@@ -1,6 +1,7 @@
 //! The operator grows the set of witnesses and replaces one, and can run each command again.
 
 use std::fs;
+use std::process::Command;
 
 use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
 
@@ -79,4 +80,25 @@ fn a_lone_witness_that_runs_in_the_operators_folder_keeps_its_home_until_it_has_
     assert!(!network.home_of(WITNESS).exists());
     network.kill(WITNESS);
     network.await_status("receipts: 1 Proved");
+}
+
+#[test]
+fn the_folder_keeps_no_blank_disk_of_a_witness_that_runs_on_its_host() {
+    let mut network = Network::start();
+    network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
+    let deploy = |network: &Network, host: &str| {
+        let paths = [network.home_of("witness-7911"), network.path(host)];
+        assert!(Command::new("cp").arg("-r").args(paths).status().unwrap().success());
+    };
+    deploy(&network, "host");
+    network.spawn("host", &["witness", "--home", "host"]);
+    network.await_status("a quorum is 2 of 2");
+
+    deploy(&network, "rebuilt");
+    network.spawn("rebuilt", &["witness", "--home", "rebuilt"]);
+    eventually("its refusal", || network.log_of("rebuilt").find("replace it").ok_or(()));
+    // One that runs in the folder keeps its disk.
+    network.kill(WITNESS);
+    network.start_node(WITNESS);
+    network.await_status("a quorum is 2 of 2");
 }

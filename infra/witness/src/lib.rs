@@ -13,7 +13,7 @@ mod store;
 mod writer;
 
 pub use client::Witnesses;
-pub use server::{Server, create, run, trial};
+pub use server::{Server, create, run, spend, trial};
 pub use writer::{Proposal, Writer};
 
 /// How often a `network.toml` is looked at.

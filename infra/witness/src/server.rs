@@ -39,6 +39,12 @@ pub fn create(home: &Home) -> io::Result<()> {
     Store::create(&home.data(), &Registers::new(set))
 }
 
+/// For the home of a witness that has just given this answer. If that has registers and the home has none, the witness
+/// runs from a copy, and the home must never start it again.
+pub fn spend(home: &Home, answer: &Answer) -> io::Result<()> {
+    if answer.groups.is_empty() { Ok(()) } else { Store::discard_if_blank(&home.data()) }
+}
+
 /// Runs a witness until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

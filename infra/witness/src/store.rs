@@ -40,6 +40,12 @@ impl Store {
         Ok(Self { path, registers: (registers, 1).into(), synced: 0.into() })
     }
 
+    /// Deletes a disk that holds no register.
+    pub fn discard_if_blank(data: &Path) -> io::Result<()> {
+        let is_blank = |store: Self| store.registers.lock().0.read(None).is_empty();
+        if Self::open(data).is_ok_and(is_blank) { std::fs::remove_file(path_in(data)) } else { Ok(()) }
+    }
+
     /// Returns once what `work` has seen or done is on disk.
     pub async fn with<T>(self: &Arc<Self>, work: impl FnOnce(&mut Registers) -> T) -> io::Result<T> {
         let (result, changes) = {

@@ -34,6 +34,7 @@ impl Session {
         if self.folder.network.witnesses.as_ref() != Some(&set) {
             answers = witnesses.each(TIMEOUT).await;
         }
+        self.folder.spend_witnesses(answers.iter().flat_map(|(_, answer)| answer));
         let state = |(peer, answer): (Peer, Result<Answer, alibi_rpc::Error>)| WitnessState {
             address: peer.address,
             down: match answer {

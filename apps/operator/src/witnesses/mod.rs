@@ -44,6 +44,16 @@ impl Folder {
         self.network.witnesses.as_ref().map_or(&[], |set| &set.members)
     }
 
+    /// Takes the blank disks out of the homes of these witnesses, or a second copy would put one back on its first disk.
+    pub(crate) fn spend_witnesses<'a>(&self, answers: impl IntoIterator<Item = &'a Answer>) {
+        for answer in answers {
+            // A folder that cannot be written gives no order either, and `status` says so.
+            if let Ok(Some(home)) = self.find_home(&answer.witness) {
+                let _ = alibi_witness::spend(&home, answer);
+            }
+        }
+    }
+
     /// Where `alibi init` would put witnesses, going by the homes.
     fn place_witnesses(&self) -> anyhow::Result<Vec<SocketAddr>> {
         let replicas = self.groups()?.into_iter().flat_map(|group| group.members);
@@ -105,7 +115,9 @@ impl Session {
 
     /// Every group's register, as of now.
     pub(crate) async fn registers(&self) -> anyhow::Result<Reading> {
-        self.witnesses()?.read_all(READ_TIME).await.context(NO_QUORUM)
+        let reading = self.witnesses()?.read_all(READ_TIME).await.context(NO_QUORUM)?;
+        self.folder.spend_witnesses(&reading.answers);
+        Ok(reading)
     }
 
     /// Gives the network of an earlier release its first witnesses, and returns their homes. No node need run.
@@ -157,6 +169,7 @@ impl Session {
         let set = witnesses.set();
         loop {
             let answers = witnesses.each(ASK_TIME).await;
+            self.folder.spend_witnesses(answers.iter().flat_map(|(_, answer)| answer));
             let serves = |answer: &Answer| answer.standing.serves() && answer.standing.set == set;
             let has_joined = |address| {
                 answers.iter().any(|(peer, answer)| peer.address == address && answer.as_ref().is_ok_and(serves))
