@@ -1,8 +1,9 @@
 //! The operator grows the set of witnesses and replaces one, and can run each command again.
 
 use std::fs;
+use std::process::Command;
 
-use crate::common::{Network, WITNESS};
+use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
 
 #[test]
 fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_replaced() {
@@ -40,4 +41,64 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     network.send("ana", "harbour", "third").ok();
     // Her network.toml names only the witness that is gone.
     assert!(network.say("audit --home eve --story harbour").ok().contains("3 Proved"));
+}
+
+#[test]
+fn a_witness_that_the_new_one_must_copy_from_keeps_its_address_and_its_home() {
+    let network = Network::start();
+    let (address, key) = (network.address(7910), network.key_in(network.home_of(WITNESS)));
+    network.say(&format!("admin replace-witness {address} --new {address} --wait-s 0")).fails(2, "another address");
+    assert_eq!(network.key_in(network.home_of(WITNESS)), key);
+    network.await_status("a quorum is 1 of 1");
+}
+
+#[test]
+fn an_audit_ends_while_the_shards_know_of_a_witness_that_has_yet_to_start() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.send("ana", "harbour", "hello").ok();
+    network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
+    for name in LOG_PORTS.map(|port| format!("log-{port}")) {
+        network.kill(&name);
+        network.start_node(&name);
+    }
+    eventually("the shard", || network.say("status").out.find("receipts: 1 Proved").ok_or(()));
+    network.spawn("audit", &["audit", "--home", "eve", "--story", "harbour"]);
+    eventually("the audit", || network.log_of("audit").find("Audit passed").ok_or(()));
+}
+
+#[test]
+fn a_lone_witness_that_runs_in_the_operators_folder_keeps_its_home_until_it_has_handed_over() {
+    let mut network = Network::start();
+    network.join("ana");
+    let replace = format!("admin replace-witness {} --new {} --wait-s", network.address(7910), network.address(7911));
+    network.say(&format!("{replace} 0")).fails(1, "has not joined");
+    network.send("ana", "harbour", "before").ok();
+    network.start_node("witness-7911");
+    network.say(&format!("{replace} 60")).ok();
+    assert!(!network.home_of(WITNESS).exists());
+    network.kill(WITNESS);
+    network.await_status("receipts: 1 Proved");
+}
+
+#[test]
+fn the_folder_keeps_no_blank_disk_of_a_witness_that_runs_on_its_host() {
+    let mut network = Network::start();
+    network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
+    let deploy = |network: &Network, host: &str| {
+        let paths = [network.home_of("witness-7911"), network.path(host)];
+        assert!(Command::new("cp").arg("-r").args(paths).status().unwrap().success());
+    };
+    deploy(&network, "host");
+    network.spawn("host", &["witness", "--home", "host"]);
+    network.await_status("a quorum is 2 of 2");
+
+    deploy(&network, "rebuilt");
+    network.spawn("rebuilt", &["witness", "--home", "rebuilt"]);
+    eventually("its refusal", || network.log_of("rebuilt").find("replace it").ok_or(()));
+    // One that runs in the folder keeps its disk.
+    network.kill(WITNESS);
+    network.start_node(WITNESS);
+    network.await_status("a quorum is 2 of 2");
 }
