@@ -134,6 +134,7 @@ fn what_an_editor_takes_stays_taken_and_is_not_lost() {
     let address = site.address(PORT);
     let stored = [message(&address, noise(1, 9)), file(&address, noise(2, 9)), message(&address, noise(3, 9))];
     let stored = stored.map(Result::unwrap);
+    await_copies(&site, &FOLDERS, &stored);
     await_whole(&site, &stored);
     site.kill("a");
     ["a/messages", "a/files"].into_iter().for_each(|folder| lose(&site, folder));

@@ -60,10 +60,12 @@ fn has(store: &Path, item: &Item) -> bool {
     fs::read(store.join(&item.path)).is_ok_and(|bytes| bytes == item.bytes)
 }
 
+/// Waits for their records too. [`await_whole`] does not wait for a copy that is on its way to the slowest store.
 #[track_caller]
 fn await_copies(site: &Network, folders: &[&str], items: &[Item]) {
     for folder in folders {
-        let lacking = || items.iter().find(|item| !has(&site.path(folder), item));
+        let record = |item: &Item| site.path(folder).join(format!("kept/{}", Name::at(&item.path).unwrap()));
+        let lacking = || items.iter().find(|item| !has(&site.path(folder), item) || !record(item).exists());
         eventually(folder, || lacking().map_or(Ok(()), |item| Err(&item.path)));
     }
 }
