@@ -16,7 +16,8 @@ const LABELS_THAT_OVERLAP: &str = "[...document.querySelectorAll('tbody tr').key
     [(row + 1) % 2, row].forEach((row) => (drawn.length = 0, document.querySelectorAll('tbody tr')[row].click()));
     delete pen.fillText;
     const meet = (a, b) => a !== b && Math.abs(a.y - b.y) < 16 && 2 * Math.abs(a.x - b.x) < a.width + b.width;
-    return drawn.length < 2 ? ['no labels'] : drawn.filter((a) => drawn.some((b) => meet(a, b)));
+    const anchors = document.getElementById('facts').textContent.split('(landmark)').length;
+    return drawn.length !== anchors ? ['not one label for each anchor'] : drawn.filter((a) => drawn.some((b) => meet(a, b)));
 })";
 
 /// A process that is asked to stop when the test ends.
@@ -142,7 +143,7 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     let profile = tempfile::tempdir().unwrap();
     let mut browser = Browser::open(&folder.join("audit.html"), profile.path());
     assert_eq!(browser.text("outcome"), "failed");
-    assert_eq!(browser.text("totals"), "4 Proved, 1 Unproved. Reporters: 2.");
+    assert_eq!(browser.text("totals"), "4 Proved, 1 Unproved. Reporters: 3.");
     assert!(browser.text("report").contains("The receipts do not show"));
 
     assert!(browser.text("findings").contains("Unproved round trips (1)"));
