@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_records::Network;
@@ -15,11 +14,10 @@ use tokio::task::JoinSet;
 
 use crate::calls::{Outcome, Read, Write, Written};
 use crate::client::set_of;
-use crate::joining;
 use crate::registers::Registers;
 use crate::store::Store;
+use crate::{REREAD_EVERY, joining};
 
-const REREAD_EVERY: Duration = Duration::from_secs(1);
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
 
@@ -39,6 +37,12 @@ struct Witness {
 pub fn create(home: &Home) -> io::Result<()> {
     let set = Network::of(home).and_then(|network| set_of(&network)).map_err(io::Error::other)?;
     Store::create(&home.data(), &Registers::new(set))
+}
+
+/// For the home of a witness that has just given this answer. If that has registers and the home has none, the witness
+/// runs from a copy, and the home must never start it again.
+pub fn spend(home: &Home, answer: &Answer) -> io::Result<()> {
+    if answer.groups.is_empty() { Ok(()) } else { Store::discard_if_blank(&home.data()) }
 }
 
 /// Runs a witness until the process ends.

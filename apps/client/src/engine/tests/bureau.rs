@@ -1,14 +1,14 @@
 //! An endpoint that also plays the directory, the planner and the log, each of which a test can make misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Verdict};
-use alibi_protocol::advice::{Answer, Plan, Route};
-use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
+use alibi_protocol::service::{Failure, Reply, Request, Step, Token};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
@@ -45,6 +45,7 @@ pub struct Bureau {
     pub lease_delay: Duration,
     pub planner_down: bool,
     pub plans_asked: usize,
+    pub feedback: Vec<Feedback>,
     /// A relay drops every plan on the first circuit that asks for one.
     pub loses_plans: bool,
     pub first_asker: Option<Handle>,
@@ -52,6 +53,9 @@ pub struct Bureau {
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
+    pub answers_streams: bool,
+    /// Those that were opened at this instance. What they carry is thrown away.
+    pub streams: BTreeSet<u64>,
     /// The number of each session's latest opening.
     pub openings: BTreeMap<SessionId, u32>,
     pub counts: BTreeMap<SessionId, u64>,
@@ -69,8 +73,8 @@ impl Bureau {
         while let Some(event) = endpoint.next_event() {
             match event {
                 Event::Request { circuit, trip, request } => {
-                    if let Some((Request::Message { body, .. }, _)) = Request::decode(&request) {
-                        endpoint.reply(circuit, trip, codec::encode(&Reply::Body(body))).ok();
+                    if let Some(reply) = Request::decode(&request).and_then(|(request, _)| self.reply(request)) {
+                        endpoint.reply(circuit, trip, codec::encode(&reply)).ok();
                     }
                 }
                 Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
@@ -82,6 +86,19 @@ impl Bureau {
         }
     }
 
+    fn reply(&mut self, request: Request) -> Option<Reply> {
+        Some(match request {
+            Request::Message { body, .. } => Reply::Body(body),
+            Request::Stream { .. } if !self.answers_streams => return None,
+            Request::Stream { id, step: Step::Open { .. } } => {
+                self.streams.insert(id);
+                Reply::Opened(Token::default())
+            }
+            Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
+            Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
+        })
+    }
+
     fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
         self.plans_asked += usize::from(matches!(message, Up::Plan { .. }));
         let (answer, delay, within_ms) = match message {
@@ -89,6 +106,7 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
+            Up::Feedback(feedback) => return self.feedback.push(feedback),
             Up::Contacts => (
                 Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
                 Duration::ZERO,
