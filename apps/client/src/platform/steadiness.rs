@@ -28,6 +28,9 @@ const VIRTUAL_FIRMWARE: [&str; 14] = [
     "google compute",
 ];
 
+/// What Linux always calls the process namespace that it starts with.
+const HOSTS_PROCESSES: &str = "pid:[4026531836]";
+
 /// How to time her first stage on this machine. `is_stated` if she has said that it is steady.
 pub fn timing(is_stated: bool) -> Timing {
     if is_stated || processor_shows_no_hypervisor() && is_physical(Path::new("/")) { Timing::Own } else { Timing::Echo }
@@ -58,6 +61,8 @@ fn is_physical(root: &Path) -> bool {
         |text: &str| !text.is_empty() && text.split_whitespace().all(|it| HARDWARE_COUNTERS.contains(&it));
     let is_real = |text: &str| !text.is_empty() && VIRTUAL_FIRMWARE.iter().all(|name| !text.contains(name));
     shows("proc/cpuinfo", &has_no_flag)
+        // A container can be frozen, and restored with clocks that go on from where they stopped.
+        && root.join("proc/self/ns/pid").read_link().is_ok_and(|name| name == Path::new(HOSTS_PROCESSES))
         // Xen's oldest kind of guest has neither the flag nor firmware.
         && root.join("sys/hypervisor/type").try_exists().is_ok_and(|is_there| !is_there)
         && ["current", "available"]
@@ -82,7 +87,13 @@ mod tests {
     ];
 
     fn is_taken_for_physical<'a>(files: impl IntoIterator<Item = (&'a str, &'a str)>) -> bool {
+        is_so_in(HOSTS_PROCESSES, files)
+    }
+
+    fn is_so_in<'a>(namespace: &str, files: impl IntoIterator<Item = (&'a str, &'a str)>) -> bool {
         let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(root.path().join("proc/self/ns")).unwrap();
+        std::os::unix::fs::symlink(namespace, root.path().join("proc/self/ns/pid")).unwrap();
         for (path, text) in files {
             let path = root.path().join(path);
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -105,6 +116,11 @@ mod tests {
         ] {
             assert!(!is_taken_for_physical(LAPTOP.into_iter().chain([sign])), "{sign:?}");
         }
+    }
+
+    #[test]
+    fn a_container_on_a_physical_machine_is_a_doubt() {
+        assert!(!is_so_in("pid:[4026532845]", LAPTOP));
     }
 
     #[test]
