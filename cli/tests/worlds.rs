@@ -107,7 +107,7 @@ fn a_world_drawn_from_a_seed() {
 
 /// The bureau reboots in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing, and
 /// the judge objects to any receipt whose disc does not hold it.
-fn move_the_endpoint(added_ms: f64, shown: &[&str]) {
+fn moved_endpoint(added_ms: f64) -> World {
     let mut world = small("demo", 7);
     let busy = Client { per_minute: 1_200.0, max_unproved: Some(1_000), ..world.clients[0].clone() };
     let never = "CN".parse().unwrap();
@@ -115,18 +115,24 @@ fn move_the_endpoint(added_ms: f64, shown: &[&str]) {
     world.clients.iter_mut().for_each(|client| client.policy.never = never);
     let action = Action::Displace { node: Node::Endpoint(0), to: Place::new(31.6, -8.0), ms: added_ms };
     world.events = vec![Event { at_s: 2.0, action }];
-    holds_in("demo", &world, shown);
+    world
 }
 
 #[test]
 fn a_moved_endpoint_proves_only_in_a_disc_that_holds_it() {
-    move_the_endpoint(0.0, &["/proved_saved_by_second/7"]);
+    holds_in("demo", &moved_endpoint(0.0), &["/proved_saved_by_second/7"]);
 }
 
-/// With this delay no anchor answers it sooner than light would allow from Paris.
+/// With this delay no anchor answers it sooner than light would allow from Paris. Its new disc reaches China.
 #[test]
 fn delay_does_not_hide_a_moved_endpoint() {
-    move_the_endpoint(15.0, &[]);
+    let world = moved_endpoint(15.0);
+    let simulated = simulate(&world, "");
+    assert_eq!(broken(&simulated), [""; 0]);
+    assert!(simulated["refusal_reasons"]["EndpointInside"].as_u64() > Some(0), "it did not come back");
+    for report in [simulated, run_honestly(&world)] {
+        assert_eq!(report["proved_saved_by_second"][7], 0);
+    }
 }
 
 /// The first wiped replica cannot catch up while it is cut off, so the second keeps its disk until it has.

@@ -62,11 +62,11 @@ pub fn broken(report: &Value) -> Vec<&str> {
 }
 
 /// Runs a world in which every promise must hold. Refusing everything would hold them too, so something must prove
-/// at some time. Any other count of proofs depends on the machine, and belongs in a simulation.
+/// after the warm-up. Any other count of proofs depends on the machine, and belongs in a simulation.
 pub fn run_honestly(world: &World) -> Run {
     let report = run(world, "");
     assert_eq!(broken(&report), [""; 0]);
     assert_eq!(report["lab"]["crashed"], serde_json::json!([]));
-    assert!(report["proved_in_whole_run"].as_u64() > Some(0), "nothing was Proved");
+    assert!(report["proved_saved"].as_u64() > Some(0), "nothing was Proved");
     report
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{DIRECTORY_PORTS, Network, PLACE, eventually};
@@ -125,15 +126,18 @@ fn an_anchor_whose_survey_fails_ends() {
     network.kill("relay-7300");
     switch.cut(&[LANDMARK], &DIRECTORY_PORTS);
     let (home, log) = (network.home_of("relay-7300"), network.path("failing.log"));
+    // Its survey stops at this file for as long as that is an open pipe, and then opens a timer.
+    let pipe = home.join("data/conflicts-1");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     let mut landmark = network.command(&["relay", "--home", home.to_str().unwrap()]);
     let mut landmark = landmark.stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
     let has_said = |words| fs::read_to_string(&log).unwrap().contains(words);
     let ending = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        // Its survey has begun, and opens a timer once it has read the directory.
+        let writer = eventually("its survey", || open(&pipe, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()));
         eventually("its wait", || has_said("cannot read the directory").then_some(()).ok_or(()));
         let none = Rlimit { current: Some(3), maximum: Some(3) };
         prlimit(Some(Pid::from_child(&landmark)), Resource::Nofile, none).unwrap();
-        switch.heal();
+        drop(writer);
         eventually("its end", || landmark.try_wait().unwrap().ok_or(()))
     }));
     landmark.kill().ok();

@@ -1,13 +1,15 @@
 //! A directory forgets what happened to anchors and volunteers after the operator's last command.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::net::UdpSocket;
+use std::time::Duration;
 
 use alibi_base::{Home, codec};
 use alibi_directory::Seen;
 use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
 use alibi_log::calls::Latest;
 use alibi_operator::{Folder, Session};
+use alibi_records::registration::Answer;
 use alibi_rpc::{Error, Node};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -349,28 +351,39 @@ fn after_a_power_cut_a_bureau_gives_leases_though_the_other_anchor_has_lost_its_
 }
 
 #[test]
-fn volunteers_return_at_once_after_a_restore_and_status_names_those_that_have_not() {
+fn volunteers_are_called_back_after_a_restore_and_status_names_those_that_have_not() {
     let mut network = Network::start();
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
     for number in 0..VOLUNTEERS {
         network.kill(&format!("volunteer-{number}"));
     }
-    // The first stays away, and the last is new.
-    (1..=VOLUNTEERS).for_each(|number| network.start_volunteer(number));
-    network.await_log(&format!("volunteer-{VOLUNTEERS}"), "a surveyor has reached its port");
+    // The last two are new. The first stays away, and so will the last.
+    let (first, last) = (0, VOLUNTEERS + 1);
+    (1..=last).for_each(|number| network.start_volunteer(number));
+    for new in [VOLUNTEERS, last] {
+        network.await_log(&format!("volunteer-{new}"), "a surveyor has reached its port");
+    }
 
     network.stop("directory");
+    network.kill(&format!("volunteer-{last}"));
+    let ports = [first, last].map(|number| UdpSocket::bind(network.address(7500 + number)).unwrap());
     network.restore(&["backup", "--group", "directory"]);
-    // This waits for the directory to serve.
-    network.run(&["admin", "members"]).ok();
-    let restored = Instant::now();
+    // Left to itself, a volunteer would take 20 s or more to register again. One that is reminded does so at once.
+    for port in ports {
+        port.set_nonblocking(true).unwrap();
+        let next = || {
+            let mut bytes = [0; 2048];
+            port.recv(&mut bytes).ok().map(|length| bytes[..length].to_vec())
+        };
+        let is_reminder = |bytes: Vec<u8>| matches!(codec::decode_prefix(&bytes), Ok((Answer::Reminder(_), _)));
+        eventually("a reminder", || std::iter::from_fn(next).any(is_reminder).then_some(()).ok_or(()));
+    }
     eventually("the running volunteers to register", || {
         let relays = network.run(&["admin", "relays"]).ok();
         let counts = ["listed as a volunteer", "not heard from"].map(|words| relays.matches(words).count());
         if counts == [usize::from(VOLUNTEERS) + 1, 1] { Ok(()) } else { Err(relays) }
     });
-    assert!(restored.elapsed() < Duration::from_secs(3), "{:?}", restored.elapsed());
     network.run(&["status"]).fails(1, "1 volunteer relays: they have not registered since the restore");
     network.start_volunteer(0);
     network.survey(&ANCHORS);
