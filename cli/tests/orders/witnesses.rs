@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
 
 #[test]
@@ -101,4 +103,19 @@ fn the_folder_keeps_no_blank_disk_of_a_witness_that_runs_on_its_host() {
     network.kill(WITNESS);
     network.start_node(WITNESS);
     network.await_status("a quorum is 2 of 2");
+}
+
+#[test]
+fn until_a_new_witness_starts_status_names_only_that_one() {
+    let network = Network::start();
+    network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
+    eventually("no other problem", || {
+        let status: Value = serde_json::from_str(&network.say("status --json").out).unwrap();
+        let subjects = Vec::from_iter(status["problems"].as_array().unwrap().iter().map(|it| &it["subject"]));
+        if subjects == [&Value::from(format!("witness {}", network.address(7911)))] {
+            Ok(())
+        } else {
+            Err(status.clone())
+        }
+    });
 }

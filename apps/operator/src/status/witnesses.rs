@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use alibi_base::Peer;
-use alibi_records::witness::Answer;
+use alibi_records::witness::{Answer, WitnessSet};
 use serde::Serialize;
 
 use super::{Cause, GroupState, Problem, TIMEOUT};
@@ -16,6 +16,9 @@ use crate::replicas::Group;
 pub struct WitnessStates {
     quorum: usize,
     members: Vec<WitnessState>,
+    /// Whether a quorum of the set in force has answered. That is the old one until a new witness has joined.
+    #[serde(skip)]
+    is_read: bool,
 }
 
 #[derive(Serialize)]
@@ -29,8 +32,9 @@ impl Session {
     pub(super) async fn witness_states(&self) -> WitnessStates {
         let Ok(witnesses) = self.witnesses() else { return WitnessStates::default() };
         // That follows any change which this folder has missed.
-        let (_, mut answers) = tokio::join!(witnesses.read_all(TIMEOUT), witnesses.each(TIMEOUT));
-        let set = witnesses.set();
+        let (reading, mut answers) = tokio::join!(witnesses.read_all(TIMEOUT), witnesses.each(TIMEOUT));
+        let (set, in_force) = (witnesses.set(), reading.ok().map(|reading| reading.set));
+        let counts = |its: &WitnessSet| *its == set || Some(its) == in_force.as_ref();
         if self.folder.network.witnesses.as_ref() != Some(&set) {
             answers = witnesses.each(TIMEOUT).await;
         }
@@ -38,12 +42,13 @@ impl Session {
         let state = |(peer, answer): (Peer, Result<Answer, alibi_rpc::Error>)| WitnessState {
             address: peer.address,
             down: match answer {
-                Ok(answer) if answer.standing.serves() && answer.standing.set == set => None,
+                Ok(answer) if answer.standing.serves() && counts(&answer.standing.set) => None,
                 Ok(_) => Some("it has yet to join the others".into()),
                 Err(why) => Some(why.to_string()),
             },
         };
-        WitnessStates { quorum: set.quorum(), members: answers.into_iter().map(state).collect() }
+        let members = answers.into_iter().map(state).collect();
+        WitnessStates { quorum: set.quorum(), members, is_read: in_force.is_some() }
     }
 
     /// The groups that work and have no register, of these shards and the directory, which has just been read.
@@ -68,7 +73,7 @@ impl WitnessStates {
             Some(Cause::WitnessDown.of(format!("witness {address}"), message))
         };
         let mut problems = Vec::from_iter(self.members.iter().filter_map(down));
-        if self.members.len() - problems.len() < self.quorum {
+        if !self.is_read && self.members.len() - problems.len() < self.quorum {
             let message = "too few answer, so no session opens, no lease is given and no audit runs; if their disks are \
                            lost, run `alibi admin found-witnesses`";
             problems.insert(0, Cause::NoWitnessQuorum.of("the witnesses", message));
