@@ -1,5 +1,6 @@
 //! The operator's word on anchors: where they are, whether they are steady, and that one was not to be trusted.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use alibi_proof::{Disc, Point};
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 
 use crate::Session;
 use crate::session::{Change, UNREAD, find, names_key};
@@ -142,36 +143,45 @@ impl Session {
         }
     }
 
-    /// Challenges each at its last two addresses. A run that answers with its own circuit key is in the boot that it declared.
+    /// Challenges each at its last two addresses, and at that of its home in the folder, which no clone can push out.
     async fn find_running(&self, members: &[Member]) -> anyhow::Result<Vec<Found>> {
-        let surveys = self.directory.surveys().await.context(UNREAD)?;
+        let (surveys, homes) = (self.directory.surveys().await.context(UNREAD)?, self.folder.hosts().with_keys()?);
         let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
-        let runs: Vec<(PublicKey, Run)> =
-            members.iter().flat_map(|it| runs_of(&it.key).map(|run| (it.key, run))).collect();
-        let peers = Vec::from_iter(runs.iter().map(|&(key, run)| Peer { key, address: run.address }));
-        let own = self.node.peer().address.ip();
-        let answers = tokio::task::spawn_blocking(move || circuit_keys(own, &peers)).await??;
-        let find = |member: &Member| {
-            let own = runs.iter().zip(&answers).filter(|((key, _), _)| *key == member.key);
-            found(&member.name, &Vec::from_iter(own.filter_map(|(&(_, run), &answer)| Some((run, answer?)))))
-        };
-        members.iter().map(find).collect()
+        let mut peers = BTreeSet::new();
+        for Member { key, role, .. } in members {
+            let own = homes.iter().filter(|(own, _)| own == key).filter_map(|(_, home)| address_in(home, role));
+            peers.extend(runs_of(key).map(|run| run.address).chain(own).map(|address| Peer { key: *key, address }));
+        }
+        let (own, asked) = (self.node.peer().address.ip(), Vec::from_iter(peers.iter().copied()));
+        let answers = tokio::task::spawn_blocking(move || circuit_keys(own, &asked)).await??;
+        let mut all = Vec::new();
+        for Member { key, name, .. } in members {
+            let own = peers.iter().zip(&answers).filter(|(peer, _)| peer.key == *key);
+            let heard = Vec::from_iter(own.filter_map(|(peer, &answer)| Some((peer.address, answer?))));
+            all.push(found(name, &Vec::from_iter(runs_of(key)), &heard)?);
+        }
+        Ok(all)
     }
 }
 
-/// Takes the circuit keys that answered at the addresses of an anchor's runs, the latest run's first.
-fn found(name: &str, heard: &[(Run, CircuitKey)]) -> anyhow::Result<Found> {
-    match heard {
-        [(one, key), (other, its_key)] if key != its_key => anyhow::bail!(
-            "two machines run under the key of {name}, at {} and {}: stop the one that you did not survey",
-            one.address,
-            other.address
-        ),
-        &[(Run { address, circuit_key, declared: Some((boot, _)), .. }, key), ..] if key == circuit_key => {
-            Ok(Found::Running(address, boot))
-        }
-        [] => Ok(Found::Nothing),
+/// Takes an anchor's runs, and the circuit key that answered at each address. A run that answers with its own key is in
+/// the boot that it declared.
+fn found(name: &str, runs: &[Run], heard: &[(SocketAddr, CircuitKey)]) -> anyhow::Result<Found> {
+    let Some((one, key)) = heard.first() else { return Ok(Found::Nothing) };
+    if let Some((other, _)) = heard.iter().find(|(_, its_key)| its_key != key) {
+        bail!("two machines run under the key of {name}, at {one} and {other}: stop the one that you did not survey");
+    }
+    match runs.iter().find(|run| heard.contains(&(run.address, run.circuit_key))) {
+        Some(&Run { address, declared: Some((boot, _)), .. }) => Ok(Found::Running(address, boot)),
         _ => Ok(Found::Starting),
+    }
+}
+
+fn address_in(home: &Home, role: &Role) -> Option<SocketAddr> {
+    if matches!(role, Role::Landmark { .. }) {
+        home.config().ok().map(|config: alibi_relay::Config| config.listen)
+    } else {
+        home.config().ok().map(|config: alibi_endpoint::Config| config.listen)
     }
 }
 
@@ -233,7 +243,8 @@ mod tests {
         let [latest, earlier] = surveys.get(&key).map(|it| [it.run, it.earlier_run].map(Option::unwrap)).unwrap();
         assert_eq!([latest.address, earlier.address], [clone, surveyed]);
         // Start 4 is the surveyed machine's, and has yet to register. Start 3 is one machine with two addresses.
-        let refuses = |start| found("tower", &[(latest, run_of(3)), (earlier, run_of(start))]).is_err();
+        let refuses =
+            |start| found("tower", &[latest, earlier], &[(clone, run_of(3)), (surveyed, run_of(start))]).is_err();
         assert_eq!([0, 4, 3].map(refuses), [true, true, false]);
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::common::{Network, PLACE, echo_service, eventually};
+use crate::common::{DIRECTORY_PORTS, Network, PLACE, echo_service, eventually};
 use crate::switch::start;
 use crate::{await_problem, status};
 
@@ -20,6 +20,20 @@ impl Network {
             let proved = anchors.filter(|anchor| anchor["proved_from"] != Value::Null).count();
             if status["healthy"] == true && proved == count { Ok(()) } else { Err(status) }
         });
+    }
+
+    /// Starts a copy of its home on another machine.
+    fn clone_the_tower(&mut self, port: u16) {
+        let name = format!("relay-{port}");
+        let (home, clone) = (self.home_of("relay-7300"), self.home_of(&name));
+        fs::create_dir(&clone).unwrap();
+        for file in fs::read_dir(&home).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
+            fs::copy(file.path(), clone.join(file.file_name())).unwrap();
+        }
+        let config = fs::read_to_string(home.join("node.toml")).unwrap();
+        fs::write(clone.join("node.toml"), config.replace(":7300", &format!(":{port}"))).unwrap();
+        self.boot(&name);
+        eventually("its start", || self.log_of(&name).contains("place is confirmed").then_some(()).ok_or(()));
     }
 
     fn add_instance(&mut self) {
@@ -88,17 +102,20 @@ fn a_proved_disc_falls_when_its_root_is_no_longer_stated_steady() {
 #[test]
 fn no_survey_is_recorded_while_two_machines_run_under_one_key() {
     let (mut network, _) = start();
-    let (home, clone) = (network.home_of("relay-7300"), network.home_of("relay-7301"));
-    fs::create_dir(&clone).unwrap();
-    for file in fs::read_dir(&home).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
-        fs::copy(file.path(), clone.join(file.file_name())).unwrap();
-    }
-    let config = fs::read_to_string(home.join("node.toml")).unwrap();
-    fs::write(clone.join("node.toml"), config.replace(":7300", ":7301")).unwrap();
-    network.boot("relay-7301");
-    eventually("its start", || network.log_of("relay-7301").contains("place is confirmed").then_some(()).ok_or(()));
+    network.clone_the_tower(7301);
     network.run(&["admin", "resurvey", "tower"]).fails(1, "two machines run under the key of tower");
 
     network.kill("relay-7301");
     network.await_proved(0);
+}
+
+#[test]
+fn a_clone_that_changes_its_address_does_not_hide_the_surveyed_machine() {
+    let (mut network, switch) = start();
+    // Or it might register again between the two.
+    switch.cut(&Vec::from_iter(DIRECTORY_PORTS.iter().flat_map(|port| [*port, port + 1])), &[7300]);
+    network.clone_the_tower(7301);
+    network.kill("relay-7301");
+    network.clone_the_tower(7302);
+    network.run(&["admin", "resurvey", "tower"]).fails(1, "two machines run under the key of tower");
 }
