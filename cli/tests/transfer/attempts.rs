@@ -77,3 +77,33 @@ fn every_shard_is_asked_and_one_that_is_down_leaves_the_count_open() {
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
     assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");
 }
+
+#[test]
+fn labels_that_an_audit_takes_for_one_story_share_their_attempts_and_a_forecast_is_none() {
+    let bureau = Bureau::start();
+    let network = &bureau.network;
+    fs::write(network.path("note"), "a note").unwrap();
+    network.run(&["send-file", "note", "--forecast", "--story", "caf\u{e9}", "--home", REPORTER]).ok();
+    for (story, sessions) in [("caf\u{e9}", 0), ("cafe\u{301}", 1), ("caf\u{e9} ", 2), ("cafe", 0)] {
+        let ran = network.run(&["send-file", "note", "--json", "--story", story, "--home", REPORTER]);
+        let told: Value = serde_json::from_str(&ran.out).unwrap();
+        assert_eq!(told["earlier"]["sessions"], sessions, "{story:?}: {ran:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_earlier_releases_attempt_is_counted_under_another_name() {
+    let bureau = Bureau::start();
+    let network = &bureau.network;
+    ["note", "renamed"].iter().for_each(|name| fs::write(network.path(name), "a note").unwrap());
+    send(network, REPORTER, "note", &[]);
+    let paths = network.path(REPORTER).join("uploads").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    for record in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
+        let released = "format = 1\nattempts = [7]\nbytes = { proved = 0, unproved = 9_000_000, unknown = 0 }";
+        fs::write(record, released).unwrap();
+    }
+    let is_counted = |file| send(network, REPORTER, file, &[]).1["bytes"]["unproved"].as_u64() >= Some(9_000_000);
+    assert!(is_counted("note"));
+    assert!(is_counted("renamed"), "a known issue");
+}

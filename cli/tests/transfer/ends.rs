@@ -182,7 +182,9 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
     let again = bureau.send("note", "leak").wait();
     let counted =
         format!("Earlier attempts: 1, of whose round trips the log has {proved} as Proved, has {unproved} as");
-    assert!(again.out.contains(&counted) && (unproved == 0 || again.code == Some(1)), "{again:?}");
+    assert!(again.out.contains(&counted), "{again:?}");
+    let is_all_proved = unproved + crate::tally(&again.out)[1] == 0;
+    assert_eq!(again.code, Some(if is_all_proved { 0 } else { 1 }), "{again:?}");
 }
 
 #[test]

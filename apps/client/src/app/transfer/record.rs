@@ -1,4 +1,4 @@
-//! What her home keeps of one upload: its bureau, and the attempts of releases whose sessions named no item.
+//! What her home keeps of one upload: its bureau, its first day, and the attempts of releases whose sessions named no item.
 
 use std::fs::{DirBuilder, File};
 use std::io;
@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use alibi_base::{Home, files};
 use alibi_protocol::upload::UploadId;
+use alibi_records::receipts::Day;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,7 @@ pub struct Bytes {
 struct Stored {
     format: u32,
     bureau: Option<String>,
+    begun: Option<Day>,
     #[serde(flatten)]
     untagged: Untagged,
 }
@@ -39,6 +41,8 @@ pub struct Record {
     path: PathBuf,
     /// Where the file began to go, and so must end.
     pub bureau: Option<String>,
+    /// The day of the first attempt that was left to the log to count.
+    pub begun: Option<Day>,
     pub untagged: Untagged,
     _lock: File,
 }
@@ -51,20 +55,20 @@ impl Record {
         let lock = path.with_extension("lock");
         let lock = File::create(&lock).with_context(|| lock.display().to_string())?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        let (bureau, untagged) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
-            Some(Stored { format: FORMAT, bureau, untagged }) => (bureau, untagged),
+        let (bureau, begun, untagged) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
+            Some(Stored { format: FORMAT, bureau, begun, untagged }) => (bureau, begun, untagged),
             Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
             None => {
                 // Release 0.6.0 left this mark beside each record.
                 let record_lost = home.data().join("begun").join(id.to_string()).try_exists()?;
-                (None, Untagged { record_lost, ..Untagged::default() })
+                (None, None, Untagged { record_lost, ..Untagged::default() })
             }
         };
-        Ok(Self { path, bureau, untagged, _lock: lock })
+        Ok(Self { path, bureau, begun, untagged, _lock: lock })
     }
 
-    pub fn begin_at(&mut self, bureau: String) -> io::Result<()> {
-        self.bureau = Some(bureau);
+    pub fn begin_at(&mut self, bureau: String, today: Day) -> io::Result<()> {
+        (self.bureau, self.begun) = (Some(bureau), Some(today));
         self.write()
     }
 
@@ -79,7 +83,8 @@ impl Record {
     }
 
     fn write(&self) -> io::Result<()> {
-        files::write_toml(&self.path, &Stored { format: FORMAT, bureau: self.bureau.clone(), untagged: self.untagged })
+        let stored = Stored { format: FORMAT, bureau: self.bureau.clone(), begun: self.begun, untagged: self.untagged };
+        files::write_toml(&self.path, &stored)
     }
 }
 
@@ -105,7 +110,7 @@ mod tests {
         for (held_bytes, record_lost) in [(10, false), (11, true), (0, true)] {
             let mut record = Record::open(&home, ID).unwrap();
             assert!(Record::open(&home, ID).is_err());
-            record.begin_at("paris".into()).and_then(|()| record.explain(held_bytes)).unwrap();
+            record.begin_at("paris".into(), Day(1)).and_then(|()| record.explain(held_bytes)).unwrap();
             assert_eq!(record.untagged, Untagged { record_lost, bytes: Bytes { proved: 5, unproved: 3, unknown: 2 } });
         }
     }
@@ -116,7 +121,7 @@ mod tests {
         for _ in 0..2 {
             let mut record = Record::open(&home, ID).unwrap();
             assert!(record.untagged.record_lost);
-            record.begin_at("paris".into()).unwrap();
+            record.begin_at("paris".into(), Day(1)).unwrap();
         }
         assert!(!Record::open(&home, UploadId([2; 16])).unwrap().untagged.record_lost);
     }

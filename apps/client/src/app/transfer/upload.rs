@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{BadInput, Hash, files};
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
-use alibi_records::receipts::{Attempts, ItemTag};
+use alibi_records::receipts::{Attempts, Day, ItemTag, story_key};
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
@@ -68,8 +68,8 @@ impl Upload {
         let record = Record::open(&reporter.home, manifest.id(&secret))?;
         record.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
         // Under another name, or on their way to another bureau, the same bytes were just as exposed.
-        let item =
-            Hash::of("alibi item 1", &(reporter.identity.seed(), &profile.policy, &profile.story, manifest.sha256));
+        let story = profile.story.as_deref().map(story_key);
+        let item = Hash::of("alibi item 1", &(reporter.identity.seed(), &profile.policy, story, manifest.sha256));
         profile.item = item.0.first_chunk().copied().map(ItemTag);
         Ok(Self { file, manifest, secret, service, record: record.into(), held_bytes: OnceLock::new() })
     }
@@ -118,7 +118,7 @@ impl Upload {
         let counted = others.filter(|it| !it.is_partial && it.unclosed == 0);
         let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
         let recorded = record.explain(held_bytes.saturating_sub(most_bytes(trips)));
-        let since = had_since(&self.file, SystemTime::now());
+        let since = record.begun.into_iter().fold(had_since(&self.file, SystemTime::now()), Day::min);
         let account = Account::new(self.manifest.size, tally, others, record.untagged, since);
         (account, recorded.context("cannot record what was sent"))
     }
@@ -142,9 +142,9 @@ impl Upload {
     async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let stream = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await?;
-        if let Some(bureau) = line.client().last_bureau().filter(|_| self.record.lock().bureau.is_none()) {
+        if let Some(bureau) = line.client().last_bureau().filter(|_| self.record.lock().begun.is_none()) {
             line.client().keep_to(bureau.clone());
-            let recorded = self.record.lock().begin_at(bureau);
+            let recorded = self.record.lock().begin_at(bureau, Day::of(SystemTime::now()));
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
         let outcome = tokio::select! {
@@ -289,20 +289,76 @@ fn read(path: &Path) -> Result<(File, Manifest), BadInput> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::app::transfer::account::Gap;
+
+    const SIZE: u64 = 100_000;
+
+    /// Of a fresh copy of one file.
+    fn upload(home: &tempfile::TempDir) -> Upload {
+        let manifest = Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO };
+        let record = Record::open(&alibi_base::Home::new(home.path()), manifest.id(&Hash::ZERO)).unwrap().into();
+        let (file, held_bytes) = (tempfile::tempfile().unwrap(), OnceLock::new());
+        Upload { file, manifest, secret: Hash::ZERO, service: String::new(), record, held_bytes }
+    }
+
+    fn days_ago(days: u16) -> Day {
+        Day(Day::of(SystemTime::now()).0 - days)
+    }
+
+    /// The gap of an attempt from this home, whose inbox held so many bytes.
+    fn gap(home: &tempfile::TempDir, held_bytes: u64, log: Attempts) -> Option<Gap> {
+        let upload = upload(home);
+        upload.held_bytes.set(held_bytes).unwrap();
+        upload.settle(&Tally::default(), Some(log)).0.gap
+    }
+
+    /// A home that made an attempt 30 days ago, and a copy from before.
+    fn home_and_older_copy() -> [tempfile::TempDir; 2] {
+        let homes = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        upload(&homes[0]).record.lock().begin_at("paris".into(), days_ago(30)).unwrap();
+        homes
+    }
+
+    fn lost_until(day: Day) -> Attempts {
+        Attempts { lost_until: Some(day), ..Attempts::default() }
+    }
+
+    #[test]
+    fn a_restore_casts_doubt_on_a_fresh_copy_if_her_home_had_begun_to_send_the_file_by_then() {
+        let ([home, _], before, after) = (home_and_older_copy(), days_ago(31), days_ago(20));
+        assert_eq!(gap(&home, 0, lost_until(before)), None);
+        assert_eq!(gap(&home, 0, lost_until(after)), Some(Gap::Restored(after)));
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_attempt_that_the_log_and_her_home_have_both_lost_casts_doubt_on_a_fresh_copy() {
+        let [_, copy] = home_and_older_copy();
+        assert!(gap(&copy, 0, lost_until(days_ago(20))).is_some(), "a known issue");
+    }
+
+    /// The inbox has half of the file from release 0.6.0. A later attempt added little to it, in small round trips.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_earlier_releases_attempt_is_missed_by_a_home_from_before_it() {
+        let later = Attempts { sessions: 1, proved: 4, ..Attempts::default() };
+        assert!(gap(&tempfile::tempdir().unwrap(), SIZE / 2, later).is_some(), "a known issue");
+    }
+
+    #[test]
+    fn bytes_that_no_attempt_explains_are_a_gap_although_her_record_cannot_be_written() {
+        let home = tempfile::tempdir().unwrap();
+        let upload = upload(&home);
+        std::fs::create_dir(home.path().join(format!("uploads/{}.toml", upload.manifest.id(&Hash::ZERO)))).unwrap();
+        upload.held_bytes.set(1).unwrap();
+        let (account, recorded) = upload.settle(&Tally::default(), Some(Attempts::default()));
+        assert!(recorded.is_err() && account.gap == Some(Gap::Unrecorded) && account.unknown == SIZE);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
-        let (folder, manifest) =
-            (tempfile::tempdir().unwrap(), Manifest { name: "a".into(), size: 0, sha256: Hash::ZERO });
-        let record = Record::open(&alibi_base::Home::new(folder.path()), manifest.id(&Hash::ZERO)).unwrap().into();
-        let upload = Upload {
-            file: tempfile::tempfile().unwrap(),
-            manifest,
-            secret: Hash::ZERO,
-            service: String::new(),
-            record,
-            held_bytes: OnceLock::new(),
-        };
+        let home = tempfile::tempdir().unwrap();
+        let upload = upload(&home);
         let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
         assert!(matches!(timeout(PATIENCE / 2, upload.converse(ours, &told)).await, Ok(Err(Setback::Passing(_)))));
     }
