@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::bureaus::add_endpoint;
-use crate::common::{Network, own_ip};
+use crate::common::{ANCHORS, Network, eventually, own_ip};
 use crate::files::Bureau;
 use crate::{REPORTER, Running, audit, noise};
 
@@ -22,6 +22,21 @@ fn send(network: &Network, home: &str, file: &str, options: &[&str]) -> (Option<
     let told: Value = serde_json::from_str(&ran.out).unwrap();
     assert!(told["stored_as"].is_string(), "{ran:?}");
     (ran.code, told)
+}
+
+fn add_shard(network: &mut Network) {
+    let addresses = [7110, 7111, 7112].map(|port| network.address(port));
+    fs::write(network.path("more.toml"), format!("log_shards = [{addresses:?}]")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("saves to 2 of 2 shards");
+}
+
+/// Kills the nodes whose names start so, and returns those names.
+fn kill_all(network: &mut Network, prefix: &str) -> Vec<String> {
+    let names = Vec::from_iter(network.names().into_iter().filter(|name| name.starts_with(prefix)));
+    names.iter().for_each(|name| network.kill(name));
+    names
 }
 
 #[test]
@@ -54,20 +69,15 @@ fn a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
 
 #[test]
 fn every_shard_is_asked_and_one_that_is_down_leaves_the_count_open() {
-    let (mut bureau, ports) = (Bureau::start(), [7110, 7111, 7112]);
+    let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     fs::write(network.path("note"), "a note").unwrap();
     network.join("bo");
     assert_eq!(send(network, REPORTER, "note", &[]).1["earlier"]["sessions"], 0);
     assert_eq!(send(network, "bo", "note", &[]).1["earlier"]["sessions"], 0);
 
-    fs::write(network.path("more.toml"), format!("log_shards = [{:?}]", ports.map(|port| network.address(port))))
-        .unwrap();
-    let told = network.run(&["admin", "add", "more.toml"]).ok();
-    network.start_listed(&told);
-    network.await_status("saves to 2 of 2 shards");
-    let first_shard = Vec::from_iter(network.names().into_iter().filter(|name| name.starts_with("log-710")));
-    first_shard.iter().for_each(|name| network.kill(name));
+    add_shard(network);
+    let first_shard = kill_all(network, "log-710");
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(code == Some(1) && told["earlier"].is_null() && told["bytes"]["record_lost"] == true, "{told}");
 
@@ -106,4 +116,35 @@ fn known_issue_an_earlier_releases_attempt_is_counted_under_another_name() {
     let is_counted = |file| send(network, REPORTER, file, &[]).1["bytes"]["unproved"].as_u64() >= Some(9_000_000);
     assert!(is_counted("note"));
     assert!(is_counted("renamed"), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    ["note", "renamed"].iter().for_each(|name| fs::write(network.path(name), "a note").unwrap());
+    network.run(&["admin", "backup", "backup"]).ok();
+    let orders = fs::read(network.path("alibi-network/orders")).unwrap();
+    add_shard(network);
+    let first_shard = kill_all(network, "log-710");
+    let sending = Running::start(network, &["send-file", "note", "--story", "leak", "--home", REPORTER]);
+    eventually("the file is stored", || {
+        network.path("inbox/files").read_dir().ok().and_then(|mut it| it.next()).ok_or(())
+    })
+    .unwrap();
+    sending.interrupt();
+    first_shard.iter().for_each(|name| network.start_node(name));
+
+    for name in kill_all(network, "directory-") {
+        fs::remove_dir_all(network.home_of(&name).join("data")).unwrap();
+    }
+    fs::write(network.path("alibi-network/orders"), orders).unwrap();
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--give-up-lost-orders"]).ok();
+    network.start_listed(&told);
+    network.survey(&ANCHORS);
+    eventually("she can send", || {
+        Some(network.run(&["doctor", "--home", REPORTER])).filter(|it| it.code == Some(0)).ok_or(())
+    });
+    assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0, "a known issue");
 }
