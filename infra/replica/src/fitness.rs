@@ -25,6 +25,9 @@ use crate::store::watchdog::STALLED_AFTER;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const HAND_OVER_TIME: Duration = Duration::from_secs(2);
+/// Replicas hold the same bytes, so their disks fill together. By this many looks the others have measured theirs too.
+/// An heir that is about to find its own disk full could not write its first entry, and nobody could read.
+const LOOKS_AT_A_FULL_DISK: u32 = 4;
 const REACH_EVERY: Duration = Duration::from_secs(1);
 /// One miss may be a pause of the leader's own.
 const MOST_MISSES: u32 = 2;
@@ -55,9 +58,12 @@ impl Fitness {
 
 impl Member {
     pub async fn hand_over_when_unfit(&self, raft: &Raft) {
+        let mut full_looks = 0;
         loop {
             sleep(LOOK_EVERY).await;
+            full_looks = if self.disk.is_nearly_full() { LOOKS_AT_A_FULL_DISK.min(full_looks + 1) } else { 0 };
             if self.leads(raft)
+                && !(1..LOOKS_AT_A_FULL_DISK).contains(&full_looks)
                 && let (flaw, is_cut_off) = (self.fitness.flaw(), !self.roll.reaches_witnesses())
                 && let Some(why) = flaw.or(is_cut_off.then_some("it cannot reach the witnesses"))
                 && let Some(heir) = self.heir(flaw.is_none()).await

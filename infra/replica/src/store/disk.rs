@@ -152,7 +152,11 @@ impl Disk {
     }
 
     pub fn takes_commands(&self) -> bool {
-        self.free_bytes() >= RESERVE_BYTES && self.is_writing()
+        !self.is_nearly_full() && self.is_writing()
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.free_bytes() < RESERVE_BYTES
     }
 
     /// Whether no write is failing or hung.
