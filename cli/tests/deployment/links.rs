@@ -23,8 +23,9 @@ impl Internet {
              ip -n 2 route add 10.96.0.0/12 via 192.168.49.1",
         );
         internet.found();
-        (7400..7403).for_each(|port| internet.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
-        internet.on(OPERATOR).await_status("3 volunteer relays");
+        // A long stall stops a set of relays for good, and three volunteers would make only a few sets.
+        (7400..7406).for_each(|port| internet.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
+        internet.on(OPERATOR).await_status("6 volunteer relays");
         internet.join(LAPTOP, "ann").ok();
         internet.send(LAPTOP, "ann");
         internet
