@@ -9,7 +9,7 @@ Each limit is the same as before. Each test of real processes stays, without its
 | Fault | Limit | Now in | Virtual time taken | Failed with |
 |---|---|---|---|---|
 | An instance is cut off from the directory | 3 s | testing/sim/tests/commands.rs | Left in 0.88 s | No other instance asked while a read is awaited: 3.75 s |
-| An instance is dead | 3 s | The same | Left in 0.69 s | DEADMUTATION |
+| An instance is dead | 3 s | The same | Left in 0.69 s | No second call for 3 s: 8.19 s |
 | A shard is down, for a command | 5 s | The same | Left in 1.06 s | A shard counts as down after 5 s: 5.21 s |
 | A shard is down, for the endpoint | 3 s | nodes/log/src/submitter/tests.rs | | The same |
 | An upload's instance dies | 3 s | apps/client/src/engine/tests/uploads.rs | 1.40 s under `own`, and 1.54 s under `echo` | An endpoint counts as dead after 3 s: 3.73 s |
@@ -25,7 +25,7 @@ Nor is a wait that only the real drivers have, such as one in `send` itself. The
 
 ## Sleeps that stay
 
-Those that are left in the tests poll for a state, make a fault last, let an age pass, or give something that must not happen time to happen. A slow machine only makes them longer.
+Those that are left in the tests poll for a state, make a fault last, let an age pass, or give something that must not happen time to happen. A slow machine makes them longer, which could matter only where a fault must end in time, as in cli/tests/transfer/ends.rs. The lab's run on several hosts still goes by the wall clock.
 
 ## Two failures of a full run
 

@@ -128,6 +128,7 @@ impl Demo<'_> {
 
         println!("\n3. From Singapore, never twice: no country may carry both the first leg and the last.");
         let receipt = self.receipt(singapore, "twice", &["--never-twice"])?;
+        ensure!(receipt["regions"]["never_twice"] == true, "its receipt should have been for never-twice");
         ensure!(
             receipt["verdict"] == "proved" && landmarks(&receipt).len() >= 2,
             "two landmarks should have proved it"
