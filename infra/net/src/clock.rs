@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::Stamp;
 use parking_lot::{Mutex, RwLock};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
 
 /// The moment, on the two clocks that verdicts use.
 pub fn now() -> Stamp {
@@ -152,9 +152,10 @@ fn skew() -> Option<Skew> {
     SKEWED.load(Ordering::Acquire).then(|| *SKEW.read())
 }
 
+/// It asks the C library, as `std` does, so that whatever stands in for that library sets all of the clocks.
 pub(crate) fn read(clock: ClockId) -> u64 {
-    let time = clock_gettime(clock);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+    let time = nix::time::ClockId::from_raw(clock as _).now().expect("Linux has each of these clocks");
+    time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64
 }
 
 #[cfg(test)]

@@ -32,9 +32,14 @@ impl Checkpoint {
         Self(note(&origin, &body, &key.public(), &key.sign_bare(body.as_bytes())))
     }
 
+    /// The name of the tree that it says it is of.
+    pub fn origin(&self) -> &str {
+        self.0.lines().next().unwrap_or_default()
+    }
+
     /// The shard that it says it is of, which [`Self::verify`] bears out or not.
     pub fn shard(&self) -> Option<u16> {
-        self.0.lines().next()?.rsplit('/').next()?.parse().ok()
+        self.origin().rsplit('/').next()?.parse().ok()
     }
 
     /// Whether it says that it is of this epoch, which [`Self::verify`] bears out or not.
@@ -43,7 +48,7 @@ impl Checkpoint {
     }
 
     fn log_name(&self) -> &str {
-        self.0.lines().next().and_then(|origin| origin.rsplit('/').nth(1)).unwrap_or_default()
+        self.origin().rsplit('/').nth(1).unwrap_or_default()
     }
 
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.

@@ -29,9 +29,9 @@ use std::time::Duration;
 pub use arrival::{Arrivals, Reading};
 pub use inbox::{Datagram, Inbox};
 use nix::libc;
+use nix::poll::{PollFd, PollFlags, ppoll};
 pub use outbox::Outbox;
 use quinn_udp::UdpSocketState;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 pub use waker::Waker;
 
 use crate::seam::{Attachment, Seam};
@@ -152,16 +152,16 @@ impl Socket {
     fn wait(&self, timeout: Option<Duration>) -> io::Result<bool> {
         let waker = self.waker.get();
         let mut waited = [self.as_fd(), waker.map_or(self.as_fd(), Waker::as_fd)]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        match poll(&mut waited[..1 + usize::from(waker.is_some())], timeout.as_ref()) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            .map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
+        let timeout = timeout.filter(|timeout| libc::time_t::try_from(timeout.as_secs()).is_ok());
+        match ppoll(&mut waited[..1 + usize::from(waker.is_some())], timeout.map(Into::into), None) {
+            Ok(_) | Err(nix::Error::EINTR) => {}
             Err(error) => return Err(error.into()),
         }
-        if let Some(waker) = waker.filter(|_| !waited[1].revents().is_empty()) {
+        if let Some(waker) = waker.filter(|_| waited[1].any() != Some(false)) {
             waker.reset();
         }
-        Ok(!waited[0].revents().is_empty())
+        Ok(waited[0].any() != Some(false))
     }
 
     /// Sends everything in `outbox` now, and empties it. A packet that the kernel refuses is lost, like any other.

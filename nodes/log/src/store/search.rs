@@ -21,8 +21,10 @@ const TILES_A_TASK: usize = 16;
 const MOST_NAMESAKES: usize = 10;
 
 /// All reads share these threads, which leaves the other cores to writes.
-pub static THREADS: LazyLock<ThreadPool> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(READS_AT_ONCE).build().expect("threads can be started"));
+pub static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let pool = ThreadPoolBuilder::new().num_threads(READS_AT_ONCE).thread_name(|_| "log-read".into());
+    pool.build().expect("threads can be started")
+});
 
 pub struct Search<'a> {
     pub records: Records<'a>,
