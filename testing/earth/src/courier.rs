@@ -28,9 +28,11 @@ impl Courier {
         (Self { shared: earth.shared.clone(), links: Links::new(seed).remembering(MOST_LINKS) }, earth)
     }
 
-    /// When the frame is due, and what it is then. `None` if it is lost.
-    pub fn send(&mut self, frame: Frame) -> Option<(u64, Frame)> {
-        self.links.pass(&self.shared, &frame).map(|passage| (passage.due_ns, Frame { tag: passage.tag, ..frame }))
+    /// When a frame of so many bytes is due, and what it is then. `None` if it is lost.
+    pub fn send(&mut self, frame: Frame, bytes: usize) -> Option<(u64, Frame)> {
+        self.links
+            .pass(&self.shared, &frame, bytes)
+            .map(|passage| (passage.due_ns, Frame { tag: passage.tag, ..frame }))
     }
 
     /// The node that gets a frame which is due.

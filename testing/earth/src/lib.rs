@@ -4,6 +4,7 @@
 //! its two ends truly are, never delivers one early, and keeps the true route of every tagged cell. It leaves the
 //! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
 
+mod bottleneck;
 mod common_clock;
 mod courier;
 mod held;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use alibi_net::clock;
 use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
+pub use bottleneck::{Bottleneck, Direction, Limits};
 use common_clock::CommonClock;
 pub use courier::Courier;
 use held::Parcel;

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use crate::logbook::Hop;
 use crate::node::Site;
 use crate::tag::{Mark, Payload};
-use crate::{Common, NodeId, Way, common_clock};
+use crate::{Common, Direction, NodeId, Way, common_clock};
 
 /// Past this many links a worker starts afresh. Its table has room for them from the start, since growing it would
 /// stop the worker for milliseconds.
@@ -64,10 +64,14 @@ impl Links {
     }
 
     /// Sends a frame on its way, and writes the way down if it is payload. `None` if it is lost.
-    pub fn pass(&mut self, shared: &Common, frame: &Frame) -> Option<Passage> {
+    pub fn pass(&mut self, shared: &Common, frame: &Frame, bytes: usize) -> Option<Passage> {
         let (from, to) = shared.ends(frame)?;
         let sender = shared.node(from);
         let left_ns = if frame.kind == Kind::Packet { sender.departure(frame.sent_ns)? } else { frame.sent_ns };
+        // A downlink queues packets in the order of their sending, which is the order in which they are seen here.
+        let left_ns = left_ns
+            + sender.last_mile_ns(Direction::Up, bytes, frame.sent_ns)?
+            + shared.node(to).last_mile_ns(Direction::Down, bytes, frame.sent_ns)?;
         let (from, to) = nearest_ends(shared, from, to);
         let [luck, dice @ ..]: [f64; 3] = self.random.random();
         let link = self.link(shared, from, to)?;

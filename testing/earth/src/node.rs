@@ -4,8 +4,9 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use crate::bottleneck::{Bottleneck, Direction, Limits};
 use crate::usher::Seat;
 
 /// A node's index in the list that the Earth was started with.
@@ -29,6 +30,8 @@ pub struct Node {
     addresses: Vec<Ipv4Addr>,
     /// Packets a second, for a relay.
     capacity: Option<f64>,
+    /// For a client whose last mile has limits.
+    bottleneck: Option<Box<Mutex<Bottleneck>>>,
     state: RwLock<State>,
     /// Whether anything has ever changed `state`. Most nodes' packets never need its lock.
     eventful: AtomicBool,
@@ -60,10 +63,17 @@ impl Node {
             seat: Seat::default(),
             addresses,
             capacity,
+            bottleneck: None,
             state,
             eventful: AtomicBool::new(false),
             free_at_ns: AtomicU64::new(0),
         }
+    }
+
+    /// The node, with a last mile that has these limits. The seed decides when that stalls.
+    pub fn behind(self, limits: Limits, seed: u64) -> Self {
+        let is_limited = limits.mbit.or(limits.policer_mbit).is_some() || limits.stalls_per_s > 0.0;
+        Self { bottleneck: is_limited.then(|| Box::new(Mutex::new(Bottleneck::new(limits, seed)))), ..self }
     }
 
     pub fn address(&self) -> Ipv4Addr {
@@ -173,6 +183,11 @@ impl Node {
     /// `None` if another host has already seen it go somewhere that this one has not.
     pub(crate) fn place(&self, site: Site) -> Option<Place> {
         self.state.read().places.get(usize::from(site)).copied()
+    }
+
+    /// What the limits of its last mile add to a packet's time, or `None` if they drop it.
+    pub(crate) fn last_mile_ns(&self, direction: Direction, bytes: usize, at_ns: u64) -> Option<u64> {
+        self.bottleneck.as_ref().map_or(Some(0), |it| it.lock().wait_ns(direction, bytes, at_ns))
     }
 
     /// When a packet that it sent at `sent_ns` gets out, or `None` if the uplink's queue is full.

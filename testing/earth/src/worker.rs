@@ -173,7 +173,7 @@ impl Worker {
                 shared.logbook.page(cell.trip, frame.sent_ns).decline(cell);
                 continue;
             }
-            let Some(passage) = self.links.pass(shared, &frame) else {
+            let Some(passage) = self.links.pass(shared, &frame, bytes.len()) else {
                 self.traffic.dropped += 1;
                 continue;
             };

@@ -54,7 +54,7 @@ impl Network {
     pub fn send_bytes(&mut self, from: SocketAddrV4, to: SocketAddr, tag: u64, bytes: &[u8]) {
         let SocketAddr::V4(to) = to else { return };
         let frame = Frame { kind: Kind::Packet, from, to, stride: 0, tag, sent_ns: self.queue.now_ns };
-        if let Some((due_ns, frame)) = self.courier.send(frame) {
+        if let Some((due_ns, frame)) = self.courier.send(frame, bytes.len()) {
             let due_ns = self.tunnels.arrival_ns(self.queue.now_ns, due_ns);
             let (is_scored, now_ns) = (self.is_scored(), self.queue.now_ns);
             let due_ns = due_ns + self.processor.as_mut().filter(|_| is_scored).map_or(0, |it| it.wait_ns(now_ns));

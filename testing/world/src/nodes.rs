@@ -119,12 +119,49 @@ impl Town {
 }
 
 /// What a client's own link does to each packet that it sends or receives.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub struct LastMile {
     pub delay_ms: f64,
     /// The mean of an exponential.
     pub jitter_ms: f64,
     pub loss: f64,
+    /// Its rate, above which packets queue.
+    pub mbit: Option<f64>,
+    /// The longest queue.
+    pub buffer_ms: f64,
+    /// A rate above which packets are dropped, with no queue.
+    pub policer_mbit: Option<f64>,
+    pub stalls_per_s: f64,
+}
+
+impl LastMile {
+    pub(crate) const PERFECT: Self = Self {
+        delay_ms: 0.0,
+        jitter_ms: 0.0,
+        loss: 0.0,
+        mbit: None,
+        buffer_ms: 200.0,
+        policer_mbit: None,
+        stalls_per_s: 0.0,
+    };
+
+    fn read(row: &Row) -> Result<Self, String> {
+        Ok(Self {
+            delay_ms: row.delay_ms("last_mile_ms")?.unwrap_or(0.0),
+            jitter_ms: row.delay_ms("last_mile_jitter_ms")?.unwrap_or(0.0),
+            loss: row.within("last_mile_loss", 0.0..=1.0)?.unwrap_or(0.0),
+            mbit: row.within("last_mile_mbit", 0.01..=1e6)?,
+            buffer_ms: row.delay_ms("last_mile_buffer_ms")?.unwrap_or(Self::PERFECT.buffer_ms),
+            policer_mbit: row.within("last_mile_policer_mbit", 0.01..=1e6)?,
+            stalls_per_s: row.within("last_mile_stalls_per_s", 0.0..=100.0)?.unwrap_or(0.0),
+        })
+    }
+}
+
+impl Default for LastMile {
+    fn default() -> Self {
+        Self::PERFECT
+    }
 }
 
 impl Relay {
@@ -270,11 +307,7 @@ impl Client {
             per_minute: row.within("per_minute", 0.0..=1e8)?.unwrap_or(usual.per_minute),
             request_bytes: row.within("request_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.request_bytes),
             reply_bytes: row.within("reply_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.reply_bytes),
-            last_mile: LastMile {
-                delay_ms: row.delay_ms("last_mile_ms")?.unwrap_or(0.0),
-                jitter_ms: row.delay_ms("last_mile_jitter_ms")?.unwrap_or(0.0),
-                loss: row.within("last_mile_loss", 0.0..=1.0)?.unwrap_or(0.0),
-            },
+            last_mile: LastMile::read(row)?,
             is_virtual: flag(row, "virtual")?,
             story: flag(row, "story")?,
             ..usual
@@ -282,7 +315,7 @@ impl Client {
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 16] = [
+        let values: [&dyn ToString; 20] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,
@@ -296,6 +329,10 @@ impl Client {
             &self.last_mile.delay_ms,
             &self.last_mile.jitter_ms,
             &self.last_mile.loss,
+            &self.last_mile.mbit.map(|rate| rate.to_string()).unwrap_or_default(),
+            &self.last_mile.buffer_ms,
+            &self.last_mile.policer_mbit.map(|rate| rate.to_string()).unwrap_or_default(),
+            &self.last_mile.stalls_per_s,
             &self.is_virtual,
             if self.story { &true } else { &"" },
             &self.town.cell(),
@@ -306,7 +343,8 @@ impl Client {
 
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
-                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,virtual,story,town";
+                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,last_mile_mbit,last_mile_buffer_ms,\
+                           last_mile_policer_mbit,last_mile_stalls_per_s,virtual,story,town";
     const RETIRED: &[&str] = &["fixed"];
     const REQUIRED: usize = 4;
 }

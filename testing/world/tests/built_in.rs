@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_atlas::countries_at;
-use alibi_world::{Action, BUILT_IN, Node, Options, Which, World, generate};
+use alibi_world::{Action, BUILT_IN, LastMile, Node, Options, Which, World, generate};
 
 fn world(name: &str, scale: f64) -> World {
     generate(name, &Options { scale, ..Options::default() }).unwrap()
@@ -66,6 +66,16 @@ fn the_internet_has_its_stated_last_miles_counts_and_tiny_relays() {
     assert!(world.clients.iter().all(|client| client.max_unproved.is_some() == client.policy.never_twice));
     let tiny = world.relays.iter().filter(|relay| relay.capacity < 320).count();
     assert!((140..220).contains(&tiny), "{tiny} of 1,800");
+
+    let policed = world.clients.iter().filter(|client| client.last_mile.policer_mbit.is_some()).count();
+    assert!((200..340).contains(&policed), "{policed} of 9,000");
+    let mut unlimited = world;
+    for client in &mut unlimited.clients {
+        let LastMile { delay_ms, jitter_ms, loss, mbit, .. } = client.last_mile;
+        assert!((1.0..=500.0).contains(&mbit.unwrap()));
+        client.last_mile = LastMile { delay_ms, jitter_ms, loss, ..LastMile::default() };
+    }
+    assert!(generate("fenwater-pings", &options).unwrap() == unlimited);
 }
 
 #[test]

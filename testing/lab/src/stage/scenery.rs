@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Hash};
-use alibi_earth::{Courier, Earth};
+use alibi_earth::{Courier, Earth, Limits};
 use alibi_records::Network;
-use alibi_world::{Action, World};
+use alibi_world::{Action, LastMile, World};
 
 use super::addresses::Block;
 use super::cast::{Cast, Member, Part};
@@ -110,7 +110,9 @@ pub(super) fn earth_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> 
         if let Some(relay) = relay.filter(|relay| relay.added_delay_ms > 0.0) {
             node.set_added_delay(Duration::from_secs_f64(relay.added_delay_ms / 1e3));
         }
-        node
+        let Part::Client(index) = member.part else { return node };
+        let LastMile { mbit, buffer_ms, policer_mbit, stalls_per_s, .. } = world.clients[index].last_mile;
+        node.behind(Limits { mbit, buffer_ms, policer_mbit, stalls_per_s }, world.settings.seed << 32 ^ index as u64)
     };
     cast.members.iter().map(node).collect()
 }

@@ -1,5 +1,7 @@
 //! The cooperative's whole network, and its variants.
 
+use std::ops::Range;
+
 use rand::seq::SliceRandom;
 
 use super::builder::{Builder, Urn, countries};
@@ -17,11 +19,26 @@ const CIRCUITS_MET: f64 = 40.0;
 
 /// Wired, Wi-Fi and mobile, each with its share of the clients. The mix is an assumption.
 const LAST_MILES: [(LastMile, f64); 3] = [
-    (LastMile { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0 }, 0.3),
-    (LastMile { delay_ms: 3.0, jitter_ms: 1.0, loss: 0.002 }, 0.5),
-    (LastMile { delay_ms: 10.0, jitter_ms: 3.0, loss: 0.005 }, 0.2),
+    (LastMile { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0, ..LastMile::PERFECT }, 0.3),
+    (LastMile { delay_ms: 3.0, jitter_ms: 1.0, loss: 0.002, ..LastMile::PERFECT }, 0.5),
+    (LastMile { delay_ms: 10.0, jitter_ms: 3.0, loss: 0.005, ..LastMile::PERFECT }, 0.2),
 ];
+/// The limits of the same three kinds, which are an assumption too.
+const LIMITS: [Limits; 3] = [
+    Limits { mbit: 10.0..500.0, buffer_ms: 20.0..200.0, policed: 0.0, stalls_per_s: 0.0 },
+    Limits { mbit: 3.0..100.0, buffer_ms: 50.0..500.0, policed: 0.02, stalls_per_s: 0.1 },
+    Limits { mbit: 1.0..40.0, buffer_ms: 200.0..1_000.0, policed: 0.1, stalls_per_s: 0.5 },
+];
+const POLICER_MBIT: Range<f64> = 0.5..5.0;
 const INTERNET_LOSS: f64 = 0.000_2;
+
+struct Limits {
+    mbit: Range<f64>,
+    buffer_ms: Range<f64>,
+    /// The share that have a policer.
+    policed: f64,
+    stalls_per_s: f64,
+}
 
 pub(super) fn usual(builder: &mut Builder) {
     network(builder);
@@ -29,8 +46,28 @@ pub(super) fn usual(builder: &mut Builder) {
     hijacks(builder);
 }
 
-/// Its links come from the pings.
+/// The same clients and events as in [`pings`], with limits on each last mile.
 pub(super) fn internet(builder: &mut Builder) {
+    pings(builder);
+    // Even on a logarithmic scale, and rounded to a tenth.
+    let draw = |builder: &mut Builder, range: &Range<f64>| {
+        (builder.between(range.start.ln()..range.end.ln()).exp() * 10.0).round() / 10.0
+    };
+    for index in 0..builder.world.clients.len() {
+        let mile = builder.world.clients[index].last_mile;
+        let limits = &LIMITS[LAST_MILES.iter().position(|(kind, _)| *kind == mile).expect("it was drawn from them")];
+        builder.world.clients[index].last_mile = LastMile {
+            mbit: Some(draw(builder, &limits.mbit)),
+            buffer_ms: draw(builder, &limits.buffer_ms),
+            policer_mbit: builder.chance(limits.policed).then(|| draw(builder, &POLICER_MBIT)),
+            stalls_per_s: limits.stalls_per_s,
+            ..mile
+        };
+    }
+}
+
+/// Its links come from the pings.
+pub(super) fn pings(builder: &mut Builder) {
     builder.world.settings.network.loss = INTERNET_LOSS;
     builder.add_relays_with(Builder::tor_like_capacity);
     unsettle_relays(builder);

@@ -81,10 +81,10 @@ impl Recipe {
 pub const BUILT_IN: &[Recipe] = &[
     recipe("demo", [8.0, 8.0], fixed::demo, "Six clients: four kinds of proof, a hijack and a refusal"),
     recipe("fenwater", [120.0, 10.0], fenwater::usual, "The whole network on an ordinary day"),
-    recipe("fenwater-internet", [120.0, 10.0], fenwater::internet, "Measured pings, loss, last miles, and many tiny relays").on_pings(),
+    recipe("fenwater-internet", [120.0, 10.0], fenwater::internet, "Measured pings, loss, many tiny relays, and last miles with rates and stalls").on_pings(),
     recipe("fenwater-meetable", [120.0, 10.0], fenwater::meetable, "Every policy can be met, and 5% more is offered"),
     recipe("fenwater-stretched", [120.0, 10.0], fenwater::stretched, "Links 1.4 to 2.6 times as long as the geodesic"),
-    recipe("fenwater-pings", [120.0, 10.0], fenwater::usual, "Links from a folder of measured pings").on_pings(),
+    recipe("fenwater-pings", [120.0, 10.0], fenwater::pings, "As fenwater-internet, but no last mile has a rate or stalls").on_pings(),
     recipe("fenwater-no-landmarks", [120.0, 10.0], fenwater::without_landmarks, "No landmark to go around by"),
     recipe("fenwater-hour", [3600.0, 20.0], fenwater::hour, "An hour, losing both leaders and 5% of the relays at once"),
     recipe("deaths", [120.0, 24.0], setbacks::deaths, "Large relays, landmarks, a site, a bureau's instance and the leaders die in turn"),
