@@ -71,7 +71,7 @@ impl Session {
         let identity = home.identity().unwrap_or_else(|_| Identity::generate());
         identity.write(&home.identity_path())?;
         files::write_toml(&home.network_path(), &network)?;
-        let member = Member { key: identity.public(), name: name.to_owned(), role: Role::Editor { stories } };
+        let member = Member::editor(identity.public(), name.to_owned(), stories, &self.folder.home().identity()?);
         self.order(|view| check_person(&view.roster, name).map(|()| (Change::enrol(vec![member.clone()]), ()))).await?;
         unfinished.finish()
     }
@@ -79,12 +79,29 @@ impl Session {
     /// Replaces the stories that an editor may read.
     pub async fn set_stories(&self, who: &str, stories: Option<Vec<String>>) -> anyhow::Result<()> {
         check_stories(&stories)?;
+        let operator = self.folder.home().identity()?;
         self.order(|view| {
             let mut editors = find(&view.roster, who)?;
             editors.retain(|member| matches!(member.role, Role::Editor { .. }));
             ensure!(!editors.is_empty(), BadInput(format!("{who:?} is not an editor")));
-            editors.iter_mut().for_each(|editor| editor.role = Role::Editor { stories: stories.clone() });
-            Ok((Change::enrol(editors), ()))
+            let with_stories = |editor: Member| Member::editor(editor.key, editor.name, stories.clone(), &operator);
+            Ok((Change::enrol(editors.into_iter().map(with_stories).collect()), ()))
+        })
+        .await
+    }
+
+    /// Signs the keys of the editors whom a release up to 0.6.0 enrolled, and returns those editors.
+    pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
+        let operator = self.folder.home().identity()?;
+        let signed = |member: &Member| match &member.role {
+            Role::Editor { stories, .. } if member.is_unsigned_editor() => {
+                Some(Member::editor(member.key, member.name.clone(), stories.clone(), &operator))
+            }
+            _ => None,
+        };
+        self.order(|view| {
+            let editors = Vec::from_iter(view.roster.members().filter_map(signed));
+            Ok((Change::enrol(editors.clone()), editors))
         })
         .await
     }

@@ -68,6 +68,8 @@ pub enum Action {
         #[command(flatten)]
         stories: Stories,
     },
+    /// Sign the keys of editors who were enrolled before release 0.7.0, so that reporters can seal items to them
+    SignEditors,
     /// List everyone and every node that is enrolled
     Members,
     /// Remove a person, landmark, endpoint, planner or ban, by name or key; live circuits end
@@ -241,6 +243,12 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("Hand {} to {name}: it is her --home for `alibi audit`.", out.display());
         }
         Action::Stories { name, stories } => session(folder)?.set_stories(&name, stories.story).await?,
+        Action::SignEditors => {
+            for editor in session(folder)?.sign_editors().await? {
+                println!("Signed {}  {}: {}", editor.key, editor.name, describe(&editor.role));
+            }
+            println!("Every editor's key is signed.");
+        }
         Action::Members => {
             let roster = session(folder)?.view().await?.roster;
             let mut members: Vec<_> =
@@ -366,8 +374,8 @@ fn describe(role: &Role) -> String {
     match role {
         Role::Client => "reporter".to_owned(),
         Role::Invitation => "unused invitation".to_owned(),
-        Role::Editor { stories: None } => "editor of every story".to_owned(),
-        Role::Editor { stories: Some(stories) } => format!("editor of {}", stories.join(", ")),
+        Role::Editor { stories: None, .. } => "editor of every story".to_owned(),
+        Role::Editor { stories: Some(stories), .. } => format!("editor of {}", stories.join(", ")),
         Role::Landmark { surveyed, steady } => {
             format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }

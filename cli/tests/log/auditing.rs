@@ -133,7 +133,7 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
 async fn a_story_is_found_however_its_accents_were_typed_and_a_narrowed_audit_says_so() {
     let room = Newsroom::start().await;
     let (composed, decomposed) = ("Auditor\u{ed}a", "Auditori\u{301}a");
-    let desk = room.rig.enrol("desk", Role::Editor { stories: Some(vec![decomposed.into()]) }).await.unwrap();
+    let desk = room.rig.enrol("desk", Role::auditor(Some(vec![decomposed.into()]))).await.unwrap();
     room.rig.home("desk", &desk).unwrap();
     let ada = room.save_session(room.reporter(composed, never(&["RU", "BY"])).await, 2).await;
     room.save_session(room.session(ada.identity.clone(), 0, decomposed, never(&["RU"])), 1).await;

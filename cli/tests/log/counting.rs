@@ -125,7 +125,7 @@ async fn what_an_audit_cannot_do_is_refused_at_once_with_the_cause() {
     let refusal = shards.read(0, &asked).await.map(drop).unwrap_err();
     assert!(matches!(refusal.downcast_ref(), Some(Refusal::OutOfRange)), "{refusal:#}");
 
-    let desk = room.rig.enrol("desk", Role::Editor { stories: Some(vec!["other".into()]) }).await.unwrap();
+    let desk = room.rig.enrol("desk", Role::auditor(Some(vec!["other".into()]))).await.unwrap();
     room.rig.home("desk", &desk).unwrap();
     assert_says(&room.alibi("audit --home desk --story story --json", 1), "\"passed\":false");
 }
@@ -169,7 +169,7 @@ async fn a_signature_is_over_the_bytes_that_the_manual_gives() {
 async fn a_label_in_another_case_hides_nothing() {
     let room = Newsroom::start().await;
     let ana = room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await.identity;
-    let narrow = room.rig.enrol("narrow", Role::Editor { stories: Some(vec!["harbour".into()]) }).await.unwrap();
+    let narrow = room.rig.enrol("narrow", Role::auditor(Some(vec!["harbour".into()]))).await.unwrap();
     room.rig.home("narrow", &narrow).unwrap();
     room.save_session(room.reporter("Harbour", never(&["RU"])).await, 2).await;
     for editor in ["editor", "narrow"] {

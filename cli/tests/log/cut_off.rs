@@ -125,7 +125,7 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
     let editor = |identity: &Identity, stories| Member {
         key: identity.public(),
         name: "editor".into(),
-        role: Role::Editor { stories },
+        role: Role::auditor(stories),
     };
     room.rig.admin().enrol(vec![editor(&revoked, None), editor(&narrowed, None)]).await.unwrap();
     let board = Switchboard::install(&mut room.rig).await;
@@ -141,7 +141,7 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
     let admin = room.rig.admin();
     admin.remove(vec![revoked.public()]).await.unwrap();
     admin.enrol(vec![editor(&narrowed, Some(vec!["other".into()]))]).await.unwrap();
-    let newcomer = room.rig.enrol("newcomer", Role::Editor { stories: None }).await.unwrap();
+    let newcomer = room.rig.enrol("newcomer", Role::auditor(None)).await.unwrap();
     let (revoked, narrowed, newcomer) = (reader(&revoked), reader(&narrowed), reader(&newcomer));
     let errors = tokio::join!(revoked.errors(replicas[0]), narrowed.errors(replicas[1]));
     assert_eq!([errors.0, errors.1].concat(), vec![Some(Error::CutOff); 6]);
@@ -166,8 +166,8 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
 async fn after_the_directory_and_every_witness_go_back_a_replica_that_saw_more_shows_nobody_a_receipt() {
     let mut room = Newsroom::start().await;
     room.save_session(room.reporter("secret", never(&["RU"])).await, 1).await;
-    let before = room.rig.enrol("revoked before", Role::Editor { stories: None }).await.unwrap();
-    let after = room.rig.enrol("revoked after", Role::Editor { stories: None }).await.unwrap();
+    let before = room.rig.enrol("revoked before", Role::auditor(None)).await.unwrap();
+    let after = room.rig.enrol("revoked after", Role::auditor(None)).await.unwrap();
     room.copy_disks();
     // Each is an event, so the old disk stays behind after one of its own.
     for _ in 0..4 {

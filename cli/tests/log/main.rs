@@ -55,7 +55,7 @@ impl Newsroom {
 
     async fn with_directories(count: usize) -> Self {
         let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_alibi")), &std::env::temp_dir(), count).await.unwrap();
-        let editor = rig.enrol("editor", Role::Editor { stories: None }).await.unwrap();
+        let editor = rig.enrol("editor", Role::auditor(None)).await.unwrap();
         rig.home("editor", &editor).unwrap();
         let anchors = rig.add_anchors(&[(Some("paris"), point(PARIS)), (None, point(FRANKFURT))]).await.unwrap();
         let [endpoint, (_, landmark)] = anchors.try_into().unwrap();

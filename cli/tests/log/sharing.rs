@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_whose_reads_hang_leaves_turns_for_others_and_is_sent_on() {
     let room = Newsroom::start().await;
-    let other = room.rig.enrol("other", Role::Editor { stories: None }).await.unwrap();
+    let other = room.rig.enrol("other", Role::auditor(None)).await.unwrap();
     room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
 
     // A backup has one replica move its records from memory to their file.

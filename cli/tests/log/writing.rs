@@ -122,7 +122,7 @@ async fn a_trial_passes_only_for_a_client_that_the_log_knows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_key_may_do_its_own_job_and_no_other() {
     let room = Newsroom::start().await;
-    let given = Role::Editor { stories: Some(vec!["harbour".into()]) };
+    let given = Role::auditor(Some(vec!["harbour".into()]));
     let desk = room.rig.enrol("desk", given).await.unwrap();
     let ada = room.save_session(room.reporter("harbour", never(&["RU"])).await, 2).await;
     let bo = room.save_session(room.reporter("mine", never(&["RU"])).await, 3).await;

@@ -159,7 +159,7 @@ async fn an_order_that_comes_late_or_after_a_joining_does_nothing() {
         removed,
     };
     network.add_editor("eve");
-    let eve = vec![Member { key: network.key_in("eve"), name: "eve".into(), role: Role::Editor { stories: None } }];
+    let eve = vec![Member { key: network.key_in("eve"), name: "eve".into(), role: Role::auditor(None) }];
     let (repeated, delayed) = (order(eve.clone(), Vec::new()).await, order(eve, Vec::new()).await);
     assert!(admin.order(&repeated).await.unwrap());
     network.say("admin revoke eve").ok();

@@ -7,6 +7,7 @@ mod contacts;
 mod control;
 mod hello;
 mod invitation;
+pub mod mail;
 mod moment;
 pub mod service;
 pub mod signpost;

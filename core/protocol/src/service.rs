@@ -17,6 +17,8 @@ pub enum Request {
     },
     /// One step of a stream. The client draws its id, which names it only among that client's.
     Stream { id: u64, step: Step },
+    /// Asks who edits a story. The reply's body is a [`SignedMasthead`](alibi_records::masthead::SignedMasthead).
+    Masthead { story: String, nonce: [u8; 16] },
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -123,7 +125,7 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } => &[],
+            Self::Stream { .. } | Self::Masthead { .. } => &[],
         }
     }
 }
@@ -200,6 +202,8 @@ impl ServiceList {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
             Request::Stream { .. } => true,
+            // Any bureau could answer, but her item will follow.
+            Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }
     }
 }

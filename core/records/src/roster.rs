@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Peer, PublicKey, Signature};
 use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,8 @@ pub enum Role {
     /// `None` reads every story.
     Editor {
         stories: Option<Vec<String>>,
+        /// The operator's, one for each story or one for all. Reporters seal nothing to a key without them.
+        signatures: Vec<Signature>,
     },
     Landmark {
         surveyed: Disc,
@@ -78,6 +80,11 @@ pub enum Role {
 }
 
 impl Role {
+    /// An editor who reads these stories' receipts, and to whom nothing is sealed.
+    pub fn auditor(stories: Option<Vec<String>>) -> Self {
+        Self::Editor { stories, signatures: Vec::new() }
+    }
+
     /// A landmark's or endpoint's place.
     pub fn surveyed(&self) -> Option<Disc> {
         match self {

@@ -82,6 +82,7 @@ pub enum Role {
     FullLog { shard: u16, address: SocketAddr },
     UnstartedLog { shard: u16, address: SocketAddr },
     Disowned { from: Day },
+    SignedEditor { stories: Option<Vec<String>>, signatures: Vec<alibi_base::Signature> },
 }
 
 impl From<roster::Role> for Role {
@@ -89,7 +90,8 @@ impl From<roster::Role> for Role {
         match role {
             roster::Role::Client => Self::Client,
             roster::Role::Invitation => Self::Invitation,
-            roster::Role::Editor { stories } => Self::Editor { stories },
+            roster::Role::Editor { stories, signatures } if signatures.is_empty() => Self::Editor { stories },
+            roster::Role::Editor { stories, signatures } => Self::SignedEditor { stories, signatures },
             roster::Role::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
             roster::Role::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
             roster::Role::Endpoint { surveyed, steady: false } => Self::Endpoint { surveyed },
@@ -109,7 +111,8 @@ impl From<Role> for roster::Role {
         match role {
             Role::Client => Self::Client,
             Role::Invitation => Self::Invitation,
-            Role::Editor { stories } => Self::Editor { stories },
+            Role::Editor { stories } => Self::Editor { stories, signatures: Vec::new() },
+            Role::SignedEditor { stories, signatures } => Self::Editor { stories, signatures },
             Role::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
             Role::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
             Role::Endpoint { surveyed } => Self::Endpoint { surveyed, steady: false },

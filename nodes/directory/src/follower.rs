@@ -11,6 +11,7 @@ use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
+use alibi_records::masthead::SignedMasthead;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::{Group, Unavailable};
@@ -20,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
 use crate::calls::{Confer, Conferred, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remind, Report, SetFull};
+use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Error, Finding, View};
@@ -178,6 +180,11 @@ impl Follower {
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
     pub async fn set_full(&self, full: bool) -> Result<(), Error> {
         self.0.group().call(&SetFull(full), TIMEOUT).await
+    }
+
+    /// For endpoints: who edits a story.
+    pub async fn masthead(&self, call: &GetMasthead) -> Result<Option<SignedMasthead>, Error> {
+        self.0.group().call_any(call, TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.

@@ -6,6 +6,7 @@
 mod admin;
 pub mod calls;
 mod checkup;
+pub mod desk;
 mod follower;
 mod head;
 mod history;

@@ -10,6 +10,7 @@ use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
+use alibi_records::masthead::Masthead;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
@@ -21,6 +22,7 @@ use crate::calls::{
     GetStandings, GetSurveys, Redeem, Register, Remind, Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
+use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
 use crate::history::History;
 use crate::ledger::Order;
 use crate::reads::Reads;
@@ -85,6 +87,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
+            signing_key: signing_key.clone(),
         };
         server.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
@@ -139,6 +142,7 @@ struct Server {
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
+    signing_key: Identity,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -233,6 +237,16 @@ impl Server {
         self.serve(Callers::Readers, |server, _, GetDisowned| async move {
             let is_disowned = |member: &&Member| matches!(member.role, Role::Disowned { .. });
             server.tell(|state| state.view.roster.members().filter(is_disowned).cloned().collect()).await
+        });
+        self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
+            let masthead = server.tell(|state| Masthead::of(&state.view.roster, story, reporter, nonce)).await?;
+            Ok(masthead.map(|masthead| masthead.sign(&server.signing_key)))
+        });
+        self.serve(Callers::Readers, |server, caller, call: GetNewsroom| async move {
+            server.tell(|state| call.answer(&state.view.roster, &caller)).await
+        });
+        self.serve(Callers::Readers, |server, caller, call: AskInbox| {
+            call.pass_on(server.node.clone(), server.role(&caller))
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {
             let standings = allowance::register(&server.replica, &server.allowances, all).await?;

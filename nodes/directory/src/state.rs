@@ -267,7 +267,7 @@ impl State {
         if lacks_orders {
             // A lost order may have revoked any of them. Nobody can send either, until the operator has surveyed.
             let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
-            let role = Role::Editor { stories: Some(Vec::new()) };
+            let role = Role::auditor(Some(Vec::new()));
             let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
             self.record(Event::Roster { enrolled, removed: Vec::new() });
         }

@@ -37,6 +37,10 @@ pub struct Backend {
 }
 
 impl Backend {
+    pub fn is_replica(&self, key: &PublicKey) -> bool {
+        self.replicas.read().iter().any(|replica| replica.key == *key)
+    }
+
     /// `None` if the client gets no answer, and must ask again.
     pub async fn answer(&self, question: Question) -> Option<Down> {
         Some(match question {

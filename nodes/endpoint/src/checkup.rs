@@ -33,7 +33,7 @@ struct Examinee {
 pub fn serve(node: &Node, backend: Arc<Backend>, services: BTreeMap<String, Service>) {
     let examinee = Arc::new(Examinee { node: node.clone(), backend, services, checkups: Cache::new(KEPT_CHECKUPS) });
     let gate = examinee.clone();
-    let is_replica = move |key: &PublicKey| gate.backend.replicas.read().iter().any(|replica| replica.key == *key);
+    let is_replica = move |key: &PublicKey| gate.backend.is_replica(key);
     node.serve(is_replica, move |_, Examine { nonce, .. }| {
         let examinee = examinee.clone();
         async move { Ok(Some(examinee.answer(nonce).await)) }

@@ -12,6 +12,7 @@ mod errands;
 mod framed;
 mod inboxes;
 mod leases;
+mod newsroom;
 mod node;
 mod once;
 mod peers;

@@ -72,6 +72,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             summary: Arc::default(),
         });
         checkup::serve(&node, backend.clone(), config.services.clone());
+        crate::newsroom::serve(&node, backend.clone(), &config.services);
         let follower = backend.clone();
         network.follow_file(home, move |network| {
             follower.replicas.write().clone_from(&network.directory);

@@ -50,11 +50,12 @@ impl Services {
         }
     }
 
-    /// Turns any request but a framed service's message into its reply. `bell_for` makes a stream's bell.
+    /// Turns a request for a plain service into its reply. `bell_for` makes a stream's bell.
     pub async fn answer(&self, client: PublicKey, request: Request, bell_for: impl FnOnce(u64) -> Bell) -> Reply {
         let reply = match request {
             Request::Message { service, body } => self.forward(&service, &body).await.map(Reply::Body),
             Request::Stream { id, step } => self.step(client, id, bell_for(id), step).await,
+            Request::Masthead { .. } => Err(Failure::Malformed),
         };
         reply.unwrap_or_else(Reply::Failed)
     }

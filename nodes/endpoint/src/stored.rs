@@ -76,7 +76,7 @@ impl Stored {
         self.note(vec![name]).await.or(Err(Failure::NoReply))
     }
 
-    async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
+    pub async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
         let stored = self.clone();
         let noted = spawn_blocking(move || stored.roll.note(&names)).await?;
         noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))

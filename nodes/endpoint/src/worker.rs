@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
+use alibi_directory::desk::GetMasthead;
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
@@ -24,6 +25,7 @@ use crate::backend::Backend;
 use crate::config::{Protocol, Service};
 use crate::errands::Errands;
 use crate::framed::Framed;
+use crate::newsroom::masthead;
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
 
@@ -200,6 +202,10 @@ impl Worker {
         {
             let taken = framed.call(asker, body, now);
             return taken.unwrap_or_else(|failure| self.circuits.reply(asker, &Reply::Failed(failure)));
+        }
+        if let Request::Masthead { story, nonce } = request {
+            let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
+            return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
         let (services, bells) = (self.services.clone(), self.bells.clone());
         let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;

@@ -34,6 +34,11 @@ impl Name {
         Self(format!("{FILES}/{id}"))
     }
 
+    /// Its id, if it is a file.
+    pub(crate) fn file(&self) -> Option<UploadId> {
+        self.0.strip_prefix(FILES)?.strip_prefix('/')?.parse().ok()
+    }
+
     /// The item at a path that a sender is told, or that is its name.
     pub fn at(path: &str) -> Option<Self> {
         let mut parts = path.split('/');
@@ -51,7 +56,7 @@ impl Name {
     /// Whether an inbox would have chosen it, and not an editor.
     pub(crate) fn is_an_inboxs(&self) -> bool {
         let random = match self.is(FILES) {
-            true => return self.0[FILES.len() + 1..].parse::<UploadId>().is_ok(),
+            true => return self.file().is_some(),
             false => self.0.strip_suffix(".txt").and_then(|rest| rest.rsplit_once("Z-")),
         };
         random.is_some_and(|(_, random)| random.len() == 16 && u64::from_str_radix(random, 16).is_ok())

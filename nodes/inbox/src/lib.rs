@@ -7,6 +7,7 @@ mod abandoned;
 mod check;
 mod files;
 mod item;
+pub mod mail;
 mod partial;
 pub mod roll;
 mod server;

@@ -1,4 +1,4 @@
-//! The inbox's TCP side: a connection carries one message, read to its end, an upload, or an endpoint's roll call.
+//! The inbox's TCP side: a connection carries one message, read to its end, an upload, asks about parcels, or an endpoint's roll call.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::{Store, Visit, roll};
+use alibi_protocol::mail;
 use alibi_protocol::upload::{Ask, MARK, frame, read_frame};
 
 const MAX_REQUEST_BYTES: u64 = 1 << 16;
@@ -110,10 +111,16 @@ impl Crowd {
     }
 }
 
-/// Reads an upload's first ask and what has come behind that. A message, or the start of a roll call, is left in `heard`.
+/// Whether it starts a roll call or asks about parcels, and is long enough to show which.
+fn is_a_call(heard: &[u8]) -> bool {
+    let rest = heard.strip_prefix(roll::MARK);
+    rest.unwrap_or(heard).starts_with(mail::MARK) || rest.is_some_and(|rest| !mail::MARK.starts_with(rest))
+}
+
+/// Reads an upload's first ask and what has come behind that. A message, or the start of a call, is left in `heard`.
 async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Ask, Vec<u8>)>> {
     let mut request = connection.take(MAX_REQUEST_BYTES + 1);
-    while request.read_buf(heard).await? > 0 && !heard.starts_with(roll::MARK) {
+    while request.read_buf(heard).await? > 0 && !is_a_call(heard) {
         if let Some(mut rest) = heard.strip_prefix(MARK)
             && let Ok(ask) = read_frame(&mut rest).await
         {
@@ -140,7 +147,12 @@ async fn converse(
         drop(take_upload(connection, upload, store, crowd).await);
         return Ok(());
     }
-    if let Some(begun) = message.strip_prefix(roll::MARK) {
+    let from_endpoint = message.strip_prefix(roll::MARK);
+    if let Some(begun) = from_endpoint.unwrap_or(&message).strip_prefix(mail::MARK) {
+        drop(answer_mail(connection, begun, from_endpoint.is_some(), store, crowd).await);
+        return Ok(());
+    }
+    if let Some(begun) = from_endpoint {
         let _turn = crowd.wait(READ_TIMEOUT, async { roll_calls.acquire().await.map_err(io::Error::other) }).await?;
         let answer = timeout(ROLL_TIMEOUT, roll::answer(store.stores.clone(), begun.chain(&mut connection))).await??;
         crowd.wait(READ_TIMEOUT, connection.write_all(&answer)).await?;
@@ -153,6 +165,25 @@ async fn converse(
     let reply = tokio::task::spawn_blocking(keep).await??;
     connection.write_all(reply.as_bytes()).await?;
     Ok(set_socket_linger(&connection, None)?)
+}
+
+/// Answers one ask after another, until the asker resets the connection.
+async fn answer_mail(
+    mut connection: TcpStream,
+    unread: &[u8],
+    is_editors: bool,
+    store: Arc<Store>,
+    crowd: &Crowd,
+) -> io::Result<()> {
+    connection.set_nodelay(true)?;
+    let (reader, mut writer) = connection.split();
+    let (mut reader, mut mark) = (unread.chain(reader), mail::MARK);
+    loop {
+        let (ask, store) =
+            (crowd.wait(UPLOAD_TIMEOUT, mail::read_frame(&mut reader, mail::MAX_ASK_BYTES)).await?, store.clone());
+        let answer = tokio::task::spawn_blocking(move || frame(&store.answer_mail(ask, is_editors))).await?;
+        crowd.wait(UPLOAD_TIMEOUT, writer.write_all(&[std::mem::take(&mut mark), &answer].concat())).await?;
+    }
 }
 
 async fn take_upload(

@@ -11,7 +11,7 @@ use anyhow::Context;
 
 use crate::files::{Files, Visit};
 use crate::item::{FILES, Name};
-use crate::stores::Stores;
+use crate::stores::{Parcels, Stores};
 use alibi_protocol::upload::{Answer, Ask, Manifest, UploadId};
 
 pub const FORMAT: &str = "1";
@@ -55,6 +55,7 @@ impl Folders {
 
 pub struct Store {
     pub(crate) stores: Stores,
+    pub(crate) parcels: Parcels,
     files: Files,
     /// Keeps a second inbox out of the folder.
     _lock: File,
@@ -83,7 +84,8 @@ impl Store {
             } else if files::read_text(&format)?.trim() != FORMAT {
                 return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
             }
-            anyhow::Ok(Self { files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
+            let parcels = Parcels::new(stores.clone());
+            anyhow::Ok(Self { parcels, files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
         };
         open().with_context(|| folder.display().to_string())
     }

@@ -172,19 +172,19 @@ impl Reading {
 }
 
 fn given_to(role: &Role) -> Filter {
-    let stories = if let Role::Editor { stories } = role { stories.as_ref() } else { None };
+    let stories = if let Role::Editor { stories, .. } = role { stories.as_ref() } else { None };
     Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() }
 }
 
 /// Confines a filter to what the reader may see. Asking for more by name is refused, so that it never looks empty.
 fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
-    let given = if let Role::Editor { stories: Some(given) } = role { given.len() } else { 0 };
+    let given = if let Role::Editor { stories: Some(given), .. } = role { given.len() } else { 0 };
     if filter.stories.as_ref().is_some_and(|asked| asked.len() > Filter::MOST_STORIES + given) {
         return Err(Refusal::OutOfRange);
     }
     match role {
-        Role::Editor { stories: None } => {}
-        Role::Editor { stories: Some(given) } => {
+        Role::Editor { stories: None, .. } => {}
+        Role::Editor { stories: Some(given), .. } => {
             let asked = filter.stories.get_or_insert_with(|| given.iter().cloned().collect());
             let given = given_to(role).matcher();
             if let Some(story) = asked.iter().find(|story| !given.takes_story(Some(story))) {

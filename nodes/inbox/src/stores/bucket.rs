@@ -114,6 +114,11 @@ impl Medium for Bucket {
         Ok(Box::new(Parts { bucket: self, key, unread, part: Cursor::default() }))
     }
 
+    fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>> {
+        let (mut bytes, key) = (vec![0; (span.end - span.start) as usize], key(path)?);
+        Parts { bucket: self, key, unread: span, part: Cursor::default() }.read_exact(&mut bytes).map(|()| bytes)
+    }
+
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         self.call(self.client.put(&key(path)?, bytes.to_vec().into())).map(drop)
     }

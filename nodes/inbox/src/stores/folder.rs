@@ -5,7 +5,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::files;
@@ -25,6 +26,15 @@ const INCOMING: &str = "incoming";
 pub struct Folder(pub PathBuf);
 
 impl Folder {
+    fn file(&self, path: &str) -> io::Result<File> {
+        let path = self.0.join(path);
+        // Opening a pipe would wait for ever.
+        if !path.metadata()?.is_file() {
+            return Err(ErrorKind::NotFound.into());
+        }
+        File::open(path)
+    }
+
     /// Makes way for an item, and returns whether it is still needed. What is in its place may be an editor's work.
     fn make_way(&self, name: &Name, manifest: &Manifest) -> io::Result<bool> {
         let place = self.0.join(name.to_string());
@@ -73,12 +83,12 @@ impl Medium for Folder {
     }
 
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>> {
-        let path = self.0.join(path);
-        // Opening a pipe would wait for ever.
-        if !path.metadata()?.is_file() {
-            return Err(ErrorKind::NotFound.into());
-        }
-        Ok(Box::new(File::open(path)?))
+        Ok(Box::new(self.file(path)?))
+    }
+
+    fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (span.end - span.start) as usize];
+        self.file(path)?.read_exact_at(&mut bytes, span.start).map(|()| bytes)
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {

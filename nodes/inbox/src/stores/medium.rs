@@ -1,6 +1,7 @@
 //! What a store must do, whether it is a folder or a bucket. Every call blocks, perhaps for ever.
 
 use std::io::{self, Read};
+use std::ops::Range;
 
 use crate::item::Name;
 use alibi_protocol::upload::Manifest;
@@ -18,6 +19,9 @@ pub trait Medium: Send + Sync {
 
     /// Fails with `NotFound` only if the store answers that nothing is there.
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>>;
+
+    /// Just these bytes, or else it fails.
+    fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>>;
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
 

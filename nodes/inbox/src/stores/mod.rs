@@ -9,6 +9,7 @@ mod bucket;
 mod folder;
 mod medium;
 mod member;
+mod parcels;
 mod refill;
 mod survey;
 
@@ -27,6 +28,7 @@ use self::bucket::Bucket;
 use self::folder::Folder;
 use self::medium::Finish;
 use self::member::Member;
+pub use self::parcels::Parcels;
 pub use self::survey::Survey;
 use crate::item::Name;
 use alibi_protocol::upload::{Manifest, measure};

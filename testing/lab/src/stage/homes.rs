@@ -120,7 +120,9 @@ impl Scenery {
             Part::Client(_) => Role::Client,
             Part::Log { shard, .. } => Role::Log { shard: shard as u16, address, full: false, started: true },
             Part::Planner(_) => Role::Planner { address },
-            Part::Runner => Role::Editor { stories: None },
+            Part::Runner => {
+                roster::Member::editor(member.key, member.name.clone(), None, &self.cast.shared_key(OPERATOR_KEY)).role
+            }
             Part::Directory(_) | Part::Witness(_) => return None,
         };
         let name =

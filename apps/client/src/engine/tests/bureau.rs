@@ -96,6 +96,7 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
+            Request::Masthead { .. } => Reply::Failed(Failure::NoDirectory),
         })
     }
 

@@ -42,7 +42,7 @@ impl Shard {
             rig.register(&Identity::generate(), places[0].1).await?;
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        rig.home("editor", &rig.enrol("editor", Role::Editor { stories: None }).await?)?;
+        rig.home("editor", &rig.enrol("editor", Role::auditor(None)).await?)?;
         let mut submitters = Vec::new();
         for key in &keys[..world.endpoints.len()] {
             submitters.push(rig.submitter(key).await?);

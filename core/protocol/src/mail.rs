@@ -1,0 +1,250 @@
+//! What reporters and editors ask an inbox about *parcels*: sealed items, replies, and editors' word that they have an item.
+//!
+//! A parcel is an ordinary file of the inbox, whose name is its [`Label`]. So stores, refills, backups and the roll keep it
+//! like any other. A connection starts with a mark each way, and then carries asks one way and their answers the other.
+
+use std::fmt;
+use std::io;
+
+use alibi_base::{Hash, PublicKey, codec};
+use alibi_records::receipts::{ItemTag, story_key};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::upload::UploadId;
+
+/// The service that keeps a bureau's parcels.
+pub const SERVICE: &str = "inbox";
+/// Starts a reporter's asks, and all answers.
+pub const MARK: &[u8] = b"\0\xffalibi-mail\0\x01";
+/// The most bytes of a parcel in one ask or answer.
+pub const SPAN_BYTES: u64 = 32 * crate::upload::PIECE_BYTES;
+/// The most items that one search names.
+pub const MOST_SOUGHT: usize = 4096;
+pub const MAX_ASK_BYTES: u32 = 1 << 20;
+/// Enough to list a million parcels.
+pub const MAX_ANSWER_BYTES: u32 = 64 << 20;
+
+alibi_base::byte_string!(
+    /// Names an item or a reply.
+    ItemId,
+    16
+);
+alibi_base::byte_string!(
+    /// What a parcel is filed under. It is a hash, of a story's label or of a [`ShelfKey`].
+    Shelf,
+    16
+);
+alibi_base::byte_string!(
+    /// A secret of one reporter's.
+    ShelfKey,
+    16
+);
+
+fn short_hash(domain: &str, value: &impl Serialize) -> [u8; 16] {
+    *Hash::of(domain, value).0.first_chunk().expect("a hash is longer")
+}
+
+impl ItemId {
+    /// Nobody can take another sender's id, and nobody who lacks the tag can tell whose an id is.
+    pub fn new(sender: &PublicKey, tag: ItemTag) -> Self {
+        Self(short_hash("alibi item id 1", &(sender, tag)))
+    }
+}
+
+impl Shelf {
+    pub fn of_story(label: &str) -> Self {
+        Self(short_hash("alibi story shelf 1", &story_key(label)))
+    }
+}
+
+impl ShelfKey {
+    pub fn derive(purpose: &str, secret: &impl Serialize) -> Self {
+        Self(short_hash(purpose, secret))
+    }
+
+    pub fn shelf(&self) -> Shelf {
+        Shelf(short_hash("alibi shelf 1", self))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// On its story's shelf.
+    Item,
+    /// On the shelf of its reporter's mailbox.
+    Reply,
+    /// An empty file. It is on a shelf that only the item's seal names, and so shows that an editor has opened that.
+    Fetched,
+}
+
+/// All that a store knows of a parcel, besides its size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label {
+    pub kind: Kind,
+    pub id: ItemId,
+    pub shelf: Shelf,
+}
+
+const KINDS: [(Kind, &str); 3] = [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched")];
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}.sealed", KINDS[self.kind as usize].1, self.id, self.shelf)
+    }
+}
+
+impl Label {
+    /// `None` for the name of any other file.
+    pub fn parse(name: &str) -> Option<Self> {
+        let (kind, rest) = name.strip_suffix(".sealed")?.split_once('-')?;
+        let ((kind, _), (id, shelf)) = (KINDS.into_iter().find(|(_, word)| *word == kind)?, rest.split_once('-')?);
+        Some(Self { kind, id: id.parse().ok()?, shelf: shelf.parse().ok()? })
+    }
+}
+
+/// A parcel of which some store has a copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub label: Label,
+    /// It cannot be guessed, so whoever was told it may read the parcel.
+    pub file: UploadId,
+    pub size: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Search {
+    /// These items, and the word that they were fetched.
+    Items(Vec<ItemId>),
+    /// The replies in one reporter's mailbox.
+    Mailbox(ShelfKey),
+    /// For editors: the items of these stories, or of all.
+    Stories(Option<Vec<Shelf>>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ask {
+    List(Search),
+    /// A span of a parcel, from this offset.
+    Read {
+        file: UploadId,
+        offset: u64,
+    },
+    /// Has every copy of a parcel read through, so that a damaged one is no longer listed or served.
+    Inspect(UploadId),
+    /// For editors: stores a span of a parcel that is not an item. It may be repeated.
+    Put {
+        label: Label,
+        size: u64,
+        sha256: Hash,
+        offset: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// From a look at a majority of the stores that began after the ask came.
+    Listed(Vec<Held>),
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
+    Inspected,
+    /// The parcel's next span must start at this offset.
+    Lacks(u64),
+    /// The parcel is in a majority of the stores, at this path.
+    Stored(String),
+    Failed(Failure),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the bureau lists no inbox")]
+    NoInbox,
+    #[error("the bureau's inbox does not answer")]
+    InboxDown,
+    #[error("this key may not ask the inbox for that")]
+    NotYours,
+    #[error("the inbox cannot read a majority of its stores")]
+    StoresUnread,
+    #[error("no store that can be read has a sound copy")]
+    NoCopy,
+    #[error("the inbox refused: {0}")]
+    Refused(String),
+    #[error("the service does not answer like an inbox")]
+    Garbled,
+}
+
+impl Ask {
+    pub fn is_for_reporters(&self) -> bool {
+        !matches!(self, Self::List(Search::Stories(_)) | Self::Put { .. })
+    }
+
+    /// `None` is every story.
+    pub fn is_for_editor_of(&self, stories: Option<&[String]>) -> bool {
+        match (self, stories) {
+            (Self::List(Search::Stories(asked)), Some(given)) => {
+                let given = std::collections::BTreeSet::from_iter(given.iter().map(|story| Shelf::of_story(story)));
+                asked.as_ref().is_some_and(|asked| asked.iter().all(|shelf| given.contains(shelf)))
+            }
+            (Self::Put { label, .. }, _) => label.kind != Kind::Item,
+            _ => true,
+        }
+    }
+}
+
+impl Answer {
+    /// What it means to an asker who expected another.
+    pub fn into_failure(self) -> Failure {
+        if let Self::Failed(why) = self { why } else { Failure::Garbled }
+    }
+}
+
+/// Reads what [`frame`](crate::upload::frame) made. Anything else, or anything longer, is `InvalidData`.
+pub async fn read_frame<T: DeserializeOwned>(source: &mut (impl AsyncRead + Unpin), most_bytes: u32) -> io::Result<T> {
+    let length = Some(source.read_u32().await?).filter(|it| *it <= most_bytes).ok_or(io::ErrorKind::InvalidData)?;
+    let mut bytes = Vec::new();
+    if source.take(length.into()).read_to_end(&mut bytes).await? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    codec::decode(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
+}
+
+/// Reads the mark that an inbox's answers start with.
+pub async fn read_mark(source: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    let mut mark = [0; MARK.len()];
+    source.read_exact(&mut mark).await?;
+    (mark == MARK).then_some(()).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_is_a_file_name_and_no_other_name_is_a_label() {
+        for (kind, _) in KINDS {
+            let label = Label { kind, id: ItemId([1; 16]), shelf: Shelf::of_story("harbour") };
+            assert_eq!(Label::parse(&label.to_string()), Some(label));
+            assert_eq!(Label::parse(&label.to_string().replace("01-", "-")), None);
+        }
+        assert_eq!(["", "item--.sealed", "notes.txt"].map(Label::parse), [None; 3]);
+    }
+
+    #[test]
+    fn an_editor_lists_only_her_own_stories_and_stores_no_item() {
+        let given = ["harbour".to_owned()];
+        let list = |stories: Option<&[&str]>| {
+            Ask::List(Search::Stories(stories.map(|labels| labels.iter().map(|it| Shelf::of_story(it)).collect())))
+        };
+        let put = |kind| {
+            let label = Label { kind, id: ItemId([1; 16]), shelf: Shelf([2; 16]) };
+            Ask::Put { label, size: 0, sha256: Hash::ZERO, offset: 0, bytes: Vec::new() }
+        };
+        let asks =
+            [list(Some(&["harbour"])), list(Some(&["harbour", "mine"])), list(None), put(Kind::Reply), put(Kind::Item)];
+        assert_eq!(asks.each_ref().map(|ask| ask.is_for_editor_of(Some(&given))), [true, false, false, true, false]);
+        assert_eq!(asks.each_ref().map(|ask| ask.is_for_editor_of(None)), [true, true, true, true, false]);
+        assert!(!asks.iter().any(Ask::is_for_reporters));
+    }
+}

@@ -1,0 +1,53 @@
+//! Telling a reporter who edits a story, and passing editors' asks on to the inbox.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use alibi_base::{PublicKey, codec};
+use alibi_directory::Follower;
+use alibi_directory::desk::{AskInbox, GetMasthead};
+use alibi_inbox::Name;
+use alibi_protocol::mail::{self, Answer, Ask};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply};
+use alibi_records::receipts::check_story;
+use alibi_rpc::Node;
+
+use crate::backend::Backend;
+use crate::config::Service;
+use crate::services::connect;
+use crate::stored::Stored;
+
+pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {
+    if check_story(&call.story).is_err() {
+        return Reply::Failed(Failure::Malformed);
+    }
+    match directory.masthead(&call).await.ok().flatten().map(|signed| codec::encode(&signed)) {
+        Some(body) if body.len() <= MAX_BODY_BYTES => Reply::Body(body),
+        Some(_) => Reply::Failed(Failure::ReplyTooLarge),
+        None => Reply::Failed(Failure::NoDirectory),
+    }
+}
+
+/// Answers the directory's replicas, each of which has checked that its caller may ask that.
+pub fn serve(node: &Node, backend: Arc<Backend>, services: &BTreeMap<String, Service>) {
+    let inbox = services.get(mail::SERVICE).filter(|it| it.is_inbox(mail::SERVICE)).map(|it| it.address.clone());
+    let stored = backend.stored.clone();
+    let is_replica = move |key: &PublicKey| backend.is_replica(key);
+    node.serve(is_replica, move |_, AskInbox { ask, .. }| {
+        let (inbox, stored) = (inbox.clone(), stored.clone());
+        async move {
+            let Some(inbox) = inbox else { return Ok(Some(Answer::Failed(mail::Failure::NoInbox))) };
+            Ok(Some(pass_on(&inbox, &stored, &ask).await.unwrap_or(Answer::Failed(mail::Failure::InboxDown))))
+        }
+    });
+}
+
+/// What an editor stores is on the roll before she hears of it, as a reporter's item is.
+async fn pass_on(inbox: &str, stored: &Arc<Stored>, ask: &Ask) -> io::Result<Answer> {
+    let answer = alibi_inbox::mail::ask_for_editor(connect(inbox).await.map_err(io::Error::other)?, ask).await?;
+    if let Answer::Stored(path) = &answer {
+        stored.note(vec![Name::at(path).ok_or(io::ErrorKind::InvalidData)?]).await?;
+    }
+    Ok(answer)
+}

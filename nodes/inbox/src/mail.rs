@@ -1,0 +1,83 @@
+//! Answering reporters and editors about parcels, which the inbox cannot open.
+
+use std::collections::HashSet;
+use std::io;
+
+use alibi_base::Hash;
+use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search};
+use alibi_protocol::upload::{self, Manifest, PIECE_BYTES, frame};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::{Store, Visit, roll};
+
+/// Asks on an editor's behalf. It starts like a roll call, which no endpoint passes on for a reporter.
+pub async fn ask_for_editor(mut inbox: TcpStream, ask: &Ask) -> io::Result<Answer> {
+    inbox.write_all(&[roll::MARK, mail::MARK, &frame(ask)].concat()).await?;
+    mail::read_mark(&mut inbox).await?;
+    mail::read_frame(&mut inbox, MAX_ANSWER_BYTES).await
+}
+
+impl Store {
+    /// It blocks.
+    pub fn answer_mail(&self, ask: Ask, is_editors: bool) -> Answer {
+        let answer = match ask {
+            _ if !is_editors && !ask.is_for_reporters() => Err(Failure::NotYours),
+            Ask::List(search) => self.list(search).map(Answer::Listed),
+            Ask::Read { file, offset } => self.parcels.read(file, offset).map(Answer::Bytes),
+            Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
+            Ask::Put { label, size, sha256, offset, bytes } => {
+                self.put(Manifest { name: label.to_string(), size, sha256 }, offset, &bytes)
+            }
+        };
+        answer.unwrap_or_else(Answer::Failed)
+    }
+
+    fn list(&self, search: Search) -> Result<Vec<mail::Held>, Failure> {
+        let on = |kind, shelves: Option<HashSet<_>>| {
+            self.parcels
+                .list(|it: &Label| it.kind == kind && shelves.as_ref().is_none_or(|all| all.contains(&it.shelf)))
+        };
+        match search {
+            Search::Items(ids) if ids.is_empty() => Ok(Vec::new()),
+            Search::Items(ids) => {
+                let ids = HashSet::<_>::from_iter(ids);
+                self.parcels.list(|label| label.kind != Kind::Reply && ids.contains(&label.id))
+            }
+            Search::Mailbox(key) => on(Kind::Reply, Some([key.shelf()].into())),
+            Search::Stories(shelves) => on(Kind::Item, shelves.map(HashSet::from_iter)),
+        }
+    }
+
+    /// Makes an upload of it, so that it is let in, checked and stored as any file is.
+    fn put(&self, manifest: Manifest, offset: u64, bytes: &[u8]) -> Result<Answer, Failure> {
+        let (id, visit) = (manifest.id(&Hash::ZERO), Visit::default());
+        let offer = || loop {
+            match self.answer(upload::Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() }, &visit) {
+                upload::Answer::Checking(_) => {}
+                upload::Answer::Missing { pieces, .. } => return Ok(Answer::Lacks(pieces[0].start * PIECE_BYTES)),
+                upload::Answer::Stored(path) => return Ok(Answer::Stored(path)),
+                other => return Err(refusal(other)),
+            }
+        };
+        let offered = offer()?;
+        if offered != Answer::Lacks(offset) {
+            return Ok(offered);
+        }
+        for (index, piece) in (offset / PIECE_BYTES..).zip(bytes.chunks(PIECE_BYTES as usize)) {
+            match self.answer(upload::Ask::Piece { id, index, bytes: piece.into() }, &visit) {
+                upload::Answer::Taken => {}
+                other => return Err(refusal(other)),
+            }
+        }
+        offer()
+    }
+}
+
+fn refusal(answer: upload::Answer) -> Failure {
+    Failure::Refused(match answer {
+        upload::Answer::Refused(why) => why,
+        upload::Answer::Damaged => "what it was given has another hash".into(),
+        _ => "it has given up the upload".into(),
+    })
+}
