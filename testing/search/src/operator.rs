@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_operator::{Folder, Layout, Restore, Session};
-use alibi_replica::Phase;
+use alibi_replica::{Phase, Status};
 use alibi_rpc::Node;
 use futures_util::future::join_all;
 use rand::prelude::*;
@@ -66,11 +66,12 @@ impl Operator {
         Ok(Self { hosts, node })
     }
 
-    /// What each of a group's members says that it is doing, if it answers.
+    /// What each of a group's members is doing. `None` for one that is silent, or leads or follows with no majority.
     pub async fn phases(&self, role: Role) -> Vec<(Rc<Host>, Option<Phase>)> {
         let ask = async |host: Rc<Host>| {
             let status = alibi_replica::status(&self.node, host.peer, ASK_TIME).await;
-            (host, status.ok().map(|status| status.phase))
+            let is_true = |it: &Status| it.has_quorum || !matches!(it.phase, Phase::Leading | Phase::Following);
+            (host, status.ok().filter(is_true).map(|status| status.phase))
         };
         join_all(self.hosts.members(role).into_iter().map(ask)).await
     }
