@@ -1,7 +1,11 @@
 //! The operator's word on anchors: where they are, whether they are steady, and that one was not to be trusted.
+//!
+//! A copy of an anchor's home has its key, so only an address tells which machine the operator has checked. A survey
+//! therefore names only a boot that answers at an address which she gave herself, and never one that a node gave.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
@@ -13,9 +17,9 @@ use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
 use anyhow::{Context, bail, ensure};
 
-use crate::Session;
 use crate::session::{Change, UNREAD, find, names_key};
 use crate::status::landmarks::circuit_keys;
+use crate::{Folder, Session};
 
 /// An anchor that has just been started takes a moment to reach the directory.
 const START_TIME: Duration = Duration::from_secs(8);
@@ -49,11 +53,46 @@ enum Found {
     Nothing,
 }
 
+impl Found {
+    fn address(self) -> Option<SocketAddr> {
+        if let Self::Running(address, _) = self { Some(address) } else { None }
+    }
+}
+
+type Addresses = BTreeMap<PublicKey, SocketAddr>;
+
+impl Folder {
+    fn addresses_path(&self) -> PathBuf {
+        self.home().path().join("addresses.toml")
+    }
+
+    /// Those that the operator has given since she wrote the anchors' layouts.
+    fn named_addresses(&self) -> Result<Addresses, BadInput> {
+        let path = self.addresses_path();
+        if path.exists() { files::read_toml(&path) } else { Ok(Addresses::new()) }
+    }
+
+    fn name_addresses(&self, new: Addresses) -> anyhow::Result<()> {
+        if !new.is_empty() {
+            let mut all = self.named_addresses()?;
+            all.extend(new);
+            files::write_toml(&self.addresses_path(), &all)?;
+        }
+        Ok(())
+    }
+}
+
 impl Session {
     /// Surveys the anchors that are called `who`, or all, in the boots that are running. That lifts any stop.
     ///
     /// An anchor that is not running is left alone, unless its survey changes. The new survey then names no boot.
-    pub async fn resurvey(&self, who: Option<&str>, change: &Resurvey) -> anyhow::Result<Vec<Surveyed>> {
+    /// One that answers `at` one of these addresses has that address from now on.
+    pub async fn resurvey(
+        &self,
+        who: Option<&str>,
+        at: &[SocketAddr],
+        change: &Resurvey,
+    ) -> anyhow::Result<Vec<Surveyed>> {
         let folder = self.folder.lock()?;
         let (is_bare, started) = (*change == Resurvey::default(), Instant::now());
         let (members, found) = loop {
@@ -61,10 +100,17 @@ impl Session {
             let members = Vec::from_iter(anchors(&view.roster, who)?.into_iter().map(|it| change.applied_to(it)));
             let several = || BadInput(format!("several members are called {:?}: give the key of one", members[0].name));
             ensure!(change.place.is_none() || members.len() == 1, several());
-            let found = self.find_running(&members).await?;
-            let may_come =
-                found.contains(&Found::Starting) || change.place.is_none() && found.contains(&Found::Nothing);
+            let found = self.find_running(&members, at).await?;
+            let runs_at = |address: &SocketAddr| found.iter().position(|it| it.address() == Some(*address));
+            let silent = at.iter().find(|address| runs_at(address).is_none());
+            let may_come = silent.is_some()
+                || found.contains(&Found::Starting)
+                || change.place.is_none() && found.contains(&Found::Nothing);
             if !may_come || started.elapsed() > START_TIME {
+                if let Some(address) = silent {
+                    bail!("no such anchor runs at {address} and reaches the directory: start it first");
+                }
+                folder.name_addresses(at.iter().filter_map(|it| Some((members[runs_at(it)?].key, *it))).collect())?;
                 let (mut enrolled, mut boots) = (Vec::new(), Vec::new());
                 for (member, found) in members.iter().zip(&found) {
                     match found {
@@ -89,7 +135,7 @@ impl Session {
             tokio::time::timeout(START_TIME, self.await_trials(running.map(|(member, _)| member).collect())).await;
         let stopped = tried.ok().and_then(Result::ok).unwrap_or_default();
         let surveyed = |(member, found): (Member, Found)| {
-            let running_at = if let Found::Running(address, _) = found { Some(address) } else { None };
+            let running_at = found.address();
             let moved = change.place.zip(folder.find_home(&member.key)?);
             let moved_home = moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?;
             Ok(Surveyed { is_stopped: stopped.contains(&member.key), member, running_at, moved_home })
@@ -143,14 +189,18 @@ impl Session {
         }
     }
 
-    /// Challenges each at its last two addresses, and at that of its home in the folder, which no clone can push out.
-    async fn find_running(&self, members: &[Member]) -> anyhow::Result<Vec<Found>> {
+    /// Challenges each at the addresses that the operator gave, and at the last two from which it registered.
+    async fn find_running(&self, members: &[Member], at: &[SocketAddr]) -> anyhow::Result<Vec<Found>> {
         let (surveys, homes) = (self.directory.surveys().await.context(UNREAD)?, self.folder.hosts().with_keys()?);
         let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
-        let mut peers = BTreeSet::new();
+        let (mut named, mut peers) = (self.folder.named_addresses()?, BTreeSet::new());
         for Member { key, role, .. } in members {
-            let own = homes.iter().filter(|(own, _)| own == key).filter_map(|(_, home)| address_in(home, role));
-            peers.extend(runs_of(key).map(|run| run.address).chain(own).map(|address| Peer { key: *key, address }));
+            if let Some(address) = homes.iter().find(|(own, _)| own == key).and_then(|(_, home)| address_in(home, role))
+            {
+                named.entry(*key).or_insert(address);
+            }
+            let given = named.get(key).into_iter().chain(at).copied();
+            peers.extend(runs_of(key).map(|run| run.address).chain(given).map(|address| Peer { key: *key, address }));
         }
         let (own, asked) = (self.node.peer().address.ip(), Vec::from_iter(peers.iter().copied()));
         let answers = tokio::task::spawn_blocking(move || circuit_keys(own, &asked)).await??;
@@ -158,23 +208,35 @@ impl Session {
         for Member { key, name, .. } in members {
             let own = peers.iter().zip(&answers).filter(|(peer, _)| peer.key == *key);
             let heard = Vec::from_iter(own.filter_map(|(peer, &answer)| Some((peer.address, answer?))));
-            all.push(found(name, &Vec::from_iter(runs_of(key)), &heard)?);
+            let given = heard.iter().map(|(address, _)| address).find(|it| at.contains(it)).or(named.get(key));
+            all.push(found(name, given.copied(), &Vec::from_iter(runs_of(key)), &heard)?);
         }
         Ok(all)
     }
 }
 
-/// Takes an anchor's runs, and the circuit key that answered at each address. A run that answers with its own key is in
-/// the boot that it declared.
-fn found(name: &str, runs: &[Run], heard: &[(SocketAddr, CircuitKey)]) -> anyhow::Result<Found> {
+/// Takes the address that the operator gave for an anchor, its runs, and the circuit key that answered at each address.
+/// A run that answers with its own key is in the boot that it declared.
+fn found(
+    name: &str,
+    given: Option<SocketAddr>,
+    runs: &[Run],
+    heard: &[(SocketAddr, CircuitKey)],
+) -> anyhow::Result<Found> {
     let Some((one, key)) = heard.first() else { return Ok(Found::Nothing) };
     if let Some((other, _)) = heard.iter().find(|(_, its_key)| its_key != key) {
         bail!("two machines run under the key of {name}, at {one} and {other}: stop the one that you did not survey");
     }
-    match runs.iter().find(|run| heard.contains(&(run.address, run.circuit_key))) {
-        Some(&Run { address, declared: Some((boot, _)), .. }) => Ok(Found::Running(address, boot)),
-        _ => Ok(Found::Starting),
-    }
+    let Some(address) = given.filter(|address| heard.contains(&(*address, *key))) else {
+        let known =
+            given.map_or("your folder has no address for it".into(), |it| format!("not at {it}, which you gave"));
+        bail!(
+            "{name} answers at {one}, but {known}, so that may be a copy of it. Nothing was recorded. \
+             If you have checked the place of the machine at {one}, repeat this with `--at {one}`"
+        );
+    };
+    let declared = runs.iter().find(|run| run.circuit_key == *key).and_then(|run| run.declared);
+    Ok(declared.map_or(Found::Starting, |(boot, _)| Found::Running(address, boot)))
 }
 
 fn address_in(home: &Home, role: &Role) -> Option<SocketAddr> {
@@ -243,8 +305,10 @@ mod tests {
         let [latest, earlier] = surveys.get(&key).map(|it| [it.run, it.earlier_run].map(Option::unwrap)).unwrap();
         assert_eq!([latest.address, earlier.address], [clone, surveyed]);
         // Start 4 is the surveyed machine's, and has yet to register. Start 3 is one machine with two addresses.
-        let refuses =
-            |start| found("tower", &[latest, earlier], &[(clone, run_of(3)), (surveyed, run_of(start))]).is_err();
+        let refuses = |start| {
+            found("tower", Some(surveyed), &[latest, earlier], &[(clone, run_of(3)), (surveyed, run_of(start))])
+                .is_err()
+        };
         assert_eq!([0, 4, 3].map(refuses), [true, true, false]);
     }
 }

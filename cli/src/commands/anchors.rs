@@ -1,5 +1,7 @@
 //! `alibi admin resurvey` and `disown`, and what `init` and `admin add` say of anchors.
 
+use std::net::SocketAddr;
+
 use alibi_operator::{Layout, Session, Surveyed};
 use alibi_proof::Point;
 use alibi_records::receipts::Day;
@@ -15,6 +17,9 @@ pub struct Resurvey {
     /// Every landmark and endpoint that is running
     #[arg(long)]
     all: bool,
+    /// The address of the machine that you checked, if it has changed. Repeat this for several anchors
+    #[arg(long, value_name = "IP:PORT")]
+    at: Vec<SocketAddr>,
     /// It must truly be within this many metres of there. Left out, that stays as it was
     #[arg(long, value_name = "METRES")]
     radius_m: Option<u32>,
@@ -25,9 +30,10 @@ pub struct Resurvey {
 
 impl Resurvey {
     pub async fn run(self, session: Session) -> anyhow::Result<()> {
-        let Self { who, place, radius_m, steady, .. } = self;
+        let Self { who, place, at, radius_m, steady, .. } = self;
         let change = alibi_operator::Resurvey { place, radius_m, steady };
-        for Surveyed { member, running_at, is_stopped, moved_home } in session.resurvey(who.as_deref(), &change).await?
+        for Surveyed { member, running_at, is_stopped, moved_home } in
+            session.resurvey(who.as_deref(), &at, &change).await?
         {
             let (name, Some(disc)) = (format!("{} ({:?})", member.name, member.key), member.role.surveyed()) else {
                 continue;

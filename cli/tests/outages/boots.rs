@@ -119,3 +119,30 @@ fn a_clone_that_changes_its_address_does_not_hide_the_surveyed_machine() {
     network.clone_the_tower(7302);
     network.run(&["admin", "resurvey", "tower"]).fails(1, "two machines run under the key of tower");
 }
+
+#[test]
+fn a_survey_names_only_a_machine_at_an_address_that_the_operator_gave() {
+    let (mut network, _) = start();
+    let [surveyed, copy] = [7300, 7301].map(|port| network.address(port).to_string());
+    network.kill("relay-7300");
+    network.clone_the_tower(7301);
+    // It runs on. The operator's folder would not have a copy's home.
+    fs::remove_file(network.home_of("relay-7301").join("identity.key")).unwrap();
+    for who in ["tower", "--all"] {
+        network.run(&["admin", "resurvey", who]).fails(1, &format!("tower answers at {copy}, but not at {surveyed}"));
+    }
+    let (key, aside) = (network.home_of("relay-7300").join("identity.key"), network.path("aside"));
+    fs::rename(&key, &aside).unwrap();
+    network.run(&["admin", "resurvey", "tower"]).fails(1, "your folder has no address for it");
+    fs::rename(&aside, &key).unwrap();
+    network.await_proved(1);
+
+    network.run(&["admin", "resurvey", "tower", "--at", &copy]).fails(0, &format!("is running at {copy}"));
+    network.await_proved(0);
+    network.run(&["admin", "resurvey", "tower"]).fails(0, &format!("is running at {copy}"));
+
+    network.kill("relay-7301");
+    network.start_node("relay-7300");
+    network.await_proved(1);
+    network.run(&["admin", "resurvey", "tower"]).fails(1, &format!("tower answers at {surveyed}, but not at {copy}"));
+}
