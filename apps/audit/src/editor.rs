@@ -8,14 +8,13 @@ use alibi_base::Identity;
 use alibi_log::calls::{AskScope, Latest, Losses};
 use alibi_log::{Filter, Shards};
 use alibi_proof::Verdict;
-use alibi_records::Network;
 use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
+use alibi_records::{Disowned, Network};
 use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::disowned::Disowned;
 use crate::pages::{Ahead, Pages, Pinned};
 use crate::{Batch, Entry, Memory, witnessed};
 
@@ -79,7 +78,14 @@ impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
         let shards = Shards::find(&network, &identity).await?;
-        Ok(Self { disowned: Disowned::fetch(&shards).await?, shards, verifier: Arc::new(Verifier::new(network)) })
+        let disowned = alibi_directory::disowned(&shards.directory).await;
+        let disowned = disowned.context("cannot ask the directory which anchors are disowned")?;
+        Ok(Self { disowned, shards, verifier: Arc::new(Verifier::new(network)) })
+    }
+
+    /// The list to which it holds receipts.
+    pub fn disowned(&self) -> &Disowned {
+        &self.disowned
     }
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.
@@ -241,7 +247,8 @@ fn count(
             if batch.lacks_snapshot(claim, verdict) {
                 tally.fault(Fault::NoSnapshot, || ClaimId { session: circuit.session(), seq: claim.seq }.to_string());
             } else if tally.receipt(circuit, record.day, claim, verdict) {
-                let objection = disowned.objection(circuit.context(), record.day, batch.anchors_of(claim));
+                let objection =
+                    disowned.objection(circuit.context(), record.day, |key| batch.anchors_of(claim)?.get(key)?.root());
                 if let Some(why) = objection.filter(|_| verdict.is_proved()) {
                     tally.fault(Fault::Disowned, || {
                         format!("{}: {why}", ClaimId { session: circuit.session(), seq: claim.seq })

@@ -4,7 +4,6 @@
 //! left to `alibi-verify`.
 
 mod batch;
-mod disowned;
 mod editor;
 mod memory;
 mod pages;

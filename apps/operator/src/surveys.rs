@@ -12,6 +12,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use alibi_directory::Order;
 use alibi_directory::surveys::{Boot, Run};
 use alibi_proof::{Disc, Point};
+use alibi_records::Disowned;
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
@@ -146,7 +147,8 @@ impl Session {
     /// Revokes an anchor, and has audits fail what rests on it from a day on.
     ///
     /// One that was revoked earlier goes by its whole key. One that was disowned earlier gets the new day.
-    pub async fn disown(&self, who: &str, from: Day) -> anyhow::Result<Member> {
+    /// Also returns where the signed list of all that are disowned was written.
+    pub async fn disown(&self, who: &str, from: Day) -> anyhow::Result<(Member, PathBuf)> {
         let disowned = self.order(|view| {
             let was_anchor = |it: &&Member| it.role.surveyed().is_some() || matches!(it.role, Role::Disowned { .. });
             let named = view.roster.members().filter(was_anchor).filter(|it| it.name == who || names_key(who, &it.key));
@@ -168,8 +170,15 @@ impl Session {
         });
         let disowned = disowned.await?;
         // This retires its home.
-        self.folder.lock()?;
-        Ok(disowned)
+        let folder = self.folder.lock()?;
+        let path = Disowned::path_beside(&folder.home().network_path());
+        let list = self
+            .directory
+            .disowned()
+            .await
+            .context("it is disowned, but no list was written: run the command again")?;
+        files::write_toml(&path, &list)?;
+        Ok((disowned, path))
     }
 
     /// Waits until each is listed as it was surveyed, or cannot be. Returns those that were stopped.

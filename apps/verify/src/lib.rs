@@ -13,7 +13,7 @@ mod times;
 mod tolerance;
 
 pub use bundle::{Bundle, Sealed};
-pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with_permit};
+pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with};
 pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};
 pub use tally::Tally;

@@ -5,17 +5,17 @@ use std::io::{BufRead, Read};
 
 use alibi_base::{BadInput, Hash, PublicKey};
 use alibi_proof::{Reason, Verdict};
-use alibi_records::Network;
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
 };
+use alibi_records::{Disowned, Network};
 use foldhash::HashMap;
 use rayon::prelude::*;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::bundle::{self, BorderSet, Chain, Header, Seal, Summary, keys_fingerprint};
 use crate::standing::{Entered, Standing};
-use crate::{Question, Report, Sealed, Tally, describe_reach, describe_stages};
+use crate::{Fault, Question, Report, Sealed, Tally, describe_reach, describe_stages};
 
 /// The longest line. Only a bundle's border set comes near it.
 const MOST_LINE_BYTES: u64 = 16 << 20;
@@ -47,6 +47,8 @@ pub struct Checked {
     /// The first few lines that fail, by number, and why.
     pub failures: Vec<(u64, String)>,
     pub bundle: Option<Sealed>,
+    /// The time of the list of disowned anchors to which the receipts were held.
+    pub as_of: Option<String>,
 }
 
 impl Checked {
@@ -123,11 +125,18 @@ impl LaterPermit {
 
 /// Input that is not JSON objects, one a line, is an error. An object that does not hold is a failure.
 pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInput> {
-    verify_with_permit(input, trust, None)
+    verify_with(input, trust, None, None)
 }
 
-/// As [`verify_file`]. A bundle of the first format has no permit, and passes only with a later one of its sealer's.
-pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<LaterPermit>) -> Result<Checked, BadInput> {
+/// As [`verify_file`], with what was signed later. A Proved receipt fails if it rests on an anchor that is `disowned`.
+///
+/// A bundle of the first format has no permit, and passes only with a later one of its sealer's.
+pub fn verify_with(
+    input: impl BufRead,
+    trust: Trust,
+    later: Option<LaterPermit>,
+    disowned: Option<&Disowned>,
+) -> Result<Checked, BadInput> {
     let mut lines = Lines { input, number: 0 };
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
     let header = match header(&first.1) {
@@ -154,11 +163,28 @@ pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<Later
         Some(Err(why)) => return Ok(Checked::failing(first.0, why)),
         None => (None, vec![first]),
     };
+    if disowned.is_some_and(|list| !list.is_of(&network)) {
+        return Err(BadInput::new(
+            "the list of disowned anchors was changed, or is not signed with this network's keys",
+        ));
+    }
+    checked.as_of = disowned.map(|list| list.as_of.clone());
     let (verifier, mut met) = (Verifier::new(network), HashMap::<SessionId, _>::default());
     while lines.fill(&mut some)? {
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
-            if let Ok(Verified { circuit, receipt: Some((claim, verdict)), .. }) = &result {
+            if let Ok(Verified { circuit, record, roots, receipt: Some((claim, verdict)), .. }) = &result {
+                let list = disowned.filter(|_| verdict.is_proved());
+                if let Some(why) =
+                    list.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)))
+                {
+                    let Some(bundle) = &mut opened else {
+                        checked.fail(number, why);
+                        continue;
+                    };
+                    let id = ClaimId { session: circuit.session(), seq: claim.seq };
+                    bundle.tally.fault(Fault::Disowned, || format!("{id}: {why}"));
+                }
                 // A bundle's audit reports these.
                 if opened.is_none() && verdict.is_proved() && circuit.rests_on_old_borders(claim) {
                     let reach = || describe_reach(circuit.context(), &circuit.context().policy, claim.measured.ok());
@@ -306,7 +332,7 @@ impl Opened {
         if self.sealed_by.is_some() {
             return Err("it comes after the seal".into());
         }
-        let Verified { circuit, record, checkpoint, receipt } = match verified {
+        let Verified { circuit, record, checkpoint, receipt, .. } = match verified {
             Ok(verified) => verified,
             Err(why) => return self.take_own(text, before).unwrap_or(Err(&why)).map_err(String::from),
         };

@@ -71,13 +71,14 @@ pub struct Disown {
 
 impl Disown {
     pub async fn run(self, session: Session) -> anyhow::Result<()> {
-        let member = session.disown(&self.who, self.from).await?;
+        let (member, list) = session.disown(&self.who, self.from).await?;
         println!(
             "Disowned {} ({:?}): audits now fail the receipts that rest on it from {} on.",
             member.name, member.key, self.from
         );
         println!(
-            "It is never listed again. Editors must audit those days anew, since a bundle keeps the report that it was sealed with."
+            "It is never listed again. Give {} to all who hold exports or bundles, so that `alibi verify` fails those too.",
+            list.display()
         );
         Ok(())
     }

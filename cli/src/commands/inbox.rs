@@ -124,7 +124,8 @@ impl Task {
                 let lost = runtime.block_on(alibi_endpoint::lost_items(&own_home(home)?, accept))?;
                 lost.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
                 anyhow::ensure!(accept || lost.is_empty(), "{} items are lost", lost.len());
-                eprintln!("{}", if lost.is_empty() { "Nothing is lost." } else { "Their loss is accepted." });
+                let none = "Nothing is lost. What was removed from messages/ or files/ counts as taken by an editor.";
+                eprintln!("{}", if lost.is_empty() { none } else { "Their loss is accepted." });
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 
+use alibi_inbox::Name;
 use alibi_protocol::service::INBOX_IS_WELL;
 
 use crate::common::{Network, Ran, eventually, own_ip};
@@ -29,7 +30,7 @@ impl Bureau {
     fn store(&self, command: &str, what: &str) -> String {
         let ran = self.network.run(&[command, what, "--home", "ana"]);
         let (_, rest) = ran.out.split_once("Stored as ").unwrap_or_else(|| panic!("{ran:?}"));
-        alibi_inbox::Name::at(rest.split([',', '\n']).next().unwrap()).unwrap().to_string()
+        Name::at(rest.split([',', '\n']).next().unwrap()).unwrap().to_string()
     }
 
     /// It must never find all well meanwhile.
@@ -77,6 +78,45 @@ fn status_fails_for_a_folder_that_is_older_or_empty_until_it_is_restored_or_the_
     assert_eq!(fs::read(bureau.network.path("inbox").join(second)).unwrap(), b"second");
     bureau.await_problem("items_lost");
     assert_eq!(bureau.lost(&["--accept"]).ok(), format!("{file}\n"));
+    bureau.network.await_status("");
+}
+
+#[test]
+fn a_loss_is_reported_when_the_endpoints_disk_goes_with_every_store() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    bureau.network.join("ana");
+    let roll = bureau.network.home_of("endpoint-7400").join("data/stored");
+    // A try that is not answered may be stored too, so each stands for at least one item.
+    let store = |network: &Network| {
+        eventually("a message is stored", || {
+            let ran = network.run(&["send", "news", "--home", "ana"]);
+            let path = ran.out.split_once("Stored as ").and_then(|(_, rest)| rest.split([',', '\n']).next());
+            path.and_then(Name::at).map(|name| Name::of_mark(name.mark()).to_string()).ok_or(ran)
+        })
+    };
+    let first = store(&bureau.network);
+    copy(&bureau.network, "inbox", "old");
+    let old_roll = fs::read(&roll).unwrap();
+    let second = store(&bureau.network);
+
+    fs::remove_file(&roll).unwrap();
+    assert_eq!(bureau.lost(&[]).ok(), "", "a roll that is lost alone raises no alarm");
+
+    ["inbox", "endpoint-7400"].iter().for_each(|name| bureau.network.kill(name));
+    lose(&bureau.network, "inbox");
+    copy(&bureau.network, "old", "inbox");
+    fs::write(&roll, old_roll).unwrap();
+    bureau.start_inbox(&[]);
+    let lost = bureau.lost(&[]);
+    assert!(lost.code == Some(1) && lost.out.contains(&second) && !lost.out.contains(&first), "{lost:?}");
+    bureau.network.start_node("endpoint-7400");
+    bureau.await_problem("items_lost");
+
+    lose(&bureau.network, "inbox");
+    fs::remove_file(&roll).unwrap();
+    let accepted = bureau.lost(&["--accept"]).ok();
+    assert!(accepted.contains(&first) && accepted.contains(&second), "{accepted}");
     bureau.network.await_status("");
 }
 

@@ -29,11 +29,26 @@ fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
     };
     network.run(&["admin", "disown", "tower", "--from", &Day(today.0 + 2).to_string()]).ok();
     audit(&network, "harbour").ok();
-    network.run(&["admin", "disown", "tower", "--from", &today.to_string()]).ok();
+    network.run(&["audit", "--home", "edna", "--story", "harbour", "--bundle", "sealed", "--export", "plain"]).ok();
+    let told = network.run(&["admin", "disown", "tower", "--from", &today.to_string()]).ok();
+    let list = told.split(' ').find(|word| word.ends_with("disowned.toml")).unwrap();
+    let text = std::fs::read_to_string(network.path(list)).unwrap();
+    std::fs::write(network.path("forged"), text.replace("from = \"2", "from = \"3")).unwrap();
+    std::fs::create_dir(network.path("bare")).unwrap();
+    std::fs::copy(network.path("edna/network.toml"), network.path("bare/network.toml")).unwrap();
+    for file in ["sealed", "plain"] {
+        let verify = |more: &[&str]| network.run(&[&["verify", file, "--network"], more].concat());
+        verify(&["bare/network.toml"]).fails(0, "whether the operator has since disowned");
+        verify(&["edna/network.toml"]).fails(0, "that the operator had disowned by 2");
+        verify(&["bare/network.toml", "--disowned", list]).fails(1, "used a disc that was proved from tower");
+        verify(&["bare/network.toml", "--disowned", "forged"]).fails(2, "was changed");
+    }
     network.run(&["admin", "revoke", "tower"]).fails(2, "nobody is called");
     audit(&network, "harbour").fails(1, "used a disc that was proved from tower");
     network.run(&["verify", "harbour", "--network", "edna/network.toml"]).fails(1, "disowned");
+    network.run(&["verify", "plain", "--network", "edna/network.toml"]).fails(1, "which the operator has disowned");
     audit(&network, "quay").ok();
+    network.run(&["verify", "quay", "--network", "edna/network.toml"]).ok();
 
     let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
     for name in &replicas {

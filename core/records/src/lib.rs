@@ -3,6 +3,7 @@
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
 mod confirmation;
+mod disowned;
 pub mod inquiry;
 pub mod merkle;
 mod network;
@@ -16,5 +17,6 @@ pub mod volunteers;
 pub mod witness;
 
 pub use confirmation::Confirmation;
+pub use disowned::Disowned;
 pub use network::{DirectoryReplica, Network};
 pub use scope::Scope;

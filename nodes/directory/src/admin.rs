@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
-use alibi_records::Network;
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
+use alibi_records::{Disowned, Network};
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
@@ -23,7 +23,7 @@ pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>
 }
 
 /// The anchors that the operator has disowned, for the same callers.
-pub async fn disowned(directory: &Group) -> Result<Vec<Member>, Error> {
+pub async fn disowned(directory: &Group) -> Result<Disowned, Error> {
     directory.call_any(&GetDisowned, TIMEOUT).await
 }
 
@@ -44,6 +44,10 @@ impl Admin {
     /// The same, for an order whose surveys name these boots.
     pub async fn resurvey(&self, order: Order, boots: Vec<(PublicKey, Boot)>) -> Result<bool, Error> {
         self.0.call(&Resurvey(order, boots), TIMEOUT).await
+    }
+
+    pub async fn disowned(&self) -> Result<Disowned, Error> {
+        disowned(&self.0).await
     }
 
     pub async fn surveys(&self) -> Result<Surveys, Error> {

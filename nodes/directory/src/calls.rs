@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
+use alibi_records::Disowned;
 use alibi_records::registration::Standing;
-use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
+use crate::marks::{Change, Mark, Warrant};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
 use crate::{FOLLOW_WAIT, Finding, Ledger, Order, View};
@@ -73,7 +74,17 @@ call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 /// The anchors that the operator has disowned.
 #[derive(Serialize, Deserialize)]
 pub struct GetDisowned;
-call!(GetDisowned, "directory.disowned", Vec<Member>, 0);
+call!(GetDisowned, "directory.disowned", Disowned, 0);
+
+/// The marks of the items that an endpoint must account for, the newest last. `None` unless the warrant is an enrolled endpoint's.
+#[derive(Serialize, Deserialize)]
+pub struct GetMarks(pub Warrant);
+call!(GetMarks, "directory.marks", Option<Vec<Mark>>, 256);
+
+/// The reply says whether the warrant is an enrolled endpoint's. If so, a majority has the change on disk.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeMarks(pub Warrant, pub Change);
+call!(ChangeMarks, "directory.change-marks", bool, 64 << 10);
 
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]

@@ -101,6 +101,11 @@ impl Follower {
         self.0.view.read_recursive()
     }
 
+    /// For calls that have nothing to do with the view.
+    pub(crate) fn group(&self) -> Group {
+        self.0.group()
+    }
+
     /// As far as it has heard.
     pub fn replicas(&self) -> Vec<Peer> {
         self.0.group().members()

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
-use alibi_records::Network;
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::{Disowned, Network};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
-use crate::{ListedKeys, inheriting};
+use crate::{ListedKeys, inheriting, marking};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,6 +73,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let options = Options { data: home.data(), members, operator, group, witnesses, signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network);
+        marking::serve(&node, &replica);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
         let (network, (reads, allowances)) = (Arc::new(network), Default::default());
@@ -84,6 +85,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reads,
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
+            signing_key: signing_key.clone(),
             allowances,
         };
         server.serve_all();
@@ -138,6 +140,7 @@ struct Server {
     reminder: Reminder,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
+    signing_key: Identity,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
 }
 
@@ -231,8 +234,8 @@ impl Server {
             server.tell(|state| shards(&state.view.roster)).await
         });
         self.serve(Callers::Readers, |server, _, GetDisowned| async move {
-            let is_disowned = |member: &&Member| matches!(member.role, Role::Disowned { .. });
-            server.tell(|state| state.view.roster.members().filter(is_disowned).cloned().collect()).await
+            let sign = Disowned::begin(&server.signing_key);
+            server.replica.read_witnessed(|state| sign(&state.view.roster)).await
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {
             let standings = allowance::register(&server.replica, &server.allowances, all).await?;

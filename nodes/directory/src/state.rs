@@ -15,6 +15,7 @@ use crate::calls::Feed;
 use crate::head::Head;
 use crate::history::History;
 use crate::listing::{Application, Listing};
+use crate::marks::{self, Marks};
 use crate::restoring::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::trail::Trail;
@@ -38,6 +39,7 @@ pub struct State {
     pub trail: Trail,
     /// The newest order but for changes of keys, which the register has apart.
     pub last_order: Option<u64>,
+    pub marks: Marks,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -55,6 +57,7 @@ pub struct Saved {
     pub unheard: BTreeSet<PublicKey>,
     pub surveys: Surveys,
     pub revoked: BTreeSet<PublicKey>,
+    pub marks: Marks,
 }
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
@@ -110,6 +113,8 @@ pub enum Command {
     Dispatch(PublicKey, Box<Dispatch>),
     /// Ends a restore.
     Succeed(Succession),
+    /// From this endpoint.
+    ChangeMarks(PublicKey, marks::Change),
 }
 
 impl Machine for State {
@@ -125,12 +130,12 @@ impl Machine for State {
             Some([format @ 1..FORMAT, state @ ..]) => released::open(*format, state)?,
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked } =
+        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked, marks } =
             saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, history, recent })
+        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -173,6 +178,7 @@ impl Machine for State {
                 }
             }
             Command::SetFull { replica, full } => self.set_full(&replica, full),
+            Command::ChangeMarks(endpoint, change) => self.marks.change(&endpoint, change, &self.view.roster),
             Command::Recall(part) => self.recall_roster(part),
             Command::Succeed(succession) => self.succeed(succession),
             Command::ReleasedLeap(start) => {
@@ -193,9 +199,9 @@ impl Machine for State {
     }
 
     fn save(&self) -> Vec<u8> {
-        let Self { view, listing, founded, leapt_to, ledger, trail, last_order, .. } = self;
+        let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
-        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart))
+        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, marks))
     }
 
     fn head(&self) -> Vec<u8> {

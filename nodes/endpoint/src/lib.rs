@@ -13,6 +13,7 @@ mod framed;
 mod inboxes;
 mod leases;
 mod node;
+mod off_site;
 mod once;
 mod peers;
 mod reception;

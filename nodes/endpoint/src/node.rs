@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread;
 
 use alibi_base::Home;
-use alibi_directory::Follower;
+use alibi_directory::{Follower, Marker};
 use alibi_log::Submitter;
 use alibi_net::udp::{self, Socket};
 use alibi_net::{clock, suspend};
@@ -54,6 +54,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let hold = registrar.hold();
         let confirmation = hold.confirmation.clone();
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
+        let marker = Marker::of(&identity, directory.clone());
         let backend = Arc::new(Backend {
             key: identity.public(),
             circuit_key: keys.circuit_key(),
@@ -62,7 +63,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
-            stored: crate::stored::Stored::start(home, &config.services),
+            stored: crate::stored::Stored::start(home, &config.services, marker),
             inboxes: crate::inboxes::Trials::new(&config.services),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),

@@ -200,7 +200,11 @@ mod tests {
     }
 
     fn serving(listed: &BTreeMap<String, Service>, data: &tempfile::TempDir) -> Services {
-        Services::new(listed, Streams::new(tokio::runtime::Handle::current()), Stored::new(data.path(), listed))
+        Services::new(
+            listed,
+            Streams::new(tokio::runtime::Handle::current()),
+            Stored::new(data.path(), listed, crate::off_site::tests::InMemory::new()),
+        )
     }
 
     #[tokio::test]

@@ -1,6 +1,6 @@
 //! Putting each item on this endpoint's roll before its sender hears that it is stored, and calling that roll.
 //!
-//! [`alibi_inbox::roll`] has the argument.
+//! [`alibi_inbox::roll`] has the argument, and [`crate::off_site`] that for a roll which is lost with the stores.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -9,12 +9,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Home, codec};
-use alibi_directory::StoresFound;
+use alibi_base::{Home, Identity, codec};
+use alibi_directory::marks::Change;
+use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Condition, Roll};
 use alibi_protocol::service::{Failure, INBOX_STORED};
 use alibi_protocol::upload::{Answer, MAX_FRAME_BYTES};
+use alibi_records::Network;
+use alibi_rpc::Node;
 use alibi_stream::end_cleanly;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
@@ -25,6 +28,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
+use crate::off_site::{Keeper, OffSite};
 use crate::services::connect;
 
 const CALL_GAP: Duration = Duration::from_secs(120);
@@ -34,6 +38,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Stored {
     roll: Roll,
+    off_site: OffSite,
     /// The address of each inbox, by its service's name.
     inboxes: BTreeMap<String, String>,
     /// What the last call found, and how long it took.
@@ -47,15 +52,15 @@ struct Called {
 }
 
 impl Stored {
-    pub fn new(data: &Path, services: &BTreeMap<String, Service>) -> Arc<Self> {
+    pub fn new(data: &Path, services: &BTreeMap<String, Service>, keeper: Arc<dyn Keeper>) -> Arc<Self> {
         let inboxes = services.iter().filter(|(name, service)| service.is_inbox(name));
         let inboxes = inboxes.map(|(name, service)| (name.clone(), service.address.clone())).collect();
-        Arc::new(Self { roll: Roll::in_folder(data), inboxes, last: Mutex::default() })
+        Arc::new(Self { roll: Roll::in_folder(data), off_site: OffSite::new(keeper), inboxes, last: Mutex::default() })
     }
 
     /// Calls the roll now and then, whether or not anybody asks.
-    pub fn start(home: &Home, services: &BTreeMap<String, Service>) -> Arc<Self> {
-        let stored = Self::new(&home.data(), services);
+    pub fn start(home: &Home, services: &BTreeMap<String, Service>, marker: Marker) -> Arc<Self> {
+        let stored = Self::new(&home.data(), services, Arc::new(marker));
         let caller = stored.clone();
         tokio::spawn(async move {
             let mut took = Duration::ZERO;
@@ -77,8 +82,9 @@ impl Stored {
     }
 
     async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
-        let stored = self.clone();
-        let noted = spawn_blocking(move || stored.roll.note(&names)).await?;
+        let (stored, marked) = (self.clone(), Vec::from_iter(names.iter().map(|name| self.off_site.add(name.mark()))));
+        let written = async { spawn_blocking(move || stored.roll.note(&names)).await? };
+        let noted = tokio::try_join!(written, try_join_all(marked)).map(drop);
         noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
     }
 
@@ -147,8 +153,16 @@ impl Stored {
     }
 
     async fn call(self: &Arc<Self>) -> io::Result<Called> {
-        let stored = self.clone();
-        let names = spawn_blocking(move || stored.roll.read()).await??;
+        if self.inboxes.is_empty() {
+            return Ok(Called { missing: BTreeSet::new(), unwhole: Vec::new() });
+        }
+        let (held, stored) = (self.off_site.keeper.read().await?, self.clone());
+        let read = move || {
+            stored.roll.read().map(|names| (Vec::from_iter(names.iter().map(Name::mark)), BTreeSet::from_iter(names)))
+        };
+        let (marks, mut names) = spawn_blocking(read).await??;
+        let on_roll = BTreeSet::from_iter(marks.iter().copied());
+        names.extend(held.iter().copied().filter(|mark| !on_roll.contains(mark)).map(Name::of_mark));
         let call = async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, &names).await;
         let answers =
             timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await??;
@@ -163,7 +177,10 @@ impl Stored {
             unwhole.extend(stores.map(|(number, condition)| (format!("store {number} of {service:?}"), *condition)));
         }
         let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
-        Ok(Called { missing: missing.unwrap_or_default(), unwhole })
+        let missing = missing.unwrap_or_default();
+        let unfound = missing.iter().map(Name::mark).collect();
+        self.off_site.tidy(&held, &marks, &unfound).await?;
+        Ok(Called { missing, unwhole })
     }
 }
 
@@ -180,15 +197,19 @@ async fn pass_asks(mut sender: impl AsyncRead + Unpin, inbox: &mut (impl AsyncWr
 
 /// The items that were said to be stored through an endpoint, and are in no store. The endpoint need not run.
 ///
-/// With `accept` they leave its roll.
+/// With `accept` they leave its roll and the directory.
 pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<BTreeSet<Name>> {
-    let stored = Stored::new(&home.data(), &home.config::<Config>()?.services);
+    let config = home.config::<Config>()?;
+    let node = Node::caller(&Identity::generate(), config.listen)?;
+    let marker = Marker::for_command(&home.identity()?, &node, &Network::of(home)?);
+    let stored = Stored::new(&home.data(), &config.services, Arc::new(marker));
     let Called { missing, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
     for (store, condition) in unwhole {
         ensure!(missing.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
     }
     if accept {
         stored.roll.accept_loss(&missing).context("cannot write to the endpoint's roll")?;
+        stored.off_site.keeper.change(Change::Drop, missing.iter().map(Name::mark).collect()).await?;
     }
     Ok(missing)
 }
@@ -225,6 +246,7 @@ mod tests {
     use alibi_protocol::upload::frame;
 
     use super::*;
+    use crate::off_site::tests::InMemory;
 
     #[tokio::test]
     async fn no_sender_hears_of_an_item_that_is_not_on_the_roll() {
@@ -232,7 +254,7 @@ mod tests {
         let (taken, done) = (frame(&Answer::Taken), frame(&Answer::Stored("files/ab/file-a".into())));
         let answers = [&taken[..], &done].concat();
         let heard = async |data: &Path| {
-            let (stored, mut heard) = (Stored::new(data, &BTreeMap::new()), Vec::new());
+            let (stored, mut heard) = (Stored::new(data, &BTreeMap::new(), InMemory::new()), Vec::new());
             stored.pass_answers(&answers[..], &mut heard).await.unwrap_err();
             (heard, stored.note_reply(b"Stored as messages/1.txt\n").await)
         };
@@ -241,9 +263,13 @@ mod tests {
         assert_eq!(Roll::in_folder(folder.path()).read().unwrap(), names.into());
         assert_eq!(heard(&folder.path().join("stored")).await, (taken, Err(Failure::NoReply)));
 
-        let (unwritable, mut heard) = (Stored::new(&folder.path().join("stored"), &BTreeMap::new()), Vec::new());
+        let (unwritable, mut heard) =
+            (Stored::new(&folder.path().join("stored"), &BTreeMap::new(), InMemory::new()), Vec::new());
         unwritable.pass_answers(&b"Stored as messages/2.txt\n"[..], &mut heard).await.unwrap_err();
         assert_eq!(heard, b"");
+
+        let cut_off = Stored::new(folder.path(), &BTreeMap::new(), Arc::new(InMemory(None.into())));
+        assert_eq!(cut_off.note_reply(b"Stored as messages/3.txt\n").await, Err(Failure::NoReply));
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io::{self, ErrorKind, Read};
 
+use alibi_base::Hash;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -14,9 +15,11 @@ pub const FILES: &str = "files";
 /// An item here stands for all that an inbox held before it kept records, which no endpoint has noted one by one.
 pub const ADOPTED: &str = "adopted";
 pub const KINDS: [&str; 3] = [MESSAGES, FILES, ADOPTED];
+/// No store has this kind. It names an item of which only the mark is left.
+const MARKED: &str = "marked";
 const MAX_NAME_BYTES: usize = 100;
 
-/// `messages/TIME-RANDOM.txt`, `files/ID` or `adopted/RANDOM`.
+/// `messages/TIME-RANDOM.txt`, `files/ID`, `adopted/RANDOM` or `marked/MARK`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name(String);
 
@@ -34,6 +37,20 @@ impl Name {
         Self(format!("{FILES}/{id}"))
     }
 
+    pub fn of_mark(mark: [u8; 8]) -> Self {
+        Self(format!("{MARKED}/{:016x}", u64::from_be_bytes(mark)))
+    }
+
+    /// What may be kept of the item away from its bureau. It does not show even the time in a message's name.
+    pub fn mark(&self) -> [u8; 8] {
+        self.bare_mark()
+            .unwrap_or_else(|| *Hash::of("alibi item mark 1", &self.0).0.first_chunk().expect("it is longer"))
+    }
+
+    pub(crate) fn bare_mark(&self) -> Option<[u8; 8]> {
+        u64::from_str_radix(self.0.strip_prefix(MARKED)?.strip_prefix('/')?, 16).ok().map(u64::to_be_bytes)
+    }
+
     /// The item at a path that a sender is told, or that is its name.
     pub fn at(path: &str) -> Option<Self> {
         let mut parts = path.split('/');
@@ -41,7 +58,7 @@ impl Name {
         let is_plain = own.len() <= MAX_NAME_BYTES
             && own.starts_with(|c: char| c.is_ascii_alphanumeric())
             && own.chars().all(|c| c.is_ascii_alphanumeric() || ".-".contains(c));
-        (KINDS.contains(&kind) && is_plain).then(|| Self(format!("{kind}/{own}")))
+        ((KINDS.contains(&kind) || kind == MARKED) && is_plain).then(|| Self(format!("{kind}/{own}")))
     }
 
     pub(crate) fn is(&self, kind: &str) -> bool {

@@ -7,11 +7,13 @@
 //! refilled. If none accounts for it, the item is lost, and stays so until it is back or the loss is accepted.
 //!
 //! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
+//! So the endpoint also calls the marks of its newest items, which the directory keeps for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use alibi_base::{codec, files};
@@ -90,18 +92,20 @@ impl Roll {
         Ok(())
     }
 
-    /// The items that must be somewhere. One that was stored again after its loss was accepted is among them.
-    pub fn read(&self) -> io::Result<BTreeSet<Name>> {
-        let (bytes, mut names) = (unless_gone(fs::read(&self.path))?.unwrap_or_default(), BTreeSet::new());
+    /// The items that must be somewhere, the newest last. One that was stored again after its loss was accepted is among them.
+    pub fn read(&self) -> io::Result<Vec<Name>> {
+        let (bytes, mut names) = (unless_gone(fs::read(&self.path))?.unwrap_or_default(), BTreeMap::new());
         // A power loss can leave zeros in place of a line.
-        for line in String::from_utf8_lossy(&bytes).split(['\n', '\0']) {
+        for (number, line) in String::from_utf8_lossy(&bytes).split(['\n', '\0']).enumerate() {
             match line.split_once(' ').and_then(|(name, word)| Some((Name::at(name)?, word))) {
-                Some((name, STORED)) => names.insert(name),
+                Some((name, STORED)) => names.insert(name, number),
                 Some((name, ACCEPTED)) => names.remove(&name),
                 _ => continue,
             };
         }
-        Ok(names)
+        let mut names = Vec::from_iter(names);
+        names.sort_unstable_by_key(|(_, number)| *number);
+        Ok(names.into_iter().map(|(name, _)| name).collect())
     }
 }
 
@@ -118,6 +122,7 @@ pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>) -> io::Result<At
 pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
     let (survey, stores) = tokio::task::spawn_blocking(move || stores.examine()).await?;
     let (mut call, mut missing) = (BufReader::new(call), BTreeSet::new());
+    let marks = LazyLock::new(|| survey.marks());
     loop {
         let mut line = String::new();
         (&mut call).take(MAX_LINE_BYTES).read_line(&mut line).await?;
@@ -125,7 +130,8 @@ pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::
             return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions: survey.adoptions() })].concat());
         }
         let name = line.strip_suffix('\n').and_then(Name::at).ok_or(ErrorKind::InvalidData)?;
-        if !survey.accounts_for(&name) && missing.len() < MOST_LOST {
+        let is_there = name.bare_mark().map_or_else(|| survey.accounts_for(&name), |mark| marks.contains(&mark));
+        if !is_there && missing.len() < MOST_LOST {
             missing.insert(name);
         }
     }
@@ -167,10 +173,10 @@ mod tests {
         for (length, zeros) in (synced..whole.len()).flat_map(|length| [(length, 0), (length, 9)]) {
             fs::write(&roll.path, [&whole[..length], &vec![0; zeros]].concat()).unwrap();
             roll.note(std::slice::from_ref(&next)).unwrap();
-            assert_eq!(roll.read().unwrap(), [first.clone(), next.clone()].into());
+            assert_eq!(roll.read().unwrap(), [first.clone(), next.clone()]);
         }
         roll.accept_loss(&[first.clone(), next.clone()].into()).unwrap();
         roll.note(std::slice::from_ref(&next)).unwrap();
-        assert_eq!(roll.read().unwrap(), [next].into());
+        assert_eq!(roll.read().unwrap(), [next]);
     }
 }

@@ -55,6 +55,7 @@ impl Folders {
 
 pub struct Store {
     pub(crate) stores: Stores,
+    pub(crate) folder: PathBuf,
     files: Files,
     /// Keeps a second inbox out of the folder.
     _lock: File,
@@ -79,11 +80,11 @@ impl Store {
             lock.try_lock().context("another inbox is using it")?;
             let format = folder.join(FORMAT_FILE);
             if !format.exists() {
-                files::write_durably(&format, format!("{FORMAT}\n").as_bytes())?;
+                stores.make_desk(&folder)?;
             } else if files::read_text(&format)?.trim() != FORMAT {
                 return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
             }
-            anyhow::Ok(Self { files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
+            anyhow::Ok(Self { files: Files::new(Folders(folder.clone()), stores.clone()), stores, folder, _lock: lock })
         };
         open().with_context(|| folder.display().to_string())
     }

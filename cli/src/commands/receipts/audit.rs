@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use alibi_audit::viewer::Page;
 use alibi_audit::{Editor, Item, Memory, write_line};
-use alibi_base::{BadInput, Home, Identity};
+use alibi_base::{BadInput, Home, Identity, files};
 use alibi_log::Filter;
 use alibi_log::calls::Refusal;
 use alibi_proof::Policy;
-use alibi_records::Network;
+use alibi_records::{Disowned, Network};
 use alibi_verify::{Bundle, NOT_SHOWN, Question, Report, Tolerance};
 
 use super::outputs::{self, Output};
@@ -106,6 +106,9 @@ impl Audit {
 
         let editor = Editor::connect(network.clone(), identity.clone()).await?;
         let reading = editor.begin(filter).await?;
+        if editor.disowned().is_of(network) {
+            files::write_toml(&Disowned::path_beside(&Home::new(&self.home).network_path()), editor.disowned())?;
+        }
         if reading.scope != *filter {
             eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);
         }

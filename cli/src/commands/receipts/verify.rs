@@ -5,12 +5,15 @@ use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Hash, files};
-use alibi_records::Network;
-use alibi_verify::{Checked, LaterPermit, Sealed, Trust, released_rule, verify_with_permit};
+use alibi_records::{Disowned, Network};
+use alibi_verify::{Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
 const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
     with the same key, and give that to --permit-from.";
+
+const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that they rest on, ask \
+    an editor for a new disowned.toml, and give that to --disowned.";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keys").required(true))]
@@ -26,6 +29,9 @@ pub struct Verify {
     /// For a bundle of the first format: a newer bundle, whose permit shows that the same key is an editor's
     #[arg(long, value_name = "BUNDLE")]
     permit_from: Option<PathBuf>,
+    /// The signed list of disowned anchors [default: disowned.toml beside NETWORK_TOML, if it is there]
+    #[arg(long, value_name = "DISOWNED_TOML")]
+    disowned: Option<PathBuf>,
 }
 
 impl Verify {
@@ -36,10 +42,12 @@ impl Verify {
         let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
         let read_permit = |path| LaterPermit::read(open(path)?).map_err(|why| files::blame(path, why));
         let later = self.permit_from.as_deref().map(read_permit).transpose()?;
-        let checked =
-            verify_with_permit(open(&self.file)?, trust, later).map_err(|why| files::blame(&self.file, why))?;
+        let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
+        let disowned: Option<Disowned> = self.disowned.or(beside).as_deref().map(files::read_toml).transpose()?;
+        let checked = verify_with(open(&self.file)?, trust, later, disowned.as_ref())
+            .map_err(|why| files::blame(&self.file, why))?;
 
-        let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle }) =
+        let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle, as_of }) =
             (&mut io::stdout().lock(), &checked);
         described.iter().try_for_each(|receipt| writeln!(out, "{receipt}"))?;
         if proved + unproved > described.len() as u64 {
@@ -51,6 +59,12 @@ impl Verify {
             write!(out, " Lines that FAIL: {failed}.")?;
         }
         writeln!(out)?;
+        match (as_of, bundle) {
+            (None, _) if !checked.passed() => {}
+            (Some(time), _) => writeln!(out, "Checked against the anchors that the operator had disowned by {time}.")?,
+            (None, Some(_)) => writeln!(out, "That is as of the bundle's sealing. {NO_LIST}")?,
+            (None, None) => writeln!(out, "That is as of the day on which each was saved. {NO_LIST}")?,
+        }
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
         }

@@ -1,10 +1,11 @@
 //! Rechecking exported lines with nothing but the network's public keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::Network;
-use crate::snapshot::{SignedHead, SnapshotError, VerifiedHead};
-use alibi_base::Hash;
+use crate::snapshot::{Root, SignedHead, SnapshotError, VerifiedHead};
+use alibi_base::{Hash, PublicKey};
 use alibi_proof::Verdict;
 use quick_cache::sync::Cache;
 use serde_json::Value;
@@ -49,6 +50,8 @@ pub struct Verified {
     pub checkpoint: Checkpoint,
     /// The line's own claim and verdict, of the record's several. `None` for an opening or a closing.
     pub receipt: Option<(Claim, Verdict)>,
+    /// Those of the receipt's anchors that had proved discs.
+    pub roots: BTreeMap<PublicKey, Root>,
 }
 
 /// Checks lines for one network. Threads may share it.
@@ -92,6 +95,7 @@ impl Verifier {
         let (context, logged, listing) = line.evidence().unpack()?;
         let circuit = self.circuit(&context)?;
         self.check_place(&circuit, &logged)?;
+        let mut roots = BTreeMap::new();
         let (expected, receipt) = match line {
             Line::Opening(_) | Line::Closing(_) => (Line::of_session(&circuit, &logged).ok_or(Flaw::Malformed)?, None),
             Line::Receipt(receipt) => {
@@ -100,7 +104,7 @@ impl Verifier {
                 match &listing {
                     None if verdict == SNAPSHOT_LOST => {}
                     Some(listing) if verdict != SNAPSHOT_LOST => {
-                        self.check_verdict(&circuit, claim, verdict, listing)?
+                        roots = self.check_verdict(&circuit, claim, verdict, listing)?
                     }
                     _ => return Err(Flaw::Malformed),
                 }
@@ -113,7 +117,7 @@ impl Verifier {
         if expected != *line {
             return Err(Flaw::Field(differing_field(&expected, line)));
         }
-        Ok(Verified { circuit, record: logged.record, checkpoint: logged.checkpoint, receipt })
+        Ok(Verified { circuit, record: logged.record, checkpoint: logged.checkpoint, receipt, roots })
     }
 
     fn check_place(&self, circuit: &Circuit, logged: &Logged) -> Result<(), Flaw> {
@@ -129,14 +133,22 @@ impl Verifier {
         record.is_well_formed().then_some(()).ok_or(Flaw::Malformed)
     }
 
-    fn check_verdict(&self, circuit: &Circuit, claim: &Claim, logged: Verdict, listing: &Listing) -> Result<(), Flaw> {
+    /// Returns the roots of the proved discs.
+    fn check_verdict(
+        &self,
+        circuit: &Circuit,
+        claim: &Claim,
+        logged: Verdict,
+        listing: &Listing,
+    ) -> Result<BTreeMap<PublicKey, Root>, Flaw> {
         let head = self.head(&listing.head)?;
         let entries = listing.anchors.iter().map(|anchor| head.check(anchor)).collect::<Result<Vec<_>, _>>()?;
         let needed = Listing::needed(circuit.context(), claim, logged);
         if !claim.snapshot.names(&head) || !entries.iter().map(|entry| &entry.key).eq(needed) {
             return Err(SnapshotError::NotListed(claim.snapshot.number).into());
         }
-        circuit.recheck(claim, logged, |key| entries.iter().copied().find(|entry| entry.key == *key))
+        circuit.recheck(claim, logged, |key| entries.iter().copied().find(|entry| entry.key == *key))?;
+        Ok(entries.iter().filter_map(|entry| Some((entry.key, entry.root()?.clone()))).collect())
     }
 }
 

@@ -6,6 +6,7 @@
 mod adopt;
 pub mod backup;
 mod bucket;
+mod desk;
 mod folder;
 mod medium;
 mod member;

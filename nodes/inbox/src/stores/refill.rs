@@ -11,9 +11,8 @@ use tokio::task::spawn_blocking;
 
 use super::member::Member;
 use super::survey::Want;
-use super::{OWN, Stores, Survey};
+use super::{Stores, Survey};
 use crate::item::Name;
-use crate::store::{FORMAT, FORMAT_FILE};
 
 const SURVEY_GAP: Duration = Duration::from_secs(2);
 const INSPECTION_GAP: Duration = Duration::from_secs(10);
@@ -89,10 +88,6 @@ impl Stores {
     pub(super) fn inspect(&self, survey: &Survey, index: usize) {
         let member = &self.0[index];
         member.medium.tidy();
-        // The inbox's own folder has been emptied under it, and other inboxes must still know it for a desk.
-        if index == OWN && member.is_desk().is_ok_and(|is_marked| !is_marked) {
-            member.medium.write(FORMAT_FILE, format!("{FORMAT}\n").as_bytes()).ok();
-        }
         survey.0[index].iter().flat_map(|stock| &stock.recorded).for_each(|name| _ = member.inspect(name));
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use super::member::Stock;
-use super::{OWN, PATIENCE, Stores};
+use super::{PATIENCE, Stores};
 use crate::item::{ADOPTED, Name};
 use crate::roll::Condition;
 
@@ -26,7 +26,7 @@ pub(super) enum Want {
 
 impl Stores {
     pub(super) fn survey(&self) -> Survey {
-        self.survey_of(self.ask(PATIENCE, |index, member| Ok(member.is_desk()? || index == OWN)))
+        self.survey_of(self.ask(PATIENCE, |_, member| member.is_desk()))
     }
 
     /// Lists the stores that have said whether they are desks.
@@ -81,6 +81,11 @@ impl Survey {
 
     pub fn accounts_for(&self, name: &Name) -> bool {
         self.stocks().any(|stock| stock.accounts_for(name))
+    }
+
+    /// Those of the items that it accounts for.
+    pub fn marks(&self) -> BTreeSet<[u8; 8]> {
+        self.names().into_iter().filter(|name| self.accounts_for(name)).map(Name::mark).collect()
     }
 
     pub fn adoptions(&self) -> Vec<Name> {

@@ -1,0 +1,79 @@
+//! The anchors that the operator has disowned, and the receipts that rest on them.
+//!
+//! A disowning comes after the receipts that it fails, so no export can hold it. The directory therefore signs the whole
+//! list with the time at which it read it. A check against that list is true as of that time, and says so.
+
+use std::path::{Path, PathBuf};
+
+use alibi_base::{Identity, PublicKey, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Network;
+use crate::receipts::{Context, Day};
+use crate::roster::{Member, Role, Roster};
+use crate::snapshot::Root;
+
+const PURPOSE: &str = "alibi disowned 1";
+
+/// `disowned.toml`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Disowned {
+    /// By the directory's clock. The list has every disowning that was confirmed before then.
+    pub as_of: String,
+    signature: Signature,
+    anchors: Vec<Anchor>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Anchor {
+    key: PublicKey,
+    name: String,
+    from: Day,
+}
+
+impl Disowned {
+    /// Call this before the roster is read, and give that to its result.
+    pub fn begin(snapshot_key: &Identity) -> impl FnOnce(&Roster) -> Self {
+        let as_of = jiff::Timestamp::now().strftime("%Y-%m-%d %H:%M:%S UTC").to_string();
+        move |roster| {
+            let disowned = |Member { key, name, role }: &Member| match *role {
+                Role::Disowned { from } => Some(Anchor { key: *key, name: name.clone(), from }),
+                _ => None,
+            };
+            let anchors = Vec::from_iter(roster.members().filter_map(disowned));
+            Self { signature: snapshot_key.sign(PURPOSE, &codec::encode(&(&as_of, &anchors))), as_of, anchors }
+        }
+    }
+
+    /// Where the list is kept that goes with a `network.toml`.
+    pub fn path_beside(network: &Path) -> PathBuf {
+        network.with_file_name("disowned.toml")
+    }
+
+    #[must_use]
+    pub fn is_of(&self, network: &Network) -> bool {
+        let signed = codec::encode(&(&self.as_of, &self.anchors));
+        network.snapshot_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
+    }
+
+    /// Why a proof of this day is worth nothing, if it rests on one. `root_of` gives the root of an anchor's proved disc.
+    pub fn objection<'a>(
+        &self,
+        context: &Context,
+        day: Day,
+        root_of: impl Fn(&PublicKey) -> Option<&'a Root>,
+    ) -> Option<String> {
+        let used = || context.anchors().map(|it| it.key);
+        let is_behind = |key: &PublicKey| used().any(|used| root_of(&used).is_some_and(|root| root.rests_on(key)));
+        self.anchors.iter().filter(|anchor| anchor.from <= day).find_map(|Anchor { key, name, from }| {
+            let how = if used().any(|used| used == *key) {
+                "passed"
+            } else {
+                is_behind(key).then_some("used a disc that was proved from")?
+            };
+            Some(format!("it {how} {name} ({key:?}), which the operator has disowned from {from}"))
+        })
+    }
+}
