@@ -231,6 +231,13 @@ pub enum Failure {
     NotTheInbox,
     #[error("the bureau serves nobody until it has read the directory again; try again shortly")]
     NoDirectory,
+    /// The client's own reading of [`Self::Unlisted`].
+    #[error(
+        "this endpoint lists no such service, but another may, which is down or cannot be used beside your open connections; \
+         try again later, or with none open. This one has: {}",
+        listed.join(", ")
+    )]
+    UnlistedHere { listed: Vec<String> },
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! What a planner serves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
@@ -7,7 +8,7 @@ use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::Report;
+use crate::{Alarm, Report};
 
 /// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +26,15 @@ pub struct ReadsDirectory;
 impl Call for ReadsDirectory {
     const NAME: &str = "planner.reads_directory";
     type Reply = bool;
+}
+
+/// The operator's question, which stages reporters have lately timed faster than light.
+#[derive(Serialize, Deserialize)]
+pub struct GetAlarms;
+
+impl Call for GetAlarms {
+    const NAME: &str = "planner.alarms";
+    type Reply = BTreeSet<Alarm>;
 }
 
 #[derive(Serialize, Deserialize)]

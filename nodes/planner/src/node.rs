@@ -13,7 +13,7 @@ use alibi_rpc::Node;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
-use crate::calls::{Ask, News, ReadsDirectory, Survey, Tell};
+use crate::calls::{Ask, GetAlarms, News, ReadsDirectory, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
 use crate::intake::Intake;
@@ -48,6 +48,18 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         node.serve(
             move |key| operators.contains(key),
             move |_, ReadsDirectory| std::future::ready(follower.is_fresher_than(CUT_OFF_AFTER)),
+        );
+        let (operators, desk) = (network.operator_keys.clone(), planner.0.clone());
+        node.serve(
+            move |key| operators.contains(key),
+            move |_, GetAlarms| {
+                let desk = desk.clone();
+                async {
+                    tokio::task::spawn_blocking(move || desk.change(|map| map.alarms()))
+                        .await
+                        .expect("it does not panic")
+                }
+            },
         );
         tracing::info!(%address, "planning");
 

@@ -52,6 +52,7 @@ impl Core {
     }
 
     pub(super) fn replied(&mut self, id: LinkId, trip: Trip, reply: &[u8], turn: &mut Turn) {
+        let endpoint = self.circuits[id].endpoint;
         let Some(proving) = &mut self.circuits[id].proving else { return };
         if let Some(Flight { attempt, cells, left: Some(left) }) = proving.flights.get_mut(&trip) {
             left.owed.take_reply(turn.now);
@@ -59,6 +60,7 @@ impl Core {
             *cells += proving.reply_cells;
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
             self.streams.replied(&attempt.offer.request, &reply);
+            let reply = self.prospects.qualified(endpoint, &attempt.offer.request, reply);
             turn.tell(Event::Replied { tag: attempt.offer.tag, reply });
         }
     }

@@ -10,7 +10,7 @@ use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_proof::{Borders, Disc, Point, Policy, Terms};
 use alibi_protocol::Bureau;
 use alibi_protocol::advice::{Cause, Plan, Refusal};
-use alibi_protocol::service::{Request, ServiceList, Step, UPLOAD_PORT};
+use alibi_protocol::service::{Failure, Reply, Request, ServiceList, Step, UPLOAD_PORT};
 use alibi_records::receipts::Session;
 
 /// Slack that even a mobile link's jitter seldom uses up.
@@ -136,6 +136,18 @@ impl Prospects {
         current.is_some_and(|current| !self.may_serve(current, errand))
     }
 
+    /// An instance's word that it lacks a service speaks for all only if every other has said so too.
+    pub fn qualified(&self, from: PublicKey, request: &Request, reply: Reply) -> Reply {
+        let may_have =
+            |it: &Prospect| it.bureau.peer.key != from && it.services.as_ref().is_none_or(|all| all.may_serve(request));
+        match reply {
+            Reply::Failed(Failure::Unlisted { listed }) if self.all.iter().any(may_have) => {
+                Reply::Failed(Failure::UnlistedHere { listed })
+            }
+            reply => reply,
+        }
+    }
+
     /// No service is worth her open streams. One that she has not met may have any, and is tried. If it then has to be
     /// passed over, it is waited for only if it is listed, no other instance has spoken for its bureau, and the request
     /// is her own: programs ask for names that nobody has, and others wait behind them.
@@ -187,8 +199,10 @@ impl Prospects {
     pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
         // These say nothing of another instance, even in the same place.
         let is_its_own = matches!(refusal.cause, Cause::UnknownEndpoint | Cause::UnsteadyEndpoint);
-        let is_general =
-            matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner | Cause::OverShare);
+        let is_general = matches!(
+            refusal.cause,
+            Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_) | Cause::NoPlanner | Cause::OverShare
+        );
         let current = errand.current.and_then(|key| self.get(key)).map(|it| it.bureau.clone());
         let Some(current) = current.filter(|_| is_its_own || !is_general && !errand.has_streams) else {
             return Some(refusal);
@@ -310,6 +324,18 @@ mod tests {
         assert_eq!(prospects.ranked(here)[0].peer.key, keys[1]);
         assert!(prospects.silent(keys[1], there));
         assert_eq!([here, there].map(|errand| prospects.ranked(errand)[0].peer.key), [keys[0]; 2]);
+    }
+
+    #[test]
+    fn she_hears_that_there_is_no_such_service_only_once_every_instance_has_said_so() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let [nowhere, not_here] =
+            [Failure::Unlisted { listed: Vec::new() }, Failure::UnlistedHere { listed: Vec::new() }].map(Reply::Failed);
+        assert_eq!(prospects.qualified(keys[0], &request, nowhere.clone()), not_here);
+        for (service, told) in [("other", &not_here), ("wiki", &nowhere)] {
+            prospects.welcomed(keys[1], ServiceList::new([(&service.into(), true)].into_iter()));
+            assert_eq!(prospects.qualified(keys[0], &request, nowhere.clone()), *told);
+        }
     }
 
     #[test]

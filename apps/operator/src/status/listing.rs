@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::View;
 use alibi_directory::surveys::Surveys;
-use alibi_planner::ReadsDirectory;
+use alibi_planner::{Alarm, GetAlarms, ReadsDirectory};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use alibi_rpc::{Error, GetRelease};
@@ -94,6 +94,10 @@ impl Session {
             let is_cut_off = up && self.node.call(planner, &ReadsDirectory, TIMEOUT).await == Ok(false);
             Planner { address: planner.address, up, is_cut_off }
         };
+        let alarms = async |planner| self.node.call(planner, &GetAlarms, TIMEOUT).await.unwrap_or_default();
+        let all = || view.roster.planners().into_iter();
+        let (planners, alarms) = tokio::join!(join_all(all().map(planner)), join_all(all().map(alarms)));
+        let alarms = BTreeSet::from_iter(alarms.into_iter().flatten()).into_iter().filter_map(|it| too_fast(it, view));
         let full_shard = |node: &Member| match node.role {
             Role::Log { shard, full: true, .. } => Some(shard),
             _ => None,
@@ -114,10 +118,18 @@ impl Session {
             reporters: people(|role| *role == Role::Client),
             editors: people(|role| matches!(role, Role::Editor { .. })),
             invitations: people(|role| *role == Role::Invitation),
-            landmark_problems: landmark_problems.collect(),
-            planners: join_all(view.roster.planners().into_iter().map(planner)).await,
+            landmark_problems: landmark_problems.chain(alarms).collect(),
+            planners,
         })
     }
+}
+
+/// `None` if one of its landmarks has been revoked.
+fn too_fast(Alarm { from, to }: Alarm, view: &View) -> Option<Problem> {
+    let name = |key| Some(format!("landmark {} ({key:?})", view.roster.get(&key).filter(|it| it.role.is_node())?.name));
+    let to = to.map_or(Some("her bureau".into()), name)?;
+    let why = format!("a reporter says that she timed the way from there to {to} faster than light: check both places");
+    Some(Cause::FasterThanLight.of(name(from)?, why))
 }
 
 fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {

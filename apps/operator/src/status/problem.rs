@@ -37,6 +37,7 @@ pub enum Cause {
     BureauDown,
     CannotSave,
     PlaceUnconfirmed,
+    FasterThanLight,
     AnchorUnlisted,
     LandmarkDown,
     VolunteersUnheard,

@@ -137,9 +137,12 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> a
 /// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
 fn fate(failure: &Failure) -> (&'static str, &'static str) {
     match failure {
-        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy | Failure::NoDirectory => {
-            ("not_delivered", "not delivered")
-        }
+        Failure::Malformed
+        | Failure::Unlisted { .. }
+        | Failure::UnlistedHere { .. }
+        | Failure::Unreachable
+        | Failure::Busy
+        | Failure::NoDirectory => ("not_delivered", "not delivered"),
         Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox | Failure::StreamGone => {
             ("unknown", "the message may have arrived")
         }

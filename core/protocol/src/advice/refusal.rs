@@ -33,7 +33,7 @@ pub enum Cause {
     TooSlow {
         by_us: u32,
     },
-    /// A circuit would prove but for the client's own connection, which adds about this much.
+    /// A circuit would prove if her pings were as quick as they should be from her town. They take about this much longer.
     SlowLastMile {
         adds_us: u32,
     },
@@ -56,12 +56,23 @@ pub enum Cause {
     NoIpv6Entry,
     /// Her requests have had their share of the planners' time.
     OverShare,
+    /// As [`Self::ClientInside`], but of the town that she gave, which her pings neither bear out nor rule out.
+    TownInside(Vec<Country>),
+    /// Her session has stopped every circuit that could prove, and never uses one of those again.
+    AllStopped,
 }
 
 impl Cause {
     /// Whether it follows from the map alone, so that asking again soon from the same place is pointless.
     pub fn is_lasting(&self) -> bool {
-        matches!(self, Self::BadPolicy(_) | Self::ClientInside(_) | Self::EndpointInside(_) | Self::SameCountry)
+        matches!(
+            self,
+            Self::BadPolicy(_)
+                | Self::ClientInside(_)
+                | Self::TownInside(_)
+                | Self::EndpointInside(_)
+                | Self::SameCountry
+        )
     }
 
     /// What might work when no other bureau is known to. The other causes' own words say it.
@@ -74,6 +85,12 @@ impl Cause {
             Self::TooFewRelays => "tell the operator where more relays are needed",
             Self::NoLandmarkNearClient | Self::NoLandmarkNearEndpoint => "tell the operator where they are needed",
             Self::FarFromRelays { .. } => "try a wired connection, or tell the operator where a relay is needed",
+            Self::TownInside(_) => {
+                "if you are elsewhere, say so with `alibi position`, or else drop it from the policy"
+            }
+            Self::AllStopped => {
+                "restart the command to try them afresh, or tell the operator that more relays are needed"
+            }
             Self::UnsteadyEndpoint => "tell the operator",
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
@@ -109,9 +126,15 @@ impl fmt::Display for Cause {
             Self::ClientInside(countries) => {
                 write!(
                     out,
-                    "you are in {}, or too near its border; move away, drop it from the policy, or if you are elsewhere say so with `alibi position`",
+                    "your pings place you in {}, or too near its border; move away, drop it from the policy, or if you are elsewhere say so with `alibi position`",
                     named(countries)
                 )
+            }
+            Self::TownInside(countries) => {
+                write!(out, "the town that you gave is in {}, or too near its border", named(countries))
+            }
+            Self::AllStopped => {
+                write!(out, "every circuit on offer has passed its count of Unproved round trips, and stays stopped")
             }
             Self::EndpointInside(countries) => {
                 write!(out, "the bureau is in {}, or too near its border", named(countries))
@@ -133,7 +156,7 @@ impl fmt::Display for Cause {
             Self::SlowLastMile { adds_us } => {
                 write!(
                     out,
-                    "your own connection adds {:.1} ms, which is too much; try a wired one, or `alibi position` if you have travelled",
+                    "either your own connection adds {:.1} ms, which is too much, or you are not in the town that you gave; try a wired one, or `alibi position`",
                     ms(adds_us)
                 )
             }

@@ -3,21 +3,33 @@
 //! Anchors time each other too, but their direct way may be slower than one through a volunteer. A client can lie, so her
 //! word stops no anchor.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use alibi_base::PublicKey;
+use alibi_proof::Disc;
 use alibi_protocol::advice::{Feedback, Outcome};
+use serde::{Deserialize, Serialize};
 
 use super::Map;
 
 /// No reporter can fill the log.
 const REPEAT_S: u32 = 60;
+/// An alarm stands this long after it was last raised, unless one of its discs changes.
+const STANDS_S: u32 = 3600;
 
 /// One of these two anchors is not in its disc. Feedback does not name its bureau, which ends the last stage.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Alarm {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Alarm {
     pub from: PublicKey,
     pub to: Option<PublicKey>,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Raised {
+    alarm: Alarm,
+    at_s: u32,
+    discs: Vec<(PublicKey, Option<Disc>)>,
 }
 
 impl Map {
@@ -28,11 +40,21 @@ impl Map {
         let mut ends = nodes.filter(|node| node.entry.is_anchor()).skip(stage.checked_sub(1)?.into());
         let (from, to) = (ends.next()?, ends.next());
         let (id, alarm) = (from.id(), Alarm { from: from.entry.key, to: to.map(|node| node.entry.key) });
-        if self.alarmed_s.get(&id).is_some_and(|at_s| self.now_s < at_s + REPEAT_S) {
+        if self.alarms.get(&id).is_some_and(|last| self.now_s < last.at_s + REPEAT_S) {
             return None;
         }
-        self.alarmed_s.insert(id, self.now_s);
+        let suspects = [from].into_iter().chain(to).chain(self.endpoints().filter(|_| to.is_none()));
+        let discs = suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect();
+        self.alarms.insert(id, Raised { alarm, at_s: self.now_s, discs });
         Some(alarm)
+    }
+
+    /// Those that stand. An anchor that is not listed just now may return with the same disc.
+    pub(crate) fn alarms(&self) -> BTreeSet<Alarm> {
+        let is_as_it_was =
+            |(key, disc): &(PublicKey, _)| self.find(key).is_none_or(|node| node.entry.surveyed() == *disc);
+        let stands = |it: &&Raised| self.now_s < it.at_s + STANDS_S && it.discs.iter().all(is_as_it_was);
+        self.alarms.values().filter(stands).map(|it| it.alarm).collect()
     }
 }
 

@@ -17,6 +17,7 @@ use alibi_base::PublicKey;
 use alibi_records::snapshot::{Entry, Kind};
 use foldhash::HashMap;
 
+pub use self::alarm::Alarm;
 pub use self::blame::Report;
 pub use self::links::Area;
 pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
@@ -64,7 +65,7 @@ pub struct Map {
     now_s: u32,
     refitted_s: u32,
     /// When an alarm about a stage from each landmark was last given.
-    alarmed_s: HashMap<RelayId, u32>,
+    alarms: HashMap<RelayId, alarm::Raised>,
 }
 
 impl Map {

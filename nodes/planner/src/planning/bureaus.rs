@@ -16,6 +16,8 @@ const MOST_TRIED: usize = 16;
 const MOST_NAMED: usize = alibi_protocol::advice::Refusal::MOST_BUREAUS;
 /// A bureau may come before one that is up to this many times nearer, so that a city's clients spread over several.
 const SHUFFLE: f32 = 2.0;
+/// With less slack, pings that differ by a millisecond would reverse the advice.
+const CLOSEST_NAMED: i32 = LEAST_SLACK + FAIR_SLACK;
 
 impl Planning {
     /// A client who is refused by one bureau after another gets the same ranking each time.
@@ -40,7 +42,7 @@ impl Planning {
 
     /// Those that are safe come first, roughly by nearness, and then the others by their slack. A client who tries them by herself,
     /// or has pinged nothing, is expected to find a first link that is faster than most, as a few pings usually do. One who
-    /// is only told of them gets none without a route, and no close call, which her next pings may reverse, beside a safe one.
+    /// is only told of them gets none without a route, no close call, and only safe ones if there are any.
     fn ranked_bureaus(&self, map: &Map, request: &Request, her: Whereabouts, random: &mut impl Rng) -> Vec<String> {
         let mut bureaus: Vec<&Node> =
             map.endpoints().filter(|node| node.entry.is_steady() && node.missed_by.is_empty()).collect();
@@ -58,22 +60,23 @@ impl Planning {
             let search = Search::new(&scene);
             let mut slack = search.promise();
             if slack >= LEAST_SLACK && !request.any_bureau {
-                slack = match search.routes(LEAST_SLACK, random).iter().map(|route| route.weighed_slack).max() {
-                    Some(best) => best.min(slack),
-                    None if map.is_sparse() => {
-                        let hopeful = Scene::from(&setting, Outlook::Hopeful, first.clone());
-                        if Search::new(&hopeful).routes(FAIR_SLACK, random).is_empty() { i32::MIN } else { LEAST_SLACK }
-                    }
-                    None => i32::MIN,
+                let best = search.routes(LEAST_SLACK, random).iter().map(|route| route.weighed_slack).max();
+                let hoped = || {
+                    let hopeful = Scene::from(&setting, Outlook::Hopeful, first.clone());
+                    Search::new(&hopeful).routes(FAIR_SLACK, random).iter().map(|route| route.weighed_slack).max()
                 };
+                // Among few relays a hope is tried too, but only if it has that much more slack.
+                let best = best.or_else(|| Some(map.is_sparse().then(hoped)?? - FAIR_SLACK + LEAST_SLACK));
+                slack = best.map_or(i32::MIN, |best| best.min(slack));
             }
             named.extend(endpoint.entry.endpoint_name().filter(|_| slack >= LEAST_SLACK).map(|name| (slack, name)));
             if named.iter().filter(|(slack, _)| *slack >= SAFE_SLACK).count() == MOST_NAMED {
                 break;
             }
         }
-        if !request.any_bureau && named.iter().any(|(slack, _)| *slack >= SAFE_SLACK) {
-            named.retain(|(slack, _)| *slack >= SAFE_SLACK);
+        if !request.any_bureau {
+            let least = if named.iter().any(|(slack, _)| *slack >= SAFE_SLACK) { SAFE_SLACK } else { CLOSEST_NAMED };
+            named.retain(|(slack, _)| *slack >= least);
         }
         named.sort_by_key(|&(slack, _)| -slack.min(SAFE_SLACK));
         named.into_iter().take(MOST_NAMED + 1).map(|(_, name)| name.to_owned()).collect()

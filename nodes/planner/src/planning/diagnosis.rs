@@ -21,7 +21,8 @@ impl Planning {
     pub(super) fn cause(&self, search: &Search, random: &mut impl Rng) -> Cause {
         let Setting { map, request, her, bounds, supply, .. } = search.scene.setting;
         if let Some(disc) = her.surely(|disc| bounds.forbids(disc)) {
-            return Cause::ClientInside(countries_touched(&request.goal.policy, disc));
+            let cause = if her.basis == Basis::Said { Cause::TownInside } else { Cause::ClientInside };
+            return cause(countries_touched(&request.goal.policy, disc));
         }
         if her.surely(|disc| bounds.is_beside_bureau(disc)).is_some() {
             return Cause::SameCountry;
@@ -36,7 +37,9 @@ impl Planning {
         if (supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone(), request.ipv6_only, FAIR_SLACK) {
             Cause::Busy
         } else if !stopped.is_empty() && would_do(Vec::new(), request.ipv6_only, LEAST_SLACK) {
-            Cause::ProbesFail
+            // The relays that she shuns get another turn soon. Her stopped circuits never do.
+            let may_pass = !relays.is_empty() && would_do(stopped, request.ipv6_only, LEAST_SLACK);
+            if may_pass { Cause::ProbesFail } else { Cause::AllStopped }
         } else if request.ipv6_only && would_do(Vec::new(), false, LEAST_SLACK) {
             Cause::NoIpv6Entry
         } else {

@@ -100,7 +100,8 @@ impl Planning {
         if is_slow && !map.is_sparse() {
             self.refusals.insert(key, cause.clone());
         }
-        let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_)) && her.basis != Basis::Nothing;
+        let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_))
+            && her.basis != Basis::Nothing;
         let wanted = elsewhere && (request.any_bureau || self.has_time_to_advise(map.now_s()));
         let bureaus = if wanted { self.other_bureaus(map, request, her, random) } else { Vec::new() };
         Answer::Refused(Refusal { cause, bureaus })

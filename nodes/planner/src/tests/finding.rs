@@ -104,6 +104,26 @@ fn she_is_told_that_she_is_inside_only_if_she_is() {
 }
 
 #[test]
+fn a_wrong_town_has_her_told_nothing_false_of_her_place_or_her_connection() {
+    let (map, mut blamed_on_town) = (world(), 0);
+    let places = [LISBON, NAIROBI, SINGAPORE, (64.1, -21.9), (21.3, -157.9), (14.7, -17.4)];
+    for (place, last_mile_us) in places.into_iter().flat_map(|place| [0, 40_000, 300_000].map(|us| (place, us))) {
+        for (town, never) in [(BERLIN, "DE"), (TOKYO, "JP"), (MADRID, "ES"), (MADRID, "RU"), (BERLIN, "CN")] {
+            let (Answer::Refused(refusal), _) =
+                ask(&map, naming(Some(town), &[never], false), from(place, last_mile_us))
+            else {
+                continue;
+            };
+            assert!(!matches!(refusal.cause, Cause::ClientInside(_)), "{place:?} as {town:?}");
+            let words = refusal.to_string();
+            assert!(!words.contains("connection adds") || words.contains("or you are not in the town"), "{words}");
+            blamed_on_town += usize::from(words.contains("the town that you gave"));
+        }
+    }
+    assert!(blamed_on_town > 0);
+}
+
+#[test]
 fn with_no_town_and_no_ping_she_gets_a_plan_as_if_beside_the_bureau_or_is_told_why_not() {
     let (map, planning) = (world(), Planning::new(Settings::default()));
     let answer = |goal| planning.answer(&map, &Request::new(goal), &mut StdRng::seed_from_u64(1));

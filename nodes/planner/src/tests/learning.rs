@@ -122,7 +122,7 @@ fn refusals_name_their_cause_and_a_bureau_that_works() {
     (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
     let mut refuse = |goal| refusal(network.answer(&Request::new(goal)));
     let code = |code: &str| vec![code.parse().unwrap()];
-    assert_eq!(refuse(goal(LISBON, &["PT", "CN"], false)).cause, Cause::ClientInside(code("PT")));
+    assert_eq!(refuse(goal(LISBON, &["PT", "CN"], false)).cause, Cause::TownInside(code("PT")));
     assert_eq!(refuse(goal(LISBON, &["ES"], false)).cause, Cause::NoWayAround);
     assert_eq!(refuse(goal((45.76, 4.84), &[], true)).cause, Cause::SameCountry);
     assert!(matches!(refuse(goal(LISBON, &[], false)).cause, Cause::BadPolicy(_)));
@@ -249,6 +249,12 @@ fn a_stage_that_beat_light_raises_one_alarm_about_its_own_anchors_and_blames_no_
     });
     assert_eq!(alarms, [None, None, Some((key(201), None)), Some((key(200), Some(key(201)))), None]);
     assert!(relays.iter().all(|&id| network.map.node(id).unwrap().blame.suspicion() == 0.0));
+
+    assert_eq!(network.map.alarms().len(), 2);
+    network.map.list(&endpoint(ENDPOINT, "paris", LISBON));
+    assert_eq!(Vec::from_iter(network.map.alarms().iter().map(|alarm| alarm.from)), [key(200)]);
+    network.map.list(&landmark(201, LISBON));
+    assert!(network.map.alarms().is_empty());
 }
 
 #[test]

@@ -148,10 +148,8 @@ fn a_refusal_names_no_bureau_to_which_there_is_no_route() {
     }
 }
 
-/// With no safe bureau, she is told of a close call, which pings that differ by a millisecond reverse.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_bureau_that_a_refusal_names_survives_her_next_pings() {
+fn a_bureau_that_a_refusal_names_survives_her_next_pings() {
     let (mut network, goal) = (Iberia::new(|_, _| ()), goal((38.6, -8.9), &["FR"], false));
     network.map.list(&endpoint(300, "lisbon", LISBON));
     (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
@@ -163,6 +161,15 @@ fn known_issue_a_bureau_that_a_refusal_names_survives_her_next_pings() {
     for rtt_ms in 1..10 {
         let Answer::Refused(refusal) = network.answer(&asking(ENDPOINT, rtt_ms)) else { panic!("Paris is in France") };
         let there = network.answer(&asking(300, rtt_ms + 1));
-        assert!(refusal.bureaus.is_empty() || matches!(there, Answer::Plan(_)), "a known issue: {rtt_ms} ms");
+        assert!(refusal.bureaus.is_empty() || matches!(there, Answer::Plan(_)), "{rtt_ms} ms");
     }
+}
+
+#[test]
+fn a_client_who_has_stopped_the_only_circuit_is_told_so() {
+    let mut network = Iberia::new(|_, _| ());
+    (3..100).for_each(|number| network.map.unlist(&key(number)));
+    let shunned = vec![RelayId::of_circuit(&[0, 1, 2].map(id))];
+    let answer = network.answer(&Request { shunned, ..Request::new(Iberia::goal()) });
+    assert_eq!(answer, Answer::Refused(alibi_protocol::advice::Cause::AllStopped.into()));
 }

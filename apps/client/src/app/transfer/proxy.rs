@@ -179,7 +179,9 @@ async fn open<'a>(
                 stream.close(false).await.ok();
                 return Ok(None);
             }
-            Err(StreamError::Endpoint(Failure::Unlisted { listed })) if is_address => {
+            Err(StreamError::Endpoint(Failure::Unlisted { listed } | Failure::UnlistedHere { listed }))
+                if is_address =>
+            {
                 (ReplyError::AddressTypeNotSupported, Complaint::Address { target, listed })
             }
             Err(cause) => (socks_code(&cause), Complaint::Refused { target, cause }),
@@ -226,7 +228,9 @@ impl Login {
 
 fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
     match cause {
-        StreamError::Endpoint(Failure::Unlisted { .. }) => ReplyError::ConnectionNotAllowed,
+        StreamError::Endpoint(Failure::Unlisted { .. } | Failure::UnlistedHere { .. }) => {
+            ReplyError::ConnectionNotAllowed
+        }
         StreamError::Endpoint(Failure::Unreachable) => ReplyError::ConnectionRefused,
         StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => ReplyError::NetworkUnreachable,
         _ => ReplyError::GeneralFailure,

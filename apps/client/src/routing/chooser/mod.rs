@@ -201,7 +201,13 @@ impl Chooser {
                 if self.note_reoffered() && self.usable(standpoint).is_empty() {
                     return self.tries_left = 0;
                 }
-                self.trouble.clone().unwrap_or(Cause::ProbesFail)
+                let planned = self.planned();
+                let is_stopped = |(relays, _): &(Relays, Route)| self.stopped.contains(&RelayId::of_circuit(relays));
+                if !planned.is_empty() && planned.iter().all(is_stopped) {
+                    Cause::AllStopped
+                } else {
+                    self.trouble.clone().unwrap_or(Cause::ProbesFail)
+                }
             }
             Some(Answer::Scout(scouts)) => {
                 // Silent relays are named again, and each such round takes its whole wait.

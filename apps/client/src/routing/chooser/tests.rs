@@ -49,6 +49,9 @@ impl Client {
             let routes = vec![Route { hops: (0..3).collect(), rtt_us: 30_000, slack_us: 20_000, crowded: false }];
             return match request.shunned[..] {
                 [] => Answer::Plan(Plan { relays: self.volunteers.clone(), routes }),
+                _ if request.shunned.iter().any(|it| self.volunteers.iter().all(|relay| id(relay) != *it)) => {
+                    Answer::Refused(Cause::AllStopped.into())
+                }
                 _ => Answer::Refused(Cause::Busy.into()),
             };
         }
@@ -381,9 +384,8 @@ fn known_issue_a_spoiled_circuit_shows_her_address_to_no_other_entry() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_she_is_not_told_to_try_again_when_every_circuit_is_stopped_for_good() {
+fn she_is_not_told_to_try_again_when_every_circuit_is_stopped_for_good() {
     let (tries_s, causes) = Client::in_smallest_network().tries_s(5_000, DIVERTED);
     assert_eq!(tries_s.len(), 1);
-    assert!(!matches!(causes.last().unwrap(), Cause::ProbesFail | Cause::Busy), "a known issue: {causes:?}");
+    assert_eq!(causes.last(), Some(&Cause::AllStopped));
 }
