@@ -35,6 +35,19 @@ pub enum Fault {
     SurveyOutlastsSleep,
     /// A proved disc has only its timer's radius.
     ProvedDiscUnwidened,
+    // No world shows the rest to the judge, so `tools/planted-bugs` names a test that catches each.
+    /// The first stage allows nothing for her travel.
+    NoTravel,
+    /// A pair may span any time.
+    OverlongPair,
+    /// Anyone can answer a timer, or report for one.
+    SealUnchecked,
+    TooSoonIgnored,
+    NewcomerStopsOthers,
+    DiscOutlastsRoot,
+    UnsteadyTimer,
+    /// An open survey names whichever boot comes.
+    AnyBootIsFirst,
 }
 
 #[cfg(feature = "planted")]

@@ -4,6 +4,7 @@
 //! and no proof rests on it. Anchors challenge each other by a [`Bond`], which only the holder of a circuit key can answer.
 //! An answer is no longer than a challenge.
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, codec};
 use aws_lc_rs::{constant_time, hmac};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,7 @@ impl Bond {
     #[must_use]
     pub fn opens(&self, purpose: &str, message: &impl Serialize, seal: &[u8; 32]) -> bool {
         constant_time::verify_slices_are_equal(&self.tag(&(purpose, self.other, self.own, message)), seal).is_ok()
+            || planted(Fault::SealUnchecked)
     }
 
     /// The nonce must be fresh and unpredictable.

@@ -1,5 +1,7 @@
 //! The never-once bound, for a stretch of a circuit that is timed there and back.
 
+use alibi_base::planted::{Fault, planted};
+
 use crate::{AtLeast, AtMost, Disc, Margin};
 
 /// How far a client may travel between the two cells of a pair, which span [`crate::LONGEST_PAIR_US`] at most.
@@ -27,7 +29,8 @@ impl Stage {
     /// A timed pair and her travel between its cells make a loop through the anchor. A loop that touches a region goes
     /// there and comes back, wherever she is.
     pub fn first(anchor: Disc, gap: Option<AtLeast>, margin: Margin) -> Self {
-        let shortest_loop = |gap: AtLeast| (gap - anchor.radius()) + (gap - anchor.radius()) - AtMost::new(TRAVEL_M);
+        let travel = AtMost::new(if planted(Fault::NoTravel) { 0 } else { TRAVEL_M });
+        let shortest_loop = |gap: AtLeast| (gap - anchor.radius()) + (gap - anchor.radius()) - travel;
         Self { least_rtt_us: 0, too_slow_us: gap.map(|gap| first_reaching(margin, shortest_loop(gap))) }
     }
 

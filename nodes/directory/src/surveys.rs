@@ -245,7 +245,11 @@ impl Surveys {
         let Some(run) = anchor.run.as_mut().filter(|run| run.circuit_key == dispatch.run) else { return };
         let (boot, _) = *run.declared.get_or_insert((dispatch.boot, dispatch.pass));
         if anchor.named == Named::FirstBoot {
-            anchor.named = if dispatch.is_first_boot { Named::Boot(boot) } else { Named::Nothing };
+            anchor.named = if dispatch.is_first_boot || planted(Fault::AnyBootIsFirst) {
+                Named::Boot(boot)
+            } else {
+                Named::Nothing
+            };
         }
         if dispatch.number != anchor.number || anchor.stopped_by.is_some() {
             return;
@@ -264,7 +268,8 @@ impl Surveys {
 
     /// The disc that a timing proves, if its target needs one, and has none that is about as narrow.
     pub fn proved_by(&self, timer: &PublicKey, timing: &Timing) -> Option<Place> {
-        let own = self.place(timer).ok().filter(|_| self.anchors[timer].steady && *timer != timing.target)?;
+        let is_steady = || self.anchors[timer].steady || planted(Fault::UnsteadyTimer);
+        let own = self.place(timer).ok().filter(|_| is_steady() && *timer != timing.target)?;
         let target = self.anchors.get(&timing.target).filter(|target| target.number == timing.number)?;
         target.run.filter(|run| run.circuit_key == timing.run)?;
         let radius_m = timing.rtt_us.checked_mul(METRES_PER_US)?.checked_add(own.disc.radius_m)?;
@@ -296,7 +301,11 @@ impl Surveys {
         };
         let is_newcomer = |anchor: &Anchor, number, beside: &Anchor, its_number| {
             let was_there = its_number < beside.number || beside.tried_at.is_some_and(|tried_at| tried_at < number);
-            number == anchor.number && !anchor.is_seasoned && its_number < number && was_there
+            number == anchor.number
+                && !anchor.is_seasoned
+                && its_number < number
+                && was_there
+                && !planted(Fault::NewcomerStopsOthers)
         };
         let (keys, blamed) = if own.steady && other.steady {
             let own_is_new = is_newcomer(own_root, roots[0].1, other_root, roots[1].1);
@@ -339,7 +348,7 @@ impl Surveys {
 
     fn drop_discs_on(&mut self, key: &PublicKey) {
         for anchor in self.anchors.values_mut() {
-            anchor.proved.take_if(|(_, place)| place.root.rests_on(key));
+            anchor.proved.take_if(|(_, place)| place.root.rests_on(key) && !planted(Fault::DiscOutlastsRoot));
         }
     }
 }

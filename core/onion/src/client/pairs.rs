@@ -4,7 +4,7 @@
 //! before the cell that it released was made, and a reply cell came before any question with a later number was.
 
 use alibi_base::Stamp;
-use alibi_proof::{LONGEST_PAIR_US, MOST_RELAYS, StageTimes, Timing, Timings};
+use alibi_proof::{MOST_RELAYS, StageTimes, Timing, Timings};
 
 use super::{Flaw, planted};
 use crate::frame::Held;
@@ -70,7 +70,7 @@ impl Pairs {
             if came.slept_since(sent) {
                 return Err(Flaw::Slept);
             }
-            if elapsed_us(came, sent) > LONGEST_PAIR_US {
+            if elapsed_us(came, sent) > planted::longest_pair_us() {
                 return Err(Flaw::Overlong);
             }
             (stages_us[0], rtt_us) = up_to(turns().next()).zip(up_to(turns().last())).ok_or(Flaw::Impossible)?;
@@ -108,7 +108,7 @@ impl Pairs {
         let first_cue_us = self.sent.iter().filter_map(|cell| cell.cue_us).min().ok_or(Flaw::Impossible)?;
         let span_us = answer.left_us.checked_sub(first_cue_us).ok_or(Flaw::Impossible)?;
         let span_us = u32::try_from(span_us).ok().and_then(|span_us| echo_us(0, span_us));
-        if span_us.is_some_and(|span_us| span_us <= LONGEST_PAIR_US) { Ok(()) } else { Err(Flaw::Overlong) }
+        if span_us.is_some_and(|span_us| span_us <= planted::longest_pair_us()) { Ok(()) } else { Err(Flaw::Overlong) }
     }
 
     /// A flawed round trip asks no more questions.

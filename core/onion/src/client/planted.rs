@@ -55,3 +55,7 @@ pub fn reply_echo(echo_us: Option<u32>) -> Option<u32> {
         () => echo_us,
     }
 }
+
+pub(super) fn longest_pair_us() -> u32 {
+    if planted(Fault::OverlongPair) { u32::MAX } else { alibi_proof::LONGEST_PAIR_US }
+}
