@@ -108,107 +108,13 @@ impl Session {
                 || found.contains(&Found::Starting)
                 || change.place.is_none() && found.contains(&Found::Nothing);
             if !may_come || started.elapsed() > START_TIME {
-                if let Some(address) = silent {
-                    bail!("no such anchor runs at {address} and reaches the directory: start it first");
-                }
-                folder.name_addresses(at.iter().filter_map(|it| Some((members[runs_at(it)?].key, *it))).collect())?;
-                let (mut enrolled, mut boots) = (Vec::new(), Vec::new());
-                for (member, found) in members.iter().zip(&found) {
-                    match found {
-                        Found::Running(_, boot) => boots.push((member.key, *boot)),
-                        _ if is_bare => continue,
-                        _ => {}
-                    }
-                    enrolled.push(member.clone());
-                }
-                ensure!(!enrolled.is_empty(), "no such anchor is running and reaches the directory: start it first");
-                let order = Order { id: rand::random(), turn: Some(ledger.turn), enrolled, removed: Vec::new() };
-                if self.give_with(order, boots).await? {
-                    break (members, found);
-                }
-            }
-            tokio::time::sleep(PAUSE.mul_f64(rand::random())).await;
-        };
-        folder.settle()?;
-        let running = members.iter().zip(&found).filter(|(_, found)| matches!(found, Found::Running(..)));
-        // The order stands, whatever comes of the wait.
-        let tried =
-            tokio::time::timeout(START_TIME, self.await_trials(running.map(|(member, _)| member).collect())).await;
-        let stopped = tried.ok().and_then(Result::ok).unwrap_or_default();
-        let surveyed = |(member, found): (Member, Found)| {
-            let running_at = found.address();
-            let moved = change.place.zip(folder.find_home(&member.key)?);
-            let moved_home = moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?;
-            Ok(Surveyed { is_stopped: stopped.contains(&member.key), member, running_at, moved_home })
-        };
-        members.into_iter().zip(found).map(surveyed).collect()
-    }
-
-    /// Revokes an anchor, and has audits fail what rests on it from a day on.
-    ///
-    /// One that was revoked earlier goes by its whole key. One that was disowned earlier gets the new day.
-    /// Also returns where the signed list of all that are disowned was written.
-    pub async fn disown(&self, who: &str, from: Day) -> anyhow::Result<(Member, PathBuf)> {
-        let disowned = self.order(|view| {
-            let was_anchor = |it: &&Member| it.role.surveyed().is_some() || matches!(it.role, Role::Disowned { .. });
-            let named = view.roster.members().filter(was_anchor).filter(|it| it.name == who || names_key(who, &it.key));
-            let revoked = who.parse().ok().filter(|key| view.roster.get(key).is_none());
-            let keys = named.map(|it| (it.key, &*it.name)).chain(revoked.map(|key| (key, "a revoked anchor")));
-            let members = Vec::from_iter(keys.map(|(key, name)| Member {
-                key,
-                name: name.into(),
-                role: Role::Disowned { from },
-            }));
-            match members.len() {
-                1 => Ok((Change::enrol(members.clone()), members[0].clone())),
-                0 => {
-                    Err(BadInput(format!("no anchor is called {who:?}; for one that was revoked, give its whole key"))
-                        .into())
-                }
-                _ => Err(BadInput(format!("several anchors are or were called {who:?}: give the key of one")).into()),
-            }
-        });
-        let disowned = disowned.await?;
-        // This retires its home.
-        let folder = self.folder.lock()?;
-        let path = Disowned::path_beside(&folder.home().network_path());
-        let list = self
-            .directory
-            .disowned()
-            .await
-            .context("it is disowned, but no list was written: run the command again")?;
-        files::write_toml(&path, &list)?;
-        Ok((disowned, path))
-    }
-
-    /// Waits until each is listed as it was surveyed, or cannot be. Returns those that were stopped.
-    async fn await_trials(&self, members: Vec<&Member>) -> anyhow::Result<Vec<PublicKey>> {
-        loop {
-            let (surveys, view) = (self.directory.surveys().await?, self.view().await?);
-            let is_settled = |Member { key, role, .. }: &&Member| {
-                let listed =
-                    view.anchors.get(key).filter(|it| it.root().is_none() && it.is_steady() == role.is_steady());
-                let is_as_surveyed = listed.is_some_and(|entry| entry.surveyed() == role.surveyed());
-                surveys.stated_place(key).map_or(listed.is_none(), |_| is_as_surveyed && surveys.place(key).is_ok())
-            };
-            if members.iter().all(is_settled) {
-                return Ok(surveys.iter().filter(|(_, it)| it.stopped_by.is_some()).map(|(key, _)| *key).collect());
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
-    }
-
-    /// Challenges each at the addresses that the operator gave, and at the last two from which it registered.
-    async fn find_running(&self, members: &[Member], at: &[SocketAddr]) -> anyhow::Result<Vec<Found>> {
-        let (surveys, homes) = (self.directory.surveys().await.context(UNREAD)?, self.folder.hosts().with_keys()?);
-        let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
-        let (mut named, mut peers) = (self.folder.named_addresses()?, BTreeSet::new());
-        for Member { key, role, .. } in members {
-            if let Some(address) = homes.iter().find(|(own, _)| own == key).and_then(|(_, home)| address_in(home, role))
-            {
+                let own = homes.iter().filter(|(own, _)| own == key).filter_map(|(_, home)| address_in(home, role));
+            let own = Vec::from_iter(own);
+            // Of several homes, any may be a copy's.
+            if let [address] = own[..] {
                 named.entry(*key).or_insert(address);
             }
-            let given = named.get(key).into_iter().chain(at).copied();
+            let given = named.get(key).into_iter().chain(at).chain(&own).copied();
             peers.extend(runs_of(key).map(|run| run.address).chain(given).map(|address| Peer { key: *key, address }));
         }
         let (own, asked) = (self.node.peer().address.ip(), Vec::from_iter(peers.iter().copied()));

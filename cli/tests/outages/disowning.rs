@@ -33,7 +33,7 @@ fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
     let told = network.run(&["admin", "disown", "tower", "--from", &today.to_string()]).ok();
     let list = told.split(' ').find(|word| word.ends_with("disowned.toml")).unwrap();
     let text = std::fs::read_to_string(network.path(list)).unwrap();
-    std::fs::write(network.path("forged"), text.replace("from = \"2", "from = \"3")).unwrap();
+    std::fs::write(network.path("forged"), text.replace(&format!("from = \"{today}"), "from = \"2140-01-01")).unwrap();
     std::fs::create_dir(network.path("bare")).unwrap();
     std::fs::copy(network.path("edna/network.toml"), network.path("bare/network.toml")).unwrap();
     for file in ["sealed", "plain"] {

@@ -89,7 +89,7 @@ impl Marker {
 #[cfg(test)]
 mod tests {
     use alibi_proof::Disc;
-    use alibi_records::roster::Member;
+    use alibi_records::roster::{Member, Role};
     use alibi_replica::Machine;
 
     use super::*;

@@ -260,7 +260,7 @@ mod tests {
         };
         assert_eq!(heard(folder.path()).await, (answers.clone(), Ok(())));
         let names = ["files/ab", "messages/1.txt"].map(|name| Name::at(name).unwrap());
-        assert_eq!(Roll::in_folder(folder.path()).read().unwrap(), names.into());
+        assert_eq!(Roll::in_folder(folder.path()).read().unwrap(), names);
         assert_eq!(heard(&folder.path().join("stored")).await, (taken, Err(Failure::NoReply)));
 
         let (unwritable, mut heard) =

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use alibi_base::planted::{self, planted};
-use alibi_base::planted::{Fault, planted};
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::{AtLeast, AtMost, Margin};
 use foldhash::HashMap;
@@ -29,7 +28,7 @@ pub(crate) fn rtt_us(sent: Stamp, arrived: Stamp) -> u32 {
 /// Whether a signal could not go this far and back in this time.
 pub(crate) fn beats_light(apart: AtLeast, rtt_us: u32) -> bool {
     Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us)
-        && !planted(Fault::TooSoonIgnored)
+        && !planted(planted::Fault::TooSoonIgnored)
 }
 
 /// The volunteers that have been answering too soon.

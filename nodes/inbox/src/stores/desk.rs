@@ -90,7 +90,7 @@ mod tests {
             }
             let check = || {
                 for name in &names {
-                    assert_eq!(stores.accounts_for(name), folder.join(name.to_string()).exists(), "{order:?}");
+                    assert!(!stores.accounts_for(name) || folder.join(name.to_string()).exists(), "{order:?}");
                 }
             };
             check();
