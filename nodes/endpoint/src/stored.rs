@@ -81,7 +81,7 @@ impl Stored {
         self.note(vec![name]).await.or(Err(Failure::NoReply))
     }
 
-    async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
+    pub async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
         let (stored, marked) = (self.clone(), Vec::from_iter(names.iter().map(|name| self.off_site.add(name.mark()))));
         let written = async { spawn_blocking(move || stored.roll.note(&names)).await? };
         let noted = tokio::try_join!(written, try_join_all(marked)).map(drop);
