@@ -14,6 +14,7 @@ mod inboxes;
 mod leases;
 mod newsroom;
 mod node;
+mod off_site;
 mod once;
 mod peers;
 mod reception;
