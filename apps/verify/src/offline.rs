@@ -6,7 +6,7 @@ use std::io::{BufRead, Read};
 use alibi_base::{BadInput, Hash, PublicKey};
 use alibi_proof::{Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
+    Body, Circuit, Claim, ClaimId, Cosigners, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
 };
 use alibi_records::{Disowned, Network};
 use foldhash::HashMap;
@@ -125,7 +125,7 @@ impl LaterPermit {
 
 /// Input that is not JSON objects, one a line, is an error. An object that does not hold is a failure.
 pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInput> {
-    verify_with(input, trust, None, None)
+    verify_with(input, trust, None, None, Cosigners::default())
 }
 
 /// As [`verify_file`], with what was signed later. A Proved receipt fails if it rests on an anchor that is `disowned`.
@@ -136,6 +136,7 @@ pub fn verify_with(
     trust: Trust,
     later: Option<LaterPermit>,
     disowned: Option<&Disowned>,
+    cosigners: Cosigners,
 ) -> Result<Checked, BadInput> {
     let mut lines = Lines { input, number: 0 };
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
@@ -169,7 +170,7 @@ pub fn verify_with(
         ));
     }
     checked.as_of = disowned.map(|list| list.as_of.clone());
-    let (verifier, mut met) = (Verifier::new(network), HashMap::<SessionId, _>::default());
+    let (verifier, mut met) = (Verifier::requiring(network, cosigners), HashMap::<SessionId, _>::default());
     while lines.fill(&mut some)? {
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {

@@ -1,6 +1,7 @@
 //! The receipt log and the editor's commands, against real directory and log processes.
 
 mod auditing;
+mod cosigning;
 mod counting;
 mod cut_off;
 mod faults;

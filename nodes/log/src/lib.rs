@@ -9,6 +9,7 @@ mod batch;
 mod calendar;
 pub mod calls;
 mod check;
+mod cosigning;
 mod days;
 mod gate;
 mod head;
@@ -29,6 +30,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use attempts::FindAttempts;
+pub use cosigning::Cosigner;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
 pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};

@@ -21,6 +21,7 @@ use crate::calls::{
     Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
+use crate::cosigning::{Cosigner, Cosigning};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
@@ -42,18 +43,20 @@ const REUSED_BYTES: i32 = 4 << 20;
 pub struct Config {
     /// The size at which its shard is full, if it leads.
     pub full_gb: f64,
+    #[serde(rename = "cosigner", skip_serializing_if = "Vec::is_empty")]
+    pub cosigners: Vec<Cosigner>,
 }
 
 impl Default for Config {
     /// A new replica copies this much in an hour at 42 MB/s, which a link of 100 ms allows.
     fn default() -> Self {
-        Self { full_gb: 150.0 }
+        Self { full_gb: 150.0, cosigners: Vec::new() }
     }
 }
 
 impl Config {
     fn full_bytes(home: &Home) -> Result<u64, BadInput> {
-        let Self { full_gb } = home.config()?;
+        let Self { full_gb, .. } = home.config()?;
         (full_gb > 0.0).then_some((full_gb * 1e9) as u64).ok_or(BadInput::new("node.toml: full_gb must be above 0"))
     }
 }
@@ -89,6 +92,7 @@ impl Server {
 
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
+        let cosigning = Cosigning::new(home.config::<Config>()?.cosigners)?;
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -127,10 +131,11 @@ impl Server {
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
+        tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         // The set is public, and signed.
         node.serve(with_role(&directory, is_reader), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
-        serve(&node, log, intake);
+        serve(&node, log, cosigning, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
         tracing::info!(shard, address = %own.address, "serving");
         Ok(Self { node, _tasks: tasks })
@@ -160,7 +165,7 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     Some((own, node))
 }
 
-fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
+fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
     ListedKeys::serve(node, &log.network);
     let operators = log.network.operator_keys.clone();
@@ -172,7 +177,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     let finder = Finder::new(log.clone());
     node.serve(endpoint(), move |_, call: FindAttempts| finder.clone().find(call));
-    serve_readers(node, &log, |log, _, _, Latest| log.latest());
+    serve_readers(node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));

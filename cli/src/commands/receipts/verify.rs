@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Hash, files};
+use alibi_records::receipts::{CosignerKey, Cosigners};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
@@ -32,11 +33,18 @@ pub struct Verify {
     /// The signed list of disowned anchors [default: disowned.toml beside NETWORK_TOML, if it is there]
     #[arg(long, value_name = "DISOWNED_TOML")]
     disowned: Option<PathBuf>,
+    /// Fail each receipt whose checkpoint this outside cosigner has not signed; may be repeated
+    #[arg(long, value_name = "NAME+ID+KEY")]
+    cosigner: Vec<CosignerKey>,
+    /// How many of those cosigners are enough [default: all]
+    #[arg(long, value_name = "NUMBER", requires = "cosigner")]
+    cosigners_needed: Option<usize>,
 }
 
 impl Verify {
     /// Says whether everything holds.
     pub fn run(self) -> anyhow::Result<bool> {
+        let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
         let trust = network.map(Trust::Network).or(self.fingerprint.map(Trust::Fingerprint)).expect("clap needs one");
         let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
@@ -44,7 +52,7 @@ impl Verify {
         let later = self.permit_from.as_deref().map(read_permit).transpose()?;
         let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
         let disowned: Option<Disowned> = self.disowned.or(beside).as_deref().map(files::read_toml).transpose()?;
-        let checked = verify_with(open(&self.file)?, trust, later, disowned.as_ref())
+        let checked = verify_with(open(&self.file)?, trust, later, disowned.as_ref(), cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
 
         let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle, as_of }) =

@@ -1,5 +1,7 @@
 //! Signed checkpoints, in the C2SP formats `tlog-checkpoint` and `signed-note`.
 
+use std::fmt;
+
 use crate::Network;
 use alibi_base::{Hash, Identity, PublicKey, Signature};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -56,7 +58,28 @@ impl Checkpoint {
         self.check(&origin(network, self.log_name(), shard), &network.log_keys).ok_or(Flaw::Checkpoint)
     }
 
-    /// Signatures under other keys, such as a witness's, are passed over. Each under a known key must be right.
+    /// The network's log keys, as a cosigner of this origin must be given them.
+    pub fn verifier_keys(&self, network: &Network) -> Vec<String> {
+        network.log_keys.iter().map(|key| log_key(self.origin(), key).to_string()).collect()
+    }
+
+    /// The body of `tlog-witness`'s `add-checkpoint`, for a cosigner that holds a tree of `old` leaves.
+    pub fn offer(&self, old: u64, proof: &[Hash]) -> String {
+        let proof = String::from_iter(proof.iter().map(|hash| BASE64_STANDARD.encode(hash.0) + "\n"));
+        format!("old {old}\n{proof}\n{}", self.0)
+    }
+
+    /// The same, with one more signature.
+    pub fn with_line(self, line: &str) -> Self {
+        Self(self.0 + line + "\n")
+    }
+
+    /// What is signed, and the lines of signatures.
+    pub(super) fn parts(&self) -> Option<(&str, &str)> {
+        self.0.find("\n\n").map(|end| (&self.0[..=end], &self.0[end + 2..]))
+    }
+
+    /// Signatures under other keys, such as a cosigner's, are passed over. Each under a known key must be right.
     fn check(&self, origin: &str, keys: &[PublicKey]) -> Option<TreeHead> {
         let mut lines = self.0.lines().skip(1);
         let size = lines.next()?.parse().ok()?;
@@ -66,11 +89,9 @@ impl Checkpoint {
         let lines = self.0.strip_prefix(&body)?.strip_prefix('\n')?.strip_suffix('\n')?.split('\n');
         let mut signed = false;
         for (number, line) in lines.enumerate() {
-            let (name, bytes) = line.strip_prefix("\u{2014} ").filter(|_| number < MOST_SIGNATURES)?.split_once(' ')?;
-            let bytes = BASE64_STANDARD.decode(bytes).ok()?;
-            let (id, signature) = bytes.split_first_chunk()?;
-            if let Some(key) = keys.iter().find(|key| name == origin && key_id(name, key) == *id) {
-                key.verifies_bare(body.as_bytes(), &Signature(signature.try_into().ok()?)).then_some(())?;
+            let line = SignatureLine::parse(line).filter(|_| number < MOST_SIGNATURES)?;
+            if let Some(key) = keys.iter().find(|key| line.names(&log_key(origin, key))) {
+                key.verifies_bare(body.as_bytes(), &Signature(line.signature.try_into().ok()?)).then_some(())?;
                 signed = true;
             }
         }
@@ -93,12 +114,57 @@ fn body(origin: &str, head: &TreeHead) -> String {
     format!("{origin}\n{}\n{}\n", head.size, BASE64_STANDARD.encode(head.root.0))
 }
 
-fn key_id(name: &str, key: &PublicKey) -> [u8; 4] {
-    *Hash::of_parts(&[name.as_bytes(), &[b'\n', ED25519], &key.0]).0.first_chunk().expect("a hash is longer")
+fn log_key<'a>(name: &'a str, key: &'a PublicKey) -> NoteKey<'a> {
+    NoteKey { name, kind: ED25519, key }
 }
 
 fn note(name: &str, body: &str, key: &PublicKey, signature: &Signature) -> String {
-    format!("{body}\n\u{2014} {name} {}\n", BASE64_STANDARD.encode([&key_id(name, key)[..], &signature.0].concat()))
+    format!("{body}\n{}\n", log_key(name, key).line(&signature.0))
+}
+
+/// A key as signed notes name it. It is shown as `NAME+ID+KEY`.
+pub(super) struct NoteKey<'a> {
+    pub name: &'a str,
+    /// The byte that names its kind of signature.
+    pub kind: u8,
+    pub key: &'a PublicKey,
+}
+
+impl NoteKey<'_> {
+    pub fn line(&self, signature: &[u8]) -> String {
+        format!("\u{2014} {} {}", self.name, BASE64_STANDARD.encode([&self.id()[..], signature].concat()))
+    }
+
+    fn id(&self) -> [u8; 4] {
+        let hash = Hash::of_parts(&[self.name.as_bytes(), &[b'\n', self.kind], &self.key.0]);
+        *hash.0.first_chunk().expect("a hash is longer")
+    }
+}
+
+impl fmt::Display for NoteKey<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let key = BASE64_STANDARD.encode([&[self.kind][..], &self.key.0].concat());
+        write!(f, "{}+{:08x}+{key}", self.name, u32::from_be_bytes(self.id()))
+    }
+}
+
+/// One line of a note's signatures.
+pub(super) struct SignatureLine<'a> {
+    name: &'a str,
+    id: [u8; 4],
+    pub signature: Vec<u8>,
+}
+
+impl<'a> SignatureLine<'a> {
+    pub fn parse(line: &'a str) -> Option<Self> {
+        let (name, bytes) = line.strip_prefix("\u{2014} ")?.split_once(' ')?;
+        let bytes = BASE64_STANDARD.decode(bytes).ok()?;
+        bytes.split_first_chunk().map(|(id, signature)| Self { name, id: *id, signature: signature.into() })
+    }
+
+    pub fn names(&self, key: &NoteKey) -> bool {
+        self.name == key.name && self.id == key.id()
+    }
 }
 
 #[cfg(test)]

@@ -12,8 +12,8 @@ use serde_json::Value;
 
 use crate::receipts::tree::TreeHead;
 use crate::receipts::{
-    Checkpoint, Circuit, Circuits, Claim, Context, Line, Listing, Logged, NotSaved, Receipt, Record, SNAPSHOT_LOST,
-    check_signatures,
+    Checkpoint, Circuit, Circuits, Claim, Context, Cosigners, Line, Listing, Logged, NotSaved, Receipt, Record,
+    SNAPSHOT_LOST, check_signatures,
 };
 
 /// How many checked checkpoints and snapshot heads are remembered.
@@ -32,6 +32,8 @@ pub enum Flaw {
     Signature,
     #[error("its checkpoint is not signed by one of this network's log keys")]
     Checkpoint,
+    #[error("its checkpoint has too few cosignatures: there is none by {0}")]
+    NotCosigned(String),
     #[error("it is not in the log that its checkpoint describes")]
     NotIncluded,
     #[error(transparent)]
@@ -57,6 +59,7 @@ pub struct Verified {
 /// Checks lines for one network. Threads may share it.
 pub struct Verifier {
     network: Network,
+    cosigners: Cosigners,
     circuits: Circuits,
     checkpoints: Cache<Checkpoint, TreeHead>,
     heads: Cache<SignedHead, VerifiedHead>,
@@ -64,7 +67,13 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(network: Network) -> Self {
-        Self { network, circuits: Circuits::default(), checkpoints: Cache::new(CACHED), heads: Cache::new(CACHED) }
+        Self::requiring(network, Cosigners::default())
+    }
+
+    /// One for which a line holds only if its checkpoint is cosigned too.
+    pub fn requiring(network: Network, cosigners: Cosigners) -> Self {
+        let (checkpoints, heads) = (Cache::new(CACHED), Cache::new(CACHED));
+        Self { network, cosigners, circuits: Circuits::default(), checkpoints, heads }
     }
 
     /// Checks each line's signatures, its place in the log, its snapshot and its inequality. Many at once cost less.
@@ -125,7 +134,10 @@ impl Verifier {
         if record.run.context != circuit.hash() {
             return Err(Flaw::Signature);
         }
-        let verify = || checkpoint.verify(&self.network, checkpoint.shard().ok_or(Flaw::Checkpoint)?);
+        let verify = || {
+            let tree = checkpoint.verify(&self.network, checkpoint.shard().ok_or(Flaw::Checkpoint)?)?;
+            self.cosigners.check(checkpoint).map(|()| tree).map_err(Flaw::NotCosigned)
+        };
         let tree = self.checkpoints.get_or_insert_with(checkpoint, verify)?;
         if !tree.includes(&[(*index, record.leaf())], path) {
             return Err(Flaw::NotIncluded);

@@ -1,0 +1,155 @@
+//! Cosigners that are not ours: `aics-witness`, whose program `$ALIBI_TEST_COSIGNER` names.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+
+use alibi_logbench::{Process, REPLICAS};
+
+use super::*;
+
+struct Cosigner {
+    folder: PathBuf,
+    address: SocketAddr,
+    key: String,
+}
+
+impl Cosigner {
+    fn new(room: &Newsroom, port: u16) -> Self {
+        let (folder, ip) =
+            (room.rig.path().join(format!("cosigner-{port}")), room.rig.network.directory[0].address.ip());
+        std::fs::create_dir(&folder).unwrap();
+        let mut new = Self { folder, address: (ip, port).into(), key: String::new() };
+        let name = format!("example.org/{port}");
+        let printed = new.run(&["init", "--name", &name]);
+        new.key = printed.split_whitespace().find(|word| word.starts_with(&format!("{name}+"))).unwrap().into();
+        new
+    }
+
+    fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(std::env::var_os("ALIBI_TEST_COSIGNER").expect("ALIBI_TEST_COSIGNER is set"));
+        command.current_dir(&self.folder).args(words);
+        command
+    }
+
+    fn run(&self, words: &[&str]) -> String {
+        let output = self.command(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    async fn serve(&self) -> Process {
+        let mut command = self.command(&["serve", "--listen", &self.address.to_string()]);
+        let process = Process::start(&mut command, &self.folder.join("output")).unwrap();
+        eventually("the cosigner", async || TcpStream::connect(self.address).ok()).await.unwrap();
+        process
+    }
+
+    /// Has it trust the origin and the key that a replica asks for, once it has refused an offer.
+    async fn serve_this_log(&self, room: &Newsroom) -> Process {
+        let advice = warning(room, "give its operator the origin ").await;
+        let words = Vec::from_iter(advice.split([' ', '"']));
+        self.run(&["add-log", "--origin", words[0], "--vkey", words[4]]);
+        self.serve().await
+    }
+
+    fn holds(&self) -> Option<u64> {
+        serde_json::from_str::<serde_json::Value>(&self.run(&["status", "--json"])).unwrap()["logs"][0]["size"].as_u64()
+    }
+}
+
+/// Restarts the shard with these cosigners.
+async fn name(room: &mut Newsroom, cosigners: &[&Cosigner]) {
+    let setting = |it: &&Cosigner| format!("[[cosigner]]\nurl = 'http://{}/'\nkey = '{}'\n", it.address, it.key);
+    room.rig.logs.clear();
+    for number in 0..REPLICAS {
+        std::fs::write(room.rig.log_home(0, number).config_path(), String::from_iter(cosigners.iter().map(setting)))
+            .unwrap();
+        room.rig.start_log(0, number).unwrap();
+    }
+    room.rig.leader(0).await.unwrap();
+}
+
+/// Waits until some replica has logged these words, and returns what follows them.
+async fn warning(room: &Newsroom, words: &str) -> String {
+    let output = |number| std::fs::read_to_string(room.rig.log_home(0, number).path().join("output")).unwrap();
+    let logged = async || (0..REPLICAS).find_map(|it| Some(output(it).split_once(words)?.1.split_once('\n')?.0.into()));
+    eventually(words, logged).await.unwrap()
+}
+
+/// A network with one saved session, and two cosigners that run and know its log.
+async fn with_cosigners() -> (Newsroom, [Cosigner; 2], [Process; 2]) {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 3).await;
+    let [first, second] = [1901, 1902].map(|port| Cosigner::new(&room, port));
+    let stranger = first.serve().await;
+    name(&mut room, &[&first, &second]).await;
+    warning(&room, "it does not know this log").await;
+    drop(stranger);
+    let running = [first.serve_this_log(&room).await, second.serve_this_log(&room).await];
+    (room, [first, second], running)
+}
+
+const AUDIT: &str = "audit --home editor --export all.jsonl --bundle all.bundle";
+
+#[track_caller]
+fn verify(room: &Newsroom, options: &str, code: i32) -> String {
+    room.alibi(&format!("verify all.bundle --network editor/network.toml {options}"), code);
+    room.alibi(&format!("verify all.jsonl --network editor/network.toml {options}"), code)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs an outside cosigner"]
+async fn exports_carry_cosignatures_that_verify_can_require_and_a_silent_cosigner_stops_nothing() {
+    let (mut room, [first, second], [_running, stopping]) = with_cosigners().await;
+    // A new leader offers its tree unasked.
+    name(&mut room, &[&first, &second]).await;
+    eventually("an offer with no audit", async || first.holds().filter(|size| *size >= 3)).await.unwrap();
+
+    // The replicas forget what the cosigners hold, and must then prove that a larger tree extends it.
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 2).await;
+    name(&mut room, &[&first, &second]).await;
+    room.alibi(AUDIT, 0);
+    let both = format!("--cosigner {} --cosigner {}", first.key, second.key);
+    assert_says(&verify(&room, &both, 0), "5 Proved");
+    assert_says(&verify(&room, &format!("{both} --cosigner {}", first.key), 2), "given twice");
+
+    drop(stopping);
+    let _never_answers = TcpListener::bind(second.address).unwrap();
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await;
+    room.alibi(AUDIT, 0);
+    assert_says(&verify(&room, &both, 1), "there is none by example.org/1902");
+    assert_says(&verify(&room, &format!("{both} --cosigners-needed 1"), 0), "6 Proved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs an outside cosigner"]
+async fn a_log_that_was_rewritten_with_all_of_its_witnesses_gets_no_cosignature() {
+    let (mut room, [first, _], _running) = with_cosigners().await;
+    let disks = Vec::from_iter((0..REPLICAS).map(|number| room.rig.log_home(0, number).data()));
+    room.rig.logs.clear();
+    for disk in &disks {
+        assert!(Command::new("cp").arg("-r").args([disk, &disk.with_extension("old")]).status().unwrap().success());
+    }
+    room.copy_disks();
+    name(&mut room, &[&first]).await;
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 2).await;
+    room.alibi(AUDIT, 0);
+    verify(&room, &format!("--cosigner {}", first.key), 0);
+
+    room.rig.logs.clear();
+    for disk in &disks {
+        std::fs::remove_dir_all(disk).and_then(|()| std::fs::rename(disk.with_extension("old"), disk)).unwrap();
+    }
+    room.roll_back();
+    room.rig.directory = room.rig.follower();
+    name(&mut room, &[&first]).await;
+    room.submitter = room.rig.submitter(&room.endpoint.0).await.unwrap();
+    for _ in 0..2 {
+        room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await;
+    }
+    // An editor who never saw the first history finds nothing wrong.
+    std::fs::remove_dir_all(Home::new(room.rig.path().join("editor")).data()).unwrap();
+    room.alibi(AUDIT, 0);
+    assert_says(&verify(&room, &format!("--cosigner {}", first.key), 1), "there is none by example.org/1901");
+    warning(&room, "it holds a tree that this shard does not extend").await;
+}

@@ -1,0 +1,167 @@
+//! Offering checkpoints to outside cosigners, by the C2SP protocol `tlog-witness`. Saving never waits for them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use alibi_base::BadInput;
+use alibi_records::receipts::{Checkpoint, CosignerKey};
+use alibi_records::roster::Role;
+use anyhow::{Context, bail};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use reqwest::{Client, StatusCode, Url};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::calls::{Consistency, Reply};
+use crate::reading::Reading;
+
+const OFFER_EVERY: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const OFFER_TIME: Duration = Duration::from_secs(10);
+/// How often an offer is made again, when another has come between.
+const TRIES: usize = 4;
+const MOST_REPLY_BYTES: usize = 64 << 10;
+/// With the log's own signature, this fills the 16 lines that every reader of notes must take.
+const MOST_COSIGNERS: usize = 15;
+
+/// One `[[cosigner]]` of a replica's `node.toml`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cosigner {
+    /// What comes before `/add-checkpoint`.
+    url: String,
+    key: CosignerKey,
+}
+
+pub struct Cosigning(Vec<Line>);
+
+struct Line {
+    client: Client,
+    url: Url,
+    key: CosignerKey,
+    /// The origin and size that the cosigner is thought to hold.
+    held: Mutex<(String, u64)>,
+    /// Whether the last offer got no answer in time. No reader then waits for it.
+    is_silent: AtomicBool,
+}
+
+enum Answer {
+    Signed(String),
+    /// It holds a larger tree.
+    Overtaken,
+}
+
+impl Cosigning {
+    pub fn new(cosigners: Vec<Cosigner>) -> anyhow::Result<Arc<Self>> {
+        if cosigners.len() > MOST_COSIGNERS {
+            bail!(BadInput(format!("node.toml: at most {MOST_COSIGNERS} cosigners may be named")));
+        }
+        Ok(Arc::new(Self(cosigners.into_iter().map(Line::new).collect::<Result<_, _>>()?)))
+    }
+
+    /// The leader keeps every cosigner up to date, so that the log is bound between audits too. Another replica only
+    /// looks whether one that was silent is back.
+    pub async fn keep_offering(self: Arc<Self>, log: Arc<Reading>) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let leads = log.replica.leading().is_ok();
+            let due = Vec::from_iter(self.0.iter().filter(|line| leads || line.is_silent.load(Relaxed)));
+            if !due.is_empty() && cosigned(&log, &due).await.is_ok() {
+                sleep(OFFER_EVERY).await;
+            }
+        }
+    }
+
+    /// The checkpoint for a reader. Only an editor's read is passed on, since a cosigner would learn when a reporter reads.
+    pub async fn latest(self: Arc<Self>, log: Arc<Reading>, role: Role) -> Reply<Checkpoint> {
+        let is_asked = |line: &&Line| matches!(role, Role::Editor { .. }) && !line.is_silent.load(Relaxed);
+        let asked = Vec::from_iter(self.0.iter().filter(is_asked));
+        cosigned(&log, &asked).await
+    }
+}
+
+/// A new checkpoint, with the signatures of those cosigners that gave one.
+async fn cosigned(log: &Arc<Reading>, lines: &[&Line]) -> Reply<Checkpoint> {
+    let mut tries = 1..TRIES;
+    loop {
+        let checkpoint = match log.clone().latest().await? {
+            Ok(checkpoint) => checkpoint,
+            refused => return Ok(refused),
+        };
+        let answers = join_all(lines.iter().map(|line| line.offer(log, &checkpoint))).await;
+        let (mut cosigned, mut ahead) = (checkpoint, Vec::new());
+        for (line, answer) in lines.iter().zip(answers) {
+            match answer {
+                Some(Answer::Signed(signature)) => cosigned = cosigned.with_line(&signature),
+                Some(Answer::Overtaken) => ahead.push(line),
+                None => {}
+            }
+        }
+        if ahead.is_empty() || tries.next().is_none() {
+            ahead.iter().for_each(|line| line.note_failure("it holds a larger tree than this shard has"));
+            return Ok(Ok(cosigned));
+        }
+    }
+}
+
+impl Line {
+    fn new(Cosigner { url, key }: Cosigner) -> anyhow::Result<Self> {
+        let parsed = Url::parse(&format!("{}/add-checkpoint", url.trim_end_matches('/')));
+        let parsed = parsed.ok().filter(|url| ["http", "https"].contains(&url.scheme()));
+        let url = parsed.ok_or(BadInput(format!("node.toml: the cosigner's {url:?} is not an http or https URL")))?;
+        // A cosigner must not be able to point a replica at another host.
+        let client = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+        Ok(Self { client, url, key, held: Mutex::default(), is_silent: false.into() })
+    }
+
+    async fn offer(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> Option<Answer> {
+        let answer = timeout(OFFER_TIME, self.add(log, checkpoint)).await;
+        self.is_silent.store(answer.is_err(), Relaxed);
+        answer.context("it did not answer").flatten().inspect_err(|why| self.note_failure(&format!("{why:#}"))).ok()
+    }
+
+    fn note_failure(&self, why: &str) {
+        tracing::warn!(cosigner = self.key.name(), why, "a checkpoint was not cosigned");
+        metrics::counter!("alibi_log_not_cosigned_total", "cosigner" => self.key.name().to_owned()).increment(1);
+    }
+
+    async fn add(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> anyhow::Result<Answer> {
+        let (origin, new) = (checkpoint.origin(), checkpoint.verify(&log.network, log.shard)?.size);
+        let mut old =
+            Some(self.held.lock().clone()).filter(|(of, _)| of == origin).map_or(0, |(_, size)| size.min(new));
+        for _ in 0..TRIES {
+            let proof = log.clone().consistency(Consistency { old, new }).await?;
+            let (_, proof) =
+                proof.with_context(|| format!("no proof leads on from the {old} records that it holds"))?;
+            match self.post(checkpoint.offer(old, &proof)).await? {
+                (StatusCode::OK, lines) => {
+                    *self.held.lock() = (origin.into(), new);
+                    let own = self.key.line_among(&lines, checkpoint);
+                    return Ok(Answer::Signed(own.context("its answer is not signed by the key in node.toml")?.into()));
+                }
+                (StatusCode::CONFLICT, size) => old = size.trim().parse().context("its answer names no size")?,
+                (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, _) => {
+                    let keys = checkpoint.verifier_keys(&log.network).join(" ");
+                    bail!("it does not know this log: give its operator the origin {origin} and the keys {keys}")
+                }
+                (StatusCode::UNPROCESSABLE_ENTITY, _) => bail!("it holds a tree that this shard does not extend"),
+                (status, _) => bail!("it answered {status}"),
+            }
+            if old > new {
+                break;
+            }
+        }
+        Ok(Answer::Overtaken)
+    }
+
+    async fn post(&self, body: String) -> anyhow::Result<(StatusCode, String)> {
+        let (mut reply, mut bytes) = (self.client.post(self.url.clone()).body(body).send().await?, Vec::new());
+        while let Some(chunk) = reply.chunk().await? {
+            bytes.extend(chunk);
+            anyhow::ensure!(bytes.len() <= MOST_REPLY_BYTES, "its answer is over {MOST_REPLY_BYTES} bytes");
+        }
+        Ok((reply.status(), String::from_utf8_lossy(&bytes).into()))
+    }
+}
