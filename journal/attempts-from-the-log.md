@@ -1,5 +1,7 @@
 # Counting a file's attempts from the log
 
+The list of attempts has since moved to [the witnesses](attempts-at-the-witnesses.md).
+
 ## The problem
 
 `send-file` exits 0 only if every attempt at the file was Proved. Three memories stood behind that: a record in her home, written ahead of each megabyte; a mark in

@@ -1,12 +1,15 @@
-//! Counting a file's earlier attempts from the log.
+//! Counting a file's earlier attempts that the witnesses name.
 
 use std::fs;
 use std::process::Command;
 
+use alibi_base::{Hash, Home, files};
+use alibi_client::{Reporter, Settings};
+use alibi_protocol::upload::{Manifest, measure};
 use serde_json::Value;
 
 use crate::bureaus::add_endpoint;
-use crate::common::{ANCHORS, Network, eventually, own_ip};
+use crate::common::{ANCHORS, Network, WITNESS, eventually, own_ip};
 use crate::files::Bureau;
 use crate::{REPORTER, Running, audit, noise};
 
@@ -22,6 +25,39 @@ fn send(network: &Network, home: &str, file: &str, options: &[&str]) -> (Option<
     let told: Value = serde_json::from_str(&ran.out).unwrap();
     assert!(told["stored_as"].is_string(), "{ran:?}");
     (ran.code, told)
+}
+
+/// Checks that nothing but this command's own round trips counts against a file.
+#[track_caller]
+fn is_a_first_attempt((code, told): (Option<i32>, Value)) {
+    assert!(told["earlier"]["sessions"] == 0 && told["bytes"]["record_lost"] == false, "{told}");
+    assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0 && told["saved"] == true, "{told}");
+}
+
+#[track_caller]
+fn has_a_gap((code, told): (Option<i32>, Value)) -> Value {
+    assert!(code == Some(1) && told["bytes"]["record_lost"] == true, "{told}");
+    told["earlier"].clone()
+}
+
+fn write_files(network: &Network, names: &[&str]) {
+    names.iter().for_each(|name| fs::write(network.path(name), name).unwrap());
+}
+
+fn await_service(network: &Network) {
+    eventually("she can send", || {
+        Some(network.run(&["doctor", "--home", REPORTER])).filter(|it| it.code == Some(0)).ok_or(())
+    });
+}
+
+/// Destroys the log, and restores it from `backup`.
+fn restore_log(network: &mut Network) {
+    for name in kill_all(network, "log-") {
+        fs::remove_dir_all(network.home_of(&name).join("data")).unwrap();
+    }
+    let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    network.start_listed(&told);
+    await_service(network);
 }
 
 fn add_shard(network: &mut Network) {
@@ -68,24 +104,56 @@ fn a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
 }
 
 #[test]
-fn every_shard_is_asked_and_one_that_is_down_leaves_the_count_open() {
+fn a_shard_that_is_down_leaves_the_count_open_only_for_a_file_with_an_attempt_in_it() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
-    fs::write(network.path("note"), "a note").unwrap();
+    write_files(network, &["note", "new"]);
     network.join("bo");
-    assert_eq!(send(network, REPORTER, "note", &[]).1["earlier"]["sessions"], 0);
-    assert_eq!(send(network, "bo", "note", &[]).1["earlier"]["sessions"], 0);
+    is_a_first_attempt(send(network, REPORTER, "note", &[]));
+    is_a_first_attempt(send(network, "bo", "note", &[]));
 
     add_shard(network);
     let first_shard = kill_all(network, "log-710");
-    let (code, told) = send(network, REPORTER, "note", &[]);
-    assert!(code == Some(1) && told["earlier"].is_null() && told["bytes"]["record_lost"] == true, "{told}");
+    assert_eq!(has_a_gap(send(network, REPORTER, "note", &[]))["is_unanswered"], true);
+    is_a_first_attempt(send(network, REPORTER, "new", &[]));
 
     first_shard.iter().for_each(|name| network.start_node(name));
     network.await_status("saves to 2 of 2 shards");
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
     assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");
+}
+
+#[test]
+fn an_attempt_that_the_log_has_lost_counts_while_anyone_remembers_it_and_against_no_other_file() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    write_files(network, &["witnessed", "at-home", "logged", "in-the-inbox", "new", "newer"]);
+    ["old", "older"].iter().for_each(|home| copy_home(network, REPORTER, home));
+    let send_and_take = |network: &Network, file| {
+        let stored = network.path("inbox").join(send(network, REPORTER, file, &[]).1["stored_as"].as_str().unwrap());
+        fs::remove_dir_all(stored.parent().unwrap()).unwrap();
+    };
+    send_and_take(network, "logged");
+    network.run(&["admin", "backup", "backup"]).ok();
+    ["witnessed", "at-home"].iter().for_each(|file| send_and_take(network, file));
+    send(network, REPORTER, "in-the-inbox", &[]);
+
+    restore_log(network);
+    assert_eq!(has_a_gap(send(network, "old", "witnessed", &[]))["lost"], 1);
+    is_a_first_attempt(send(network, REPORTER, "new", &[]));
+
+    network.kill(WITNESS);
+    fs::remove_dir_all(network.home_of(WITNESS).join("data")).unwrap();
+    let told = network.run(&["admin", "found-witnesses"]).ok();
+    network.start_listed(&told);
+    await_service(network);
+    assert_eq!(send(network, "older", "logged", &[]).1["earlier"]["sessions"], 1);
+    assert_eq!(has_a_gap(send(network, REPORTER, "at-home", &[]))["lost"], 1);
+    assert_eq!(has_a_gap(send(network, "older", "in-the-inbox", &[]))["sessions"], 0);
+    let newer = send(network, REPORTER, "newer", &[]);
+    assert!(!newer.1["earlier"]["founded"].is_null(), "{newer:?}");
+    is_a_first_attempt(newer);
 }
 
 #[test]
@@ -102,25 +170,38 @@ fn labels_that_an_audit_takes_for_one_story_share_their_attempts_and_a_forecast_
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_earlier_releases_attempt_is_counted_under_another_name() {
+fn an_earlier_releases_attempt_counts_under_another_name_or_bureau_and_from_a_home_from_before_it() {
     let bureau = Bureau::start();
     let network = &bureau.network;
     ["note", "renamed"].iter().for_each(|name| fs::write(network.path(name), "a note").unwrap());
-    send(network, REPORTER, "note", &[]);
-    let paths = network.path(REPORTER).join("uploads").read_dir().unwrap().map(|entry| entry.unwrap().path());
-    for record in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
-        let released = "format = 1\nattempts = [7]\nbytes = { proved = 0, unproved = 9_000_000, unknown = 0 }";
-        fs::write(record, released).unwrap();
-    }
-    let is_counted = |file| send(network, REPORTER, file, &[]).1["bytes"]["unproved"].as_u64() >= Some(9_000_000);
-    assert!(is_counted("note"));
-    assert!(is_counted("renamed"), "a known issue");
+    write_files(network, &["new"]);
+    ["old", "older"].iter().for_each(|home| copy_home(network, REPORTER, home));
+    let reporter = Reporter::open(Home::new(network.path(REPORTER))).unwrap();
+    let ((size, sha256), profile) =
+        (measure(&b"a note"[..]).unwrap(), reporter.profile(Settings::default(), None).unwrap());
+    let (manifest, terms) =
+        (Manifest { name: "note".into(), size, sha256 }, ("paris", "inbox", profile.policy, Some("leak")));
+    let id = manifest.id(&Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest)));
+    let write = |path: String, text: &str| {
+        fs::create_dir_all(files::folder_of(&network.path(&path))).unwrap();
+        fs::write(network.path(&path), text).unwrap();
+    };
+    let counts = "format = 1\nattempts = [7]\nbytes = { proved = 0, unproved = 9_000_000, unknown = 0 }";
+    write(format!("{REPORTER}/uploads/{id}.toml"), counts);
+    let is_counted =
+        |file, options| send(network, REPORTER, file, options).1["bytes"]["unproved"].as_u64() >= Some(9_000_000);
+    assert!(is_counted("note", &["--bureau", "any"]));
+
+    let begun = format!("name = 'note'\nsize = {size}\nsha256 = '{sha256}'\ntag = 7");
+    write(format!("inbox/partial/{id}/manifest.toml"), &begun);
+    assert!(is_counted("renamed", &[]));
+    ["old", "older"].iter().for_each(|home| drop(has_a_gap(send(network, home, "note", &[]))));
+    assert!(is_counted("note", &[]));
+    is_a_first_attempt(send(network, REPORTER, "new", &[]));
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none() {
+fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     ["note", "renamed"].iter().for_each(|name| fs::write(network.path(name), "a note").unwrap());
@@ -143,8 +224,6 @@ fn known_issue_an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_tak
     let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--give-up-lost-orders"]).ok();
     network.start_listed(&told);
     network.survey(&ANCHORS);
-    eventually("she can send", || {
-        Some(network.run(&["doctor", "--home", REPORTER])).filter(|it| it.code == Some(0)).ok_or(())
-    });
-    assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0, "a known issue");
+    await_service(network);
+    assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0);
 }

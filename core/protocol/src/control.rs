@@ -27,10 +27,12 @@ pub enum Up {
     TryLog,
     /// Asks for contacts with their proof, which is several times as long.
     VouchedContacts,
-    /// Asks what the log has of her sessions for this item, but for her `own`. No answer comes unless every shard gives one.
+    /// Asks what the log has of her sessions for this item, but for her `own`. No answer comes while the witnesses are silent.
     Attempts {
         item: ItemTag,
         own: SessionId,
+        /// Those that her home remembers.
+        known: Vec<SessionId>,
     },
     /// Asks whether this service would store a message now, if it is an inbox. Nothing is stored.
     TryInbox(String),

@@ -4,6 +4,7 @@
 
 mod confirmation;
 pub mod inquiry;
+pub mod item;
 pub mod merkle;
 mod network;
 pub mod receipts;

@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, answer_while_waiting, status};
 pub use alibi_records::witness::{Epoch, GroupName};
-pub use alibi_witness::Witnesses;
+pub use alibi_witness::{Witnesses, Writer};
 pub use backup::{Examined, create, examine, is_foreign, replay, restore, verify_source};
 pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_records::Network;
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Register, Standing, WitnessSet};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -83,7 +84,10 @@ impl Pass {
         Self(signer.sign(PASS, &codec::encode(&(group, node))))
     }
 
-    pub fn is_by(&self, signer: &PublicKey, group: GroupName, node: PublicKey) -> bool {
-        signer.verifies(PASS, &codec::encode(&(group, node)), &self.0)
+    /// Only the newest keys count, so that one that was changed for having leaked can stop no group.
+    pub fn is_good(&self, network: &Network, group: GroupName, node: PublicKey) -> bool {
+        let signers = if group == GroupName::Directory { &network.snapshot_keys } else { &network.log_keys };
+        // The last is the spare, and the one before it is in use.
+        signers.iter().rev().take(2).any(|signer| signer.verifies(PASS, &codec::encode(&(group, node)), &self.0))
     }
 }

@@ -17,6 +17,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Read;
+use crate::items::Items;
 use crate::store::Store;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,14 +25,14 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A witness that was down during a change, or whose disk is from before it, hears of it this soon.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
 
-pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>) {
+pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>, items: Arc<Items>) {
     let mut announced = Instant::now();
     loop {
         let step = async {
             let standing = store.with(|registers| registers.standing.clone()).await?;
             let Standing { set, .. } = &standing;
             if !standing.serves() && set.has(&node.peer().key) {
-                join(&node, &store, &standing).await?;
+                join(&node, &store, &items, &standing).await?;
             } else if standing.serves() && set.generation > 0 && announced.elapsed() >= ANNOUNCE_EVERY {
                 announced = Instant::now();
                 let (node, set) = (node.clone(), set.clone());
@@ -40,14 +41,19 @@ pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>) {
             io::Result::Ok(())
         };
         if let Err(error) = step.await {
-            tracing::error!(%error, "cannot write the registers");
+            tracing::error!(%error, "cannot copy or write the registers");
             sleep(ASK_TIMEOUT).await;
         }
         sleep(LOOK_EVERY).await;
     }
 }
 
-async fn join(node: &Node, store: &Arc<Store>, Standing { set, copied }: &Standing) -> io::Result<()> {
+async fn join(
+    node: &Node,
+    store: &Arc<Store>,
+    items: &Arc<Items>,
+    Standing { set, copied }: &Standing,
+) -> io::Result<()> {
     let is_quorum = |of: &[Peer], answers: &[Answer], counts: &dyn Fn(&Standing) -> bool| {
         let counted = answers.iter().filter(|it| counts(&it.standing) && of.iter().any(|peer| peer.key == it.witness));
         counted.count() >= WitnessSet::quorum_of(of.len())
@@ -67,6 +73,10 @@ async fn join(node: &Node, store: &Arc<Store>, Standing { set, copied }: &Standi
         copy(store, set, answers, false).await?;
     }
     let Some(answers) = ask(node, set, true, is_whole).await else { return Ok(()) };
+    let has_answered = |peer: &&Peer| peer.key != node.peer().key && answers.iter().any(|it| it.witness == peer.key);
+    for other in BTreeSet::from_iter(set.members.iter().chain(&set.previous).filter(has_answered)) {
+        items.copy(node, set, *other).await?;
+    }
     copy(store, set, answers, true).await?;
     tracing::info!(generation = set.generation, "this witness has copied the registers, and serves the new set");
     Ok(())

@@ -2,9 +2,11 @@
 //!
 //! A [`Server`] keeps a register for each group, and [`Witnesses`] reads and writes a quorum of them. A witness
 //! understands nothing of a group's head. Whether one value is another's ancestor is left to the group.
+//! Witnesses also remember every attempt at an item.
 
 mod calls;
 mod client;
+mod items;
 mod joining;
 mod quorum;
 mod registers;

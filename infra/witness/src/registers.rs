@@ -52,12 +52,9 @@ impl Registers {
         slot.turn = slot.turn.filter(|_| slot.held.now == before);
     }
 
-    /// Only the newest keys count, so that one that was changed for having leaked can stop no group.
     pub fn write(&mut self, caller: PublicKey, write: Write, network: &Network) -> Outcome {
         let Write { group, epoch, moved, pass, barred, swap } = write;
-        let signers = if group == GroupName::Directory { &network.snapshot_keys } else { &network.log_keys };
-        // The last is the spare, and the one before it is in use.
-        let has_pass = || pass.is_some_and(|pass| signers.iter().rev().take(2).any(|it| pass.is_by(it, group, caller)));
+        let has_pass = || pass.is_some_and(|pass| pass.is_good(network, group, caller));
         let held = self.groups.get(&group).map(|slot| &slot.held);
         if let Some(moved) = moved.filter(|moved| held.is_none_or(|held| held.epoch < moved.epoch)) {
             let is_signed = network.operator_keys.last().is_some_and(|key| moved.is_by(key, &self.standing.set, group));

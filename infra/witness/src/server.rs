@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_records::Network;
-use alibi_records::witness::{Answer, WitnessSet};
-use alibi_rpc::{Error, Node};
+use alibi_records::receipts::SessionId;
+use alibi_records::witness::{Answer, Standing, WitnessSet};
+use alibi_rpc::{Call, Error, Node};
 use parking_lot::RwLock;
 use tokio::task::JoinSet;
 
 use crate::calls::{Outcome, Read, Write, Written};
 use crate::client::set_of;
+use crate::items::{Items, Note, Page, Recall};
 use crate::registers::Registers;
 use crate::store::Store;
 use crate::{REREAD_EVERY, joining};
@@ -31,6 +33,7 @@ struct Witness {
     identity: Identity,
     network: RwLock<Network>,
     store: Arc<Store>,
+    items: Arc<Items>,
 }
 
 /// Formats a new witness, which the home's `network.toml` must name. No witness is ever formatted twice.
@@ -70,7 +73,8 @@ pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Net
     files::write_toml(&home.network_path(), &network)?;
     create(&home)?;
     let store = Arc::new(Store::open(&home.data())?);
-    Ok((Server::serve(node, home, Witness { identity, network: network.clone().into(), store }), network))
+    let witness = Witness { identity, network: network.clone().into(), store, items: Items::new(&home.data()) };
+    Ok((Server::serve(node, home, witness), network))
 }
 
 impl Server {
@@ -87,7 +91,11 @@ impl Server {
         let store = Arc::new(Store::open(&home.data())?);
         let node = Node::bind_for(&identity, address, CALLS_PER_CALLER)?;
         tracing::info!(%address, "witness started");
-        Ok(Self::serve(node, home.clone(), Witness { identity, network: network.into(), store }))
+        Ok(Self::serve(
+            node,
+            home.clone(),
+            Witness { identity, network: network.into(), store, items: Items::new(&home.data()) },
+        ))
     }
 
     pub fn peer(&self) -> Peer {
@@ -99,7 +107,11 @@ impl Server {
         let (reader, writer) = (witness.clone(), witness.clone());
         node.serve_or_refuse(|_| true, move |_, read| reader.clone().read(read));
         node.serve_or_refuse(|_| true, move |caller, write| writer.clone().write(caller, write));
-        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone()));
+        let (noter, finder, pager) = (witness.clone(), witness.clone(), witness.clone());
+        node.serve_or_refuse(|_| true, move |caller, note| noter.clone().note(caller, note));
+        node.serve_or_refuse(|_| true, move |_, recall| finder.clone().recall(recall));
+        node.serve_or_refuse(|_| true, move |caller, page| pager.clone().page(caller, page));
+        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone(), witness.items.clone()));
         tasks.spawn(witness.follow_keys(home));
         Self { node, _tasks: tasks }
     }
@@ -113,6 +125,7 @@ impl Drop for Server {
 
 impl Witness {
     async fn read(self: Arc<Self>, Read { question, seal }: Read) -> Result<Answer, Error> {
+        self.items.check().map_err(unwritten)?;
         let read = self.store.with(|registers| {
             seal.into_iter().for_each(|set| registers.seal(set, &self.network.read()));
             (registers.standing.clone(), registers.read(question.only))
@@ -132,6 +145,39 @@ impl Witness {
         written.await.map_err(unwritten)
     }
 
+    /// The standing is read last, so whoever seals this witness after a write that counts will find that write.
+    async fn note(self: Arc<Self>, caller: PublicKey, note: Note) -> Result<(Standing, bool), Error> {
+        let is_allowed = note.pass.is_some_and(|pass| pass.is_good(&self.network.read(), note.group, caller));
+        if is_allowed {
+            self.items.clone().add(note.attempts).await.map_err(unwritten)?;
+        }
+        Ok((self.standing().await?, is_allowed))
+    }
+
+    /// The standing is read first, so an answer that counts has all that this witness had to copy.
+    async fn recall(self: Arc<Self>, Recall(mark): Recall) -> Result<(Standing, Vec<SessionId>), Error> {
+        Ok((self.standing().await?, self.items.clone().find(mark).await.map_err(unwritten)?))
+    }
+
+    async fn page(
+        self: Arc<Self>,
+        caller: PublicKey,
+        Page { set, from }: Page,
+    ) -> Result<<Page as Call>::Reply, Error> {
+        let own = self.standing().await?.set;
+        let is_next = set.founded == own.founded
+            && set.generation >= own.generation
+            && self.network.read().operator_keys.last().is_some_and(|operator| set.is_by(operator));
+        if !set.has(&caller) || set != own && !is_next {
+            return Err(Error::Denied);
+        }
+        self.items.clone().page(from).await.map_err(unwritten)
+    }
+
+    async fn standing(&self) -> Result<Standing, Error> {
+        self.store.with(|registers| registers.standing.clone()).await.map_err(unwritten)
+    }
+
     async fn follow_keys(self: Arc<Self>, home: Home) {
         loop {
             tokio::time::sleep(REREAD_EVERY).await;
@@ -143,6 +189,6 @@ impl Witness {
 }
 
 fn unwritten(error: io::Error) -> Error {
-    tracing::error!(%error, "cannot write the registers, and so gives no answer");
+    tracing::error!(%error, "cannot use its disk, and so gives no answer");
     Error::NotReady
 }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use alibi_base::{Hash, codec, files};
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::registers::Registers;
 
@@ -77,12 +79,12 @@ fn path_in(data: &Path) -> PathBuf {
     data.join("registers")
 }
 
-fn encode(registers: &Registers) -> Vec<u8> {
-    let body = codec::encode(&(FORMAT, registers));
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let body = codec::encode(&(FORMAT, value));
     [&Hash::of_parts(&[&body]).0[..], &body].concat()
 }
 
-fn decode(bytes: &[u8]) -> Result<Registers, &'static str> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, &'static str> {
     let sound = bytes.split_first_chunk().filter(|(sum, body)| **sum == Hash::of_parts(&[body]).0);
     let (_, body) = sound.ok_or("it is damaged")?;
     body.strip_prefix(&[FORMAT]).and_then(|rest| codec::decode(rest).ok()).ok_or("it is of an unknown format")

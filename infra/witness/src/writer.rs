@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::Identity;
+use alibi_records::receipts::Attempt;
 use alibi_records::witness::{GroupName, Held, Reading, Register};
 
 use crate::calls::{Outcome, Pass, Swap, Turn, Write, Written};
 use crate::client::{counted, merged};
+use crate::items::Note;
 use crate::{Error, Witnesses};
 
 /// A replica's handle on its own group's register.
@@ -73,6 +75,22 @@ impl Writer {
             }
         };
         Ok(merged(self.witnesses.gather(timeout, swap).await?.1))
+    }
+
+    /// Returns once a quorum will remember these attempts at items.
+    pub async fn note(&self, attempts: Vec<Attempt>, timeout: Duration) -> Result<(), Error> {
+        let (node, note) =
+            (self.witnesses.node.clone(), Note { group: self.group, pass: self.witnesses.pass, attempts });
+        let send = move |peer| {
+            let (node, note) = (node.clone(), note.clone());
+            let written = |(standing, is_allowed)| Written {
+                standing,
+                outcome: if is_allowed { Outcome::Done } else { Outcome::Denied },
+                held: None,
+            };
+            async move { counted(node.call(peer, &note, timeout).await.map(written)) }
+        };
+        self.witnesses.gather(timeout, send).await.map(drop)
     }
 
     fn write(&self, known: &Held) -> Write {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Home, Identity, Peer, codec, files};
 use alibi_records::Network;
+use alibi_records::receipts::{ItemMark, SessionId};
 use alibi_records::witness::{EntryId, Epoch, GroupName, Held, Register, WitnessSet};
 use alibi_rpc::Node;
 use alibi_witness::{Error, Proposal, Server, Witnesses, Writer, create};
@@ -266,4 +267,32 @@ async fn the_witnesses_are_in_the_file_and_in_no_invitation() {
     let released = codec::encode(&(format, name, operator_keys, snapshot_keys, log_keys, directory));
     assert_eq!([&rig.network, &without].map(codec::encode), [released.clone(), released.clone()]);
     assert_eq!(codec::decode::<Network>(&released).unwrap(), without);
+}
+
+#[tokio::test]
+async fn an_attempt_at_an_item_outlasts_an_old_disk_and_the_replacement_of_every_witness() {
+    let (mut rig, attempts) =
+        (Rig::new(4).await, [0, 7, 255].map(|byte| (ItemMark([byte; 16]), SessionId([byte; 16]))));
+    let are_remembered = async |rig: &Rig| {
+        for (mark, session) in attempts {
+            assert_eq!(rig.client().attempts_at(mark, PATIENCE).await.unwrap().1, [session].into());
+        }
+        assert_eq!(rig.client().attempts_at(ItemMark([9; 16]), PATIENCE).await.unwrap().1, [].into());
+    };
+    let stranger = Writer::new(rig.client(), SHARD, &key(98));
+    assert!(stranger.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], A_WHILE).await.is_err());
+    rig.servers[3] = None;
+    rig.writer().note(attempts.into(), PATIENCE).await.unwrap();
+    fs::remove_file(rig.home(0).data().join("attempts-07")).unwrap();
+    rig.servers[1] = None;
+    rig.start(3).await;
+    are_remembered(&rig).await;
+
+    rig.change_to(&[4, 5, 6, 7]);
+    for host in 4..8 {
+        rig.add(host).await;
+    }
+    rig.await_serving(&[4, 5, 6, 7]).await;
+    rig.servers[..4].fill_with(|| None);
+    are_remembered(&rig).await;
 }

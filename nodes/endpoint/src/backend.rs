@@ -57,7 +57,7 @@ impl Backend {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
-            Question::Attempts(question) => Down::Attempts(self.log.attempts(question).await?),
+            Question::Attempts(question, known) => Down::Attempts(self.log.attempts(question, &known).await?),
             Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
             Question::Save { context, run } => {
                 let id = run.id();

@@ -8,7 +8,7 @@ use alibi_log::FindAttempts;
 use alibi_planner::Report;
 use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
-use alibi_records::receipts::{Context, Hop, NotSaved, Run};
+use alibi_records::receipts::{Context, Hop, NotSaved, Run, SessionId};
 
 use crate::caller::Caller;
 use crate::leases::{self, Directory};
@@ -41,7 +41,8 @@ pub enum Question {
         run: Run,
     },
     TryLog(PublicKey),
-    Attempts(FindAttempts),
+    /// With those that her home remembers.
+    Attempts(FindAttempts, Vec<SessionId>),
     TryInbox(String),
 }
 
@@ -74,8 +75,8 @@ pub(crate) fn answer(
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
-        Up::Attempts { item, own } => {
-            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own }))
+        Up::Attempts { item, own, known } => {
+            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own: Some(own) }, known))
         }
         Up::TryInbox(service) => later(caller, 0, Question::TryInbox(service)),
         Up::Claims(claims) => save(directory, caller, claims),

@@ -5,7 +5,7 @@ use std::thread;
 
 use alibi_base::Home;
 use alibi_directory::Follower;
-use alibi_log::Submitter;
+use alibi_log::{Submitter, Witnesses};
 use alibi_net::udp::{self, Socket};
 use alibi_net::{clock, suspend};
 use alibi_onion::NodeKeys;
@@ -58,7 +58,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             key: identity.public(),
             circuit_key: keys.circuit_key(),
             started,
-            log: Submitter::new(node.clone(), directory.clone()),
+            log: Submitter::new(node.clone(), directory.clone(), Witnesses::new(&node, &network)?.following(home)),
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),

@@ -6,14 +6,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::Hash;
 use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::check::{self, Check};
 use crate::partial::{self, unless_gone};
+use crate::released;
 use crate::store::Folders;
 use crate::stores::Stores;
-use alibi_protocol::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
+use alibi_protocol::upload::{Answer, Counted, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
 
 const MAX_RANGES: usize = 128;
 /// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
@@ -138,6 +140,10 @@ impl Files {
         let uploads = abandoned::by_idleness(&self.folders.uploads())?;
         let mut stale = uploads.iter().filter(|(idle, _)| *idle >= KEPT);
         stale.try_for_each(|(_, upload)| give_up(upload, &checks).map(drop))
+    }
+
+    pub fn recall(&self, sha256: Hash, uploads: &[Counted]) -> io::Result<Answer> {
+        released::recall(&self.folders, sha256, uploads).map(Answer::Recalled)
     }
 
     pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> io::Result<Answer> {

@@ -8,6 +8,7 @@ mod check;
 mod files;
 mod item;
 mod partial;
+mod released;
 pub mod roll;
 mod server;
 mod store;

@@ -20,11 +20,12 @@ pub const MARKS: &str = "pieces";
 pub const FILE_PREFIX: &str = "file-";
 const SHOWN_NAME_BYTES: usize = 160;
 
-/// Earlier releases wrote a `tag` beside the manifest's fields, which this passes over.
 #[derive(Deserialize)]
-struct Begun {
+pub struct Begun {
     #[serde(flatten)]
-    manifest: Manifest,
+    pub manifest: Manifest,
+    /// How earlier releases named the first attempt.
+    pub tag: Option<u32>,
 }
 
 /// The pieces that the upload lacks. `None` unless all its parts are there.
@@ -70,7 +71,7 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 
 pub fn write_piece(folder: &Path, index: u64, bytes: &[u8]) -> io::Result<Answer> {
     let open = |name: &str| File::options().read(true).write(true).open(folder.join(name));
-    let (marks, Begun { manifest }) = (open(MARKS)?, read_begun(folder)?);
+    let (marks, Begun { manifest, .. }) = (open(MARKS)?, read_begun(folder)?);
     let span = manifest.span(index..index.saturating_add(1));
     if span.is_empty() || span.end - span.start != bytes.len() as u64 {
         return Ok(Answer::Refused("a piece does not fit the file".into()));
@@ -96,7 +97,7 @@ pub fn await_writers(folder: &Path) -> io::Result<()> {
 }
 
 /// One that makes no sense is as good as gone. One that the disk cannot read is not.
-fn read_begun(folder: &Path) -> io::Result<Begun> {
+pub fn read_begun(folder: &Path) -> io::Result<Begun> {
     toml::from_slice(&fs::read(folder.join(MANIFEST))?).or(Err(ErrorKind::NotFound.into()))
 }
 

@@ -93,6 +93,7 @@ impl Store {
         let answer = match ask {
             Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
+            Ask::Recall { sha256, uploads } => self.files.recall(sha256, &uploads),
         };
         answer.unwrap_or_else(refusal)
     }

@@ -81,6 +81,11 @@ impl Checker {
         self.directory.view().roster.is_client(client)
     }
 
+    /// That of a run which was checked a moment ago.
+    pub fn circuit(&self, context: &Hash) -> Option<Arc<Circuit>> {
+        self.circuits.get(context)
+    }
+
     /// Whether runs are waiting for the directory, or soon may be.
     pub fn is_cut_off(&self) -> bool {
         !self.directory.is_fresher_than(IN_TOUCH)

@@ -5,8 +5,9 @@ use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_records::receipts::{Context, Day, NotSaved, Run, Saved, with_encoding};
-use alibi_replica::{Replica, Unavailable};
+use alibi_base::Hash;
+use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
+use alibi_replica::{Replica, Unavailable, Writer};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -56,13 +57,14 @@ struct Worker {
     checker: Checker,
     replica: Replica<Log>,
     calendar: Calendar,
+    witnesses: Writer,
     cores: Semaphore,
 }
 
 impl Intake {
-    pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar) -> Self {
+    pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar, witnesses: Writer) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica, calendar, cores });
+        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -75,7 +77,7 @@ impl Intake {
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
-        let openings = Vec::from_iter(call.runs.iter().map(Run::is_opening));
+        let openings = Vec::from_iter(call.runs.iter().map(|run| run.is_opening().then_some(run.context)));
         let mut answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
@@ -85,12 +87,10 @@ impl Intake {
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
         };
-        let opened = answers.iter_mut().zip(openings).filter(|(answer, is_opening)| *is_opening && answer.is_ok());
-        let opened = Vec::from_iter(opened.map(|(answer, _)| answer));
-        if !opened.is_empty()
-            && let Err(why) = self.have_witnessed().await
-        {
-            opened.into_iter().for_each(|answer| *answer = Err(why));
+        let saved = answers.iter_mut().zip(openings).filter(|(answer, _)| answer.is_ok());
+        let opened = Vec::from_iter(saved.filter_map(|(answer, context)| Some((answer, context?))));
+        if !opened.is_empty() {
+            self.confirm(opened).await;
         }
         for why in answers.iter().filter_map(|answer| answer.as_ref().err()) {
             *self.not_saved.lock().entry(*why).or_default() += 1;
@@ -113,6 +113,25 @@ impl Intake {
         self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await?;
         Ok(if opening { self.have_witnessed().await } else { Ok(()) })
+    }
+
+    /// Takes the answers to saved openings, each with its context. One that names an item must be noted as an attempt too.
+    async fn confirm(&self, opened: Vec<(&mut Result<Saved, NotSaved>, Hash)>) {
+        let attempt = |context| Some(self.worker.checker.circuit(context)?.context().session.attempt());
+        let attempts = Vec::from_iter(opened.iter().map(|(_, context)| attempt(context)));
+        let note = async {
+            let all = Vec::from_iter(attempts.iter().flatten().flatten().copied());
+            if all.is_empty() { Ok(()) } else { self.worker.witnesses.note(all, WITNESS_TIME).await }
+        };
+        let (witnessed, noted) = tokio::join!(self.have_witnessed(), note);
+        for ((answer, _), attempt) in opened.into_iter().zip(attempts) {
+            let lack = match attempt {
+                None => Some(NotSaved::NeedContext),
+                Some(Some(_)) if noted.is_err() => Some(NotSaved::Unwitnessed),
+                Some(_) => witnessed.err(),
+            };
+            lack.into_iter().for_each(|why| *answer = Err(why));
+        }
     }
 
     /// A claim that is lost shows as a gap in its session. Only the witnesses can show that a whole session is.

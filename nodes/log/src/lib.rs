@@ -28,6 +28,7 @@ mod submitter;
 mod upkeep;
 
 pub use alibi_records::receipts::Filter;
+pub use alibi_replica::Witnesses;
 pub use attempts::FindAttempts;
 pub use head::Head;
 pub use node::{Config, Server, create, run};

@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, runtime};
+use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, Writer, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -119,7 +119,8 @@ impl Server {
         Seat::in_roster(&directory, key).await;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
-        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
+        let writer = Writer::new(witnesses.clone(), group, &signing_key);
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer);
         let mut tasks = JoinSet::new();
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));

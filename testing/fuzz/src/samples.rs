@@ -137,7 +137,11 @@ pub fn ups() -> Vec<Vec<u8>> {
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run });
-    let attempts = Up::Attempts { item: alibi_records::receipts::ItemTag([1; 16]), own: RECEIPT.context.session.id() };
+    let attempts = Up::Attempts {
+        item: alibi_records::receipts::ItemTag([1; 16]),
+        own: RECEIPT.context.session.id(),
+        known: Vec::new(),
+    };
     vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims), codec::encode(&attempts)]
 }
 

@@ -356,6 +356,7 @@ impl Rig {
     /// What an endpoint with this key would write through.
     pub async fn submitter(&self, endpoint: &Identity) -> anyhow::Result<Submitter> {
         self.directory.refresh().await?;
-        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone()))
+        let node = Node::caller(endpoint, self.network.directory[0].address)?;
+        Ok(Submitter::new(node.clone(), self.directory.clone(), alibi_log::Witnesses::new(&node, &self.network)?))
     }
 }

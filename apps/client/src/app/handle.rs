@@ -11,7 +11,7 @@ use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
-use alibi_records::receipts::{Attempts, ClaimId};
+use alibi_records::receipts::{Attempts, ClaimId, SessionId};
 use anyhow::Context;
 use foldhash::HashMap;
 use tokio::sync::{broadcast, oneshot, watch};
@@ -29,7 +29,7 @@ pub struct Client {
     orders: mpsc::Sender<Order>,
     waker: Waker,
     status: watch::Receiver<Status>,
-    last_bureau: watch::Receiver<Option<String>>,
+    last_sent: watch::Receiver<Option<(String, SessionId)>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -122,7 +122,7 @@ enum Order {
     Offer(Request, Waiters),
     Pace(Duration),
     KeepTo(String),
-    Attempts(oneshot::Sender<Attempts>),
+    Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -161,7 +161,7 @@ impl Client {
         driver.tell_of_kept_claims(id);
         set_up(&mut driver, id);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
-        let (sent_to, last_bureau) = watch::channel(None);
+        let (sent_to, last_sent) = watch::channel(None);
         let worker = Worker {
             town,
             town_due: Stamp::default(),
@@ -176,7 +176,7 @@ impl Client {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
         })?;
-        Ok(Self { orders, waker, status, last_bureau, bells })
+        Ok(Self { orders, waker, status, last_sent, bells })
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -211,7 +211,12 @@ impl Client {
 
     /// The bureau that the latest round trip left for.
     pub fn last_bureau(&self) -> Option<String> {
-        self.last_bureau.borrow().clone()
+        self.last_sent().map(|(bureau, _)| bureau)
+    }
+
+    /// The same, with its session.
+    pub(crate) fn last_sent(&self) -> Option<(String, SessionId)> {
+        self.last_sent.borrow().clone()
     }
 
     /// From now on, nothing goes to any bureau but this.
@@ -219,10 +224,10 @@ impl Client {
         self.order(Order::KeepTo(bureau));
     }
 
-    /// What the log has of her other sessions for this one's item. It waits for as long as any shard is out of reach.
-    pub(crate) async fn attempts(&self) -> Option<Attempts> {
+    /// What the log has of her other sessions for this one's item. `known` are those that her home remembers.
+    pub(crate) async fn attempts(&self, known: Vec<SessionId>) -> Option<Attempts> {
         let (answer, answered) = oneshot::channel();
-        self.order(Order::Attempts(answer));
+        self.order(Order::Attempts(known, answer));
         answered.await.ok()
     }
 
@@ -296,7 +301,7 @@ struct Worker {
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
     attempts: Option<oneshot::Sender<Attempts>>,
-    sent_to: watch::Sender<Option<String>>,
+    sent_to: watch::Sender<Option<(String, SessionId)>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -322,9 +327,9 @@ impl Worker {
                     }
                     Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
-                    Ok(Order::Attempts(answer)) => {
+                    Ok(Order::Attempts(known, answer)) => {
                         self.attempts = Some(answer);
-                        self.driver.seek_attempts(self.id);
+                        self.driver.seek_attempts(self.id, known);
                     }
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
@@ -341,8 +346,8 @@ impl Worker {
             self.look_at_town();
             let wait = if abandoned { Duration::ZERO } else { TOWN_POLL };
             self.driver.poll(wait, |_, _, event| {
-                if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
-                    self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                if let (Event::Sent { id, .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
+                    self.sent_to.send_replace(Some((outlook.bureau.clone(), id.session)));
                 }
                 if let Event::Attempts(attempts) = event {
                     self.attempts.take().map(|waiter| waiter.send(attempts));

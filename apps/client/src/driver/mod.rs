@@ -15,6 +15,7 @@ use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
 use alibi_onion::LinkId;
 use alibi_proof::{Point, Policy};
 use alibi_records::Network;
+use alibi_records::receipts::SessionId;
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -242,8 +243,8 @@ impl Driver {
     }
 
     /// See [`Core::seek_attempts`].
-    pub(crate) fn seek_attempts(&mut self, client: ClientId) {
-        self.order(client, |core, _, _| core.seek_attempts());
+    pub(crate) fn seek_attempts(&mut self, client: ClientId, known: Vec<SessionId>) {
+        self.order(client, |core, _, _| core.seek_attempts(known));
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].

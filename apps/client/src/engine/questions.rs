@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_protocol::Up;
-use alibi_records::receipts::{Attempts, NotSaved};
+use alibi_records::receipts::{Attempts, NotSaved, SessionId};
 
 use super::state::Core;
 use crate::routing::circuit::Role;
@@ -21,7 +21,8 @@ pub struct Questions {
     service: Option<String>,
     /// The instance that last tried its inbox, and whether that was down.
     inbox: Option<(PublicKey, bool)>,
-    seeks_attempts: bool,
+    /// The attempts that her home remembers, while she asks about them all.
+    seeks_attempts: Option<Vec<SessionId>>,
     /// When each may next be asked: of the log, of the inbox, and of the attempts.
     due: [Stamp; 3],
 }
@@ -47,7 +48,7 @@ impl Questions {
     }
 
     pub fn attempts_found(&mut self, attempts: Attempts, turn: &mut Turn) {
-        if std::mem::take(&mut self.seeks_attempts) {
+        if self.seeks_attempts.take().is_some() {
             turn.tell(Event::Attempts(attempts));
         }
     }
@@ -60,20 +61,21 @@ impl Core {
     }
 
     /// Has it tell [`Event::Attempts`], if its session names an item.
-    pub fn seek_attempts(&mut self) {
-        self.questions.seeks_attempts = true;
+    pub fn seek_attempts(&mut self, known: Vec<SessionId>) {
+        self.questions.seeks_attempts = Some(known);
     }
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
-        let Questions { log, ref service, inbox, seeks_attempts, .. } = self.questions;
-        if log.is_none() && service.is_none() && !seeks_attempts {
+        let Questions { log, ref service, inbox, ref seeks_attempts, .. } = self.questions;
+        if log.is_none() && service.is_none() && seeks_attempts.is_none() {
             return;
         }
         // Any bureau can speak for the log, but only the one that would get her payload for its inbox.
         let untried = |&id: &_| inbox != Some((self.circuits[id].endpoint, false));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
-        let session = self.session.as_ref().filter(|_| seeks_attempts && !self.outbox.has_inherited());
-        let attempts = session.and_then(|it| Some(Up::Attempts { item: it.record().item?, own: it.record().id() }));
+        let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
+        let attempts = session
+            .and_then(|(it, known)| Some(Up::Attempts { item: it.record().item?, own: it.record().id(), known }));
         let questions = [
             self.control().zip(log.map(|_| Up::TryLog)),
             self.circuits.in_role(Role::Active).filter(untried).zip(service.clone().map(Up::TryInbox)),

@@ -91,7 +91,7 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     let mut bytes = json!(account);
     bytes["record_lost"] = account.gap.is_some().into();
     json.note(json!({ "bytes": bytes, "earlier": others }));
-    let Attempts { sessions, proved, unproved, missing, .. } = others.unwrap_or_default();
+    let Attempts { sessions, proved, unproved, missing, founded, .. } = others.unwrap_or_default();
     if sessions > 0 {
         let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
         eprintln!(
@@ -101,13 +101,22 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     let bound = if unproved > 0 { "up to " } else { "" };
     match account.gap {
         None => {
-            eprintln!("Over all attempts at this file, {bound}{} bytes went Unproved", HumanCount(account.unproved))
+            eprintln!(
+                "Over all attempts on record at this file, {bound}{} bytes went Unproved",
+                HumanCount(account.unproved)
+            )
         }
         Some(gap) => eprintln!(
             "Over the attempts that can be counted, {bound}{} bytes went Unproved\n{gap}. So the whole file has no known \
              verdict: any of it may have gone Unproved, and more than once",
             HumanCount(account.unproved)
         ),
+    }
+    if let Some(day) = founded {
+        eprintln!(
+            "The witnesses were founded anew on {day}. An attempt from before that is on record only if the log, this \
+             inbox or your home still has it"
+        );
     }
     if account.gap.is_none() && account.unknown > 0 {
         let unknown = HumanCount(account.unknown);

@@ -26,6 +26,7 @@ use serde::Deserialize;
 use self::bucket::Bucket;
 use self::folder::Folder;
 use self::medium::Finish;
+pub use self::member::KEPT;
 use self::member::Member;
 pub use self::survey::Survey;
 use crate::item::Name;

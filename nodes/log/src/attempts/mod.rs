@@ -1,23 +1,32 @@
-//! Telling a reporter, through her endpoint, what became of her other attempts at an item.
+//! What became of a reporter's attempts at an item.
 //!
-//! A session's opening names its item, and is saved before any payload leaves. So the log knows of every attempt, whatever
-//! has become of her home. A session's records may lie in any shard, so each gives its [`Trace`], and the endpoint adds them up.
+//! **The rule.** The witnesses name the attempts, and the count is whole only if the log has each one's signed closing
+//! count, and a receipt for every round trip within it.
+//!
+//! A session's opening names its item. No payload leaves until the log confirms that opening, and the log first has a quorum
+//! of the witnesses note it. So every attempt that sent a byte is named, whatever becomes of her home, the directory or any
+//! shard. An attempt that the log has lost is then seen to be lost, and an item with no other attempt needs no shard at all.
+//!
+//! Witnesses that were founded anew lack the earlier attempts. Every shard must then answer, and name those that it has.
+//! Her home names those that it has in any case.
 
+mod census;
 mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{ItemTag, SessionId};
+use alibi_records::receipts::{ItemMark, ItemTag, SessionId};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+pub use self::census::Census;
 pub use self::trace::Trace;
 use crate::reading::Reading;
-use crate::store::items::{self, Mark};
+use crate::store::items;
 use crate::store::{ReadError, View};
 
 /// From an endpoint to any replica: what has this shard saved, before this call, of a client's sessions for an item?
@@ -27,7 +36,7 @@ pub struct FindAttempts {
     pub client: PublicKey,
     pub item: ItemTag,
     /// The session that is asking, which is left out.
-    pub own: SessionId,
+    pub own: Option<SessionId>,
 }
 
 impl Call for FindAttempts {
@@ -51,15 +60,13 @@ impl Finder {
 
     pub async fn find(self, FindAttempts { client, item, own }: FindAttempts) -> Result<Trace, Unavailable> {
         let _share = self.log.share_of(client).acquire_owned().await;
-        let (files, size, lost_until) = (self.log.replica)
-            .read(|log| (log.files().clone(), log.tree().size, log.losses().map(|loss| loss.to).max()))
-            .await?;
-        let (mark, mut trace) = (Mark::new(&client, item), Trace::new(lost_until));
+        let (files, size) = self.log.replica.read(|log| (log.files().clone(), log.tree().size)).await?;
+        let (mark, mut trace) = (ItemMark::new(&client, item), Trace::default());
         let mut segments = BTreeMap::<u64, BTreeSet<SessionId>>::new();
         for offset in items::reads(&files) {
             let files = files.clone();
             for (segment, session) in self.step(size, move |_| Ok(items::find(&files, mark, offset)?)).await? {
-                if session != own && segment < size && trace.admits(session) {
+                if Some(session) != own && segment < size && trace.admits(session) {
                     segments.entry(segment).or_default().insert(session);
                 }
             }

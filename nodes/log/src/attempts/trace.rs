@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::Verdict;
-use alibi_records::receipts::{Attempts, Body, Day, SessionId, UNKNOWN_COUNT};
+use alibi_records::receipts::{Attempts, Body, Day, MOST_ATTEMPTS, SessionId, UNKNOWN_COUNT};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use crate::store::{ReadError, View};
 
-const MOST_SESSIONS: usize = 1_000;
 const MOST_RANGES: usize = 100_000;
 
 /// A claim that is saved twice, in one shard or in two, counts once.
@@ -18,26 +17,33 @@ pub struct Trace {
     sessions: BTreeMap<SessionId, Claimed>,
     ranges: usize,
     is_partial: bool,
-    lost_until: Option<Day>,
+    is_unanswered: bool,
+    founded: Option<Day>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Claimed {
+    /// No shard has told of it yet.
+    is_lost: bool,
     count: Option<u64>,
     saved: RangeInclusiveSet<u64>,
     unproved: RangeInclusiveSet<u64>,
 }
 
 impl Trace {
-    pub const MOST_BYTES: usize = 64 * MOST_SESSIONS + 24 * MOST_RANGES;
+    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES;
 
-    pub fn new(lost_until: Option<Day>) -> Self {
-        Self { lost_until, ..Self::default() }
+    /// Before any shard has answered. The witnesses that name these sessions were `founded` anew on that day, if ever.
+    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>) -> Self {
+        let mut trace = Self { founded, ..Self::default() };
+        sessions.into_iter().for_each(|session| _ = trace.admits(session));
+        trace.sessions.values_mut().for_each(|claimed| claimed.is_lost = true);
+        trace
     }
 
     /// Notes a session, if there is room for it.
     pub fn admits(&mut self, session: SessionId) -> bool {
-        let fits = self.sessions.len() < MOST_SESSIONS || self.sessions.contains_key(&session);
+        let fits = self.sessions.len() < MOST_ATTEMPTS || self.sessions.contains_key(&session);
         self.is_partial |= !fits;
         fits.then(|| self.sessions.entry(session).or_default()).is_some()
     }
@@ -67,33 +73,46 @@ impl Trace {
         self.ranges += claimed.ranges();
     }
 
-    /// Adds up the traces of all the shards.
-    pub fn total(traces: impl IntoIterator<Item = Self>) -> Attempts {
-        let (mut total, mut sessions) = (Attempts::default(), BTreeMap::<SessionId, Claimed>::new());
-        for trace in traces {
-            total.is_partial |= trace.is_partial;
-            total.lost_until = total.lost_until.max(trace.lost_until);
-            for (session, Claimed { count, saved, unproved }) in trace.sessions {
-                let claimed = sessions.entry(session).or_default();
-                claimed.count = claimed.count.max(count);
-                claimed.saved.extend(saved);
-                claimed.unproved.extend(unproved);
-            }
+    /// Takes a shard's own trace, or `None` if it gave none.
+    pub fn add(&mut self, shards: Option<Self>) {
+        let Some(shards) = shards else { return self.is_unanswered = true };
+        self.is_partial |= shards.is_partial;
+        for (session, Claimed { count, saved, unproved, .. }) in shards.sessions {
+            let claimed = self.sessions.entry(session).or_default();
+            (claimed.is_lost, claimed.count) = (false, claimed.count.max(count));
+            claimed.saved.extend(saved);
+            claimed.unproved.extend(unproved);
         }
-        for Claimed { count, saved, unproved } in sessions.into_values() {
-            // A count that a saved claim belies is none.
-            let count = count.filter(|count| saved.last().is_none_or(|last| last.end() < count));
+    }
+
+    /// Whether no other shard can have a round trip to add.
+    pub fn is_whole(&self) -> bool {
+        self.founded.is_none() && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
+    }
+
+    pub fn total(&self) -> Attempts {
+        let is_unanswered = self.is_unanswered && !self.is_whole();
+        let mut total =
+            Attempts { is_partial: self.is_partial, is_unanswered, founded: self.founded, ..Attempts::default() };
+        for claimed in self.sessions.values() {
             total.sessions += 1;
-            total.unclosed += u64::from(count.is_none());
-            total.proved += members(&saved) - members(&unproved);
-            total.unproved += members(&unproved);
-            total.missing = total.missing.saturating_add(count.map_or(0, |count| count - members(&saved)));
+            total.unclosed += u64::from(claimed.missing().is_none());
+            total.lost += u64::from(claimed.is_lost);
+            total.proved += members(&claimed.saved) - members(&claimed.unproved);
+            total.unproved += members(&claimed.unproved);
+            total.missing = total.missing.saturating_add(claimed.missing().unwrap_or(0));
         }
         total
     }
 }
 
 impl Claimed {
+    /// `None` if it has no count. One that a saved claim belies is none.
+    fn missing(&self) -> Option<u64> {
+        let count = self.count.filter(|count| self.saved.last().is_none_or(|last| last.end() < count))?;
+        Some(count - members(&self.saved))
+    }
+
     fn ranges(&self) -> usize {
         self.saved.len() + self.unproved.len()
     }
@@ -128,17 +147,37 @@ mod tests {
         trace
     }
 
+    fn total(shards: impl IntoIterator<Item = Trace>) -> Attempts {
+        let mut all = Trace::default();
+        shards.into_iter().for_each(|shard| all.add(Some(shard)));
+        all.total()
+    }
+
+    #[test]
+    fn a_silent_shard_matters_only_if_an_attempt_is_not_whole_or_the_witnesses_may_have_forgotten_one() {
+        let outcome = |named: &[SessionId], founded, shard| {
+            let mut all = Trace::expecting(named.iter().copied(), founded);
+            [None, Some(shard)].into_iter().for_each(|shard| all.add(shard));
+            (all.total().is_unanswered, all.total().lost)
+        };
+        assert_eq!(outcome(&[], None, Trace::default()), (false, 0));
+        assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(1))), (false, 0));
+        assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(2))), (true, 0));
+        assert_eq!(outcome(&[SESSION], None, Trace::default()), (true, 1));
+        assert_eq!(outcome(&[], Some(Day(1)), Trace::default()), (true, 0));
+    }
+
     #[test]
     fn a_session_that_is_split_between_shards_counts_each_claim_once_and_by_its_worse_verdict() {
         let shards =
             [trace([(0, true), (1, true), (2, true)], None), trace([(1, true), (2, false), (4, true)], Some(6))];
         let expected = Attempts { sessions: 1, proved: 3, unproved: 1, missing: 2, ..Attempts::default() };
-        assert_eq!(Trace::total(shards), expected);
+        assert_eq!(total(shards), expected);
     }
 
     #[test]
     fn a_session_is_closed_only_by_a_count_that_covers_its_claims() {
-        let unclosed = |seq, count| Trace::total([trace([(seq, true)], count)]).unclosed;
+        let unclosed = |seq, count| total([trace([(seq, true)], count)]).unclosed;
         assert_eq!([None, Some(UNKNOWN_COUNT), Some(0), Some(1)].map(|count| unclosed(0, count)), [1, 1, 1, 0]);
         assert_eq!(unclosed(u64::MAX, Some(1)), 1);
     }
@@ -148,6 +187,6 @@ mod tests {
         let mut trace = trace((0..MOST_RANGES as u64).map(|number| (u64::MAX - 2 * number, false)), None);
         assert!(trace.is_partial);
         let admitted = (0..2_000_u128).filter(|number| trace.admits(SessionId(number.to_le_bytes()))).count();
-        assert!(admitted < MOST_SESSIONS && codec::encode(&trace).len() < Trace::MOST_BYTES);
+        assert!(admitted < MOST_ATTEMPTS && codec::encode(&trace).len() < Trace::MOST_BYTES);
     }
 }

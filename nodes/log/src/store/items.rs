@@ -5,30 +5,17 @@
 
 use std::io;
 
-use alibi_base::{Hash, PublicKey};
-use alibi_records::receipts::{ItemTag, Session, SessionId};
+use alibi_records::receipts::{ItemMark, Session, SessionId};
 use alibi_replica::Files;
 
 const FILE: &str = "items";
-const MARK_BYTES: usize = 16;
-const ROW_BYTES: usize = MARK_BYTES + size_of::<SessionId>() + size_of::<u64>();
+const ROW_BYTES: usize = size_of::<ItemMark>() + size_of::<SessionId>() + size_of::<u64>();
 const READ_BYTES: u64 = 100_000 * ROW_BYTES as u64;
-
-/// One sender's item. Another reporter who has seen its tag can neither ask about it nor add to it.
-#[derive(Clone, Copy)]
-pub struct Mark([u8; MARK_BYTES]);
-
-impl Mark {
-    pub fn new(client: &PublicKey, item: ItemTag) -> Self {
-        Self(*Hash::of("alibi item mark 1", &(client, item)).0.first_chunk().expect("a hash is longer"))
-    }
-}
 
 /// Takes a session that is new to the segment which starts at this leaf.
 pub fn note(files: &Files, session: &Session, segment: u64) {
-    if let Some(item) = session.item {
-        files
-            .append(FILE, &[&Mark::new(&session.client, item).0[..], &session.id().0, &segment.to_le_bytes()].concat());
+    if let Some((mark, session)) = session.attempt() {
+        files.append(FILE, &[&mark.0[..], &session.0, &segment.to_le_bytes()].concat());
     }
 }
 
@@ -38,7 +25,7 @@ pub fn reads(files: &Files) -> Vec<u64> {
 }
 
 /// The item's sessions in one read, each with the first leaf of a segment.
-pub fn find(files: &Files, mark: Mark, offset: u64) -> io::Result<Vec<(u64, SessionId)>> {
+pub fn find(files: &Files, mark: ItemMark, offset: u64) -> io::Result<Vec<(u64, SessionId)>> {
     let bytes = files.read(FILE, offset, READ_BYTES.min(files.len(FILE).saturating_sub(offset)) as usize)?;
     let place = |row: &[u8; ROW_BYTES]| {
         let (session, segment) = row.strip_prefix(&mark.0)?.split_first_chunk()?;

@@ -1,19 +1,14 @@
-//! Asking every shard about a client's attempts at an item.
+//! Asking about a client's attempts at an item.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::Attempts;
+use alibi_records::receipts::{Attempts, SessionId};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::Submitter;
-use crate::attempts::{FindAttempts, Trace};
-
-const PATIENCE: Duration = Duration::from_secs(20);
+use crate::attempts::FindAttempts;
 
 /// The clients whose questions are under way.
 #[derive(Default)]
@@ -29,17 +24,10 @@ impl Askers {
 }
 
 impl Submitter {
-    /// `None` unless every shard answers, and also while another question of hers is under way.
-    pub async fn attempts(&self, question: FindAttempts) -> Option<Attempts> {
+    /// `known` are those that her home remembers. `None` while the witnesses are silent, or another question of hers is under way.
+    pub async fn attempts(&self, question: FindAttempts, known: &[SessionId]) -> Option<Attempts> {
         let _place = self.askers.admit(question.client)?;
-        // Another endpoint may have saved an attempt in a shard that this one has not heard of.
-        timeout(PATIENCE, self.directory.refresh()).await.ok()?.ok()?;
-        let (roster, mut calls) = (self.directory.view().roster.clone(), JoinSet::new());
-        for shard in (0..roster.log_shards()).filter(|shard| roster.has_started(*shard)) {
-            let group = self.lines.to(shard).ok()?.group();
-            calls.spawn(async move { group.call(&question, PATIENCE).await.ok() });
-        }
-        calls.join_all().await.into_iter().collect::<Option<Vec<_>>>().map(Trace::total)
+        Some(self.census.take(question, known).await?.total())
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use alibi_base::PublicKey;
 use alibi_directory::Follower;
 use alibi_records::receipts::{Context, NotSaved, Run, Saved};
+use alibi_replica::Witnesses;
 use alibi_rpc::Node;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use self::lines::Lines;
 pub use self::lines::SHARD_SILENCE;
+use crate::attempts::Census;
 use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 
@@ -41,6 +43,7 @@ pub struct Submitter {
     queues: Arc<Mutex<HashMap<Lane, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
     askers: Arc<asking::Askers>,
+    census: Census,
 }
 
 /// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
@@ -61,9 +64,18 @@ struct Waiting {
 }
 
 impl Submitter {
-    pub fn new(node: Node, directory: Follower) -> Self {
+    pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
+        let census = Census { node: node.clone(), directory: directory.clone(), witnesses };
         let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone())));
-        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default(), askers: Arc::default() }
+        Self {
+            instance,
+            directory,
+            lines,
+            queues: Arc::default(),
+            last_trial: Arc::default(),
+            askers: Arc::default(),
+            census,
+        }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it

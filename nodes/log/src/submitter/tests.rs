@@ -9,6 +9,7 @@ use alibi_proof::{Borders, Disc, Policy, Timing};
 use alibi_records::receipts::{Anchor, Basis, Hop, Link, Session};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
+use alibi_records::witness::WitnessSet;
 use alibi_records::{DirectoryReplica, Network};
 
 use super::*;
@@ -49,11 +50,11 @@ async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
         snapshot_keys: Vec::new(),
         log_keys: Vec::new(),
         directory: vec![DirectoryReplica { key, address, registry: address }],
-        witnesses: None,
+        witnesses: Some(WitnessSet::first(&Identity::generate(), Vec::new())),
     };
     let follower = Follower::start(&endpoint, &network);
     follower.ready().await;
-    (directory, Submitter::new(endpoint, follower))
+    (directory, Submitter::new(endpoint.clone(), follower, Witnesses::new(&endpoint, &network).unwrap()))
 }
 
 fn context(client: PublicKey) -> Context {

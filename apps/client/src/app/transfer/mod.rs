@@ -12,6 +12,7 @@ pub mod proxy;
 mod record;
 mod size;
 mod tally;
+mod untagged;
 pub mod upload;
 
 pub use account::{Account, Gap};

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alibi_base::{BadInput, Hash, files};
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
-use alibi_records::receipts::{Attempts, Day, ItemTag, story_key};
+use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
@@ -22,11 +22,12 @@ use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::app::transfer::account::{had_since, most_bytes};
+use crate::app::transfer::account::most_bytes;
 use crate::app::transfer::carrying::{News, PATIENCE};
 pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
 use crate::app::transfer::record::Record;
+use crate::app::transfer::untagged::Untagged;
 use crate::app::transfer::{Account, Line, Tally, pace};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
@@ -38,6 +39,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(45);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the log may take to count the earlier attempts.
 const LOG_PATIENCE: Duration = Duration::from_secs(30);
+/// So many of an earlier release's uploads fit one ask.
+const RECALLED_AT_ONCE: usize = 64;
 
 pub struct Upload {
     file: File,
@@ -45,7 +48,10 @@ pub struct Upload {
     /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
     secret: Hash,
     service: String,
+    /// Her choice of bureaus and service, as her record names it.
+    choice: String,
     record: Mutex<Record>,
+    untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
     held_bytes: OnceLock<u64>,
 }
@@ -59,19 +65,25 @@ enum Setback {
 impl Upload {
     /// Reads the whole file, for its hash. Nothing is sent.
     ///
-    /// The profile is made to name the file. If that is being resumed, it is also narrowed to the bureau at which it began.
+    /// A profile that names no item is made to name the file. If that is being resumed, the profile is also narrowed to the
+    /// bureau at which it began.
     pub fn prepare(path: &Path, reporter: &Reporter, profile: &mut Profile, service: String) -> anyhow::Result<Self> {
-        let (file, manifest) = read(path)?;
-        // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
-        let terms = (profile.bureaus.to_string(), &service, &profile.policy, &profile.story);
-        let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
-        let record = Record::open(&reporter.home, manifest.id(&secret))?;
-        record.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
-        // Under another name, or on their way to another bureau, the same bytes were just as exposed.
-        let story = profile.story.as_deref().map(story_key);
-        let item = Hash::of("alibi item 1", &(reporter.identity.seed(), &profile.policy, story, manifest.sha256));
-        profile.item = item.0.first_chunk().copied().map(ItemTag);
-        Ok(Self { file, manifest, secret, service, record: record.into(), held_bytes: OnceLock::new() })
+        let ((file, manifest), seed) = (read(path)?, reporter.identity.seed());
+        let untagged = profile.item.is_none().then(|| Untagged::find(reporter, profile, &service, &manifest));
+        let mut untagged = untagged.transpose()?.unwrap_or_default();
+        // Bytes that were Proved under one policy or story say nothing of another. Under another name, or on their way to
+        // another bureau, they were just as exposed.
+        let terms = (seed, &profile.policy, profile.story.as_deref().map(story_key), manifest.sha256);
+        let own = ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"));
+        let item = *profile.item.get_or_insert(own);
+        let (record, choice) = (Record::open(&reporter.home, item)?, format!("{service} at {}", profile.bureaus));
+        let fresh = || (Hash::of("alibi upload secret 2", &(seed, item, &manifest)), None);
+        let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
+        if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
+            profile.bureaus = Bureaus::one(bureau);
+        }
+        let (record, untagged) = (record.into(), untagged.into());
+        Ok(Self { file, manifest, secret, service, choice, record, untagged, held_bytes: OnceLock::new() })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -85,6 +97,13 @@ impl Upload {
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
     pub async fn send(&self, line: &Line, mut tell: impl FnMut(Progress)) -> anyhow::Result<String> {
+        self.record
+            .lock()
+            .kept()
+            .bureaus
+            .get(&self.choice)
+            .into_iter()
+            .for_each(|it| line.client().keep_to(it.clone()));
         let (told, mut progress) = watch::channel(Progress::Held(0));
         let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &told)));
         let mut headway = Headway::new(Instant::now());
@@ -109,17 +128,21 @@ impl Upload {
     /// Asks the log about her other attempts at the file. Call it once the file is stored, so that it also finds those
     /// that a copy of her home made meanwhile, and before the line is closed.
     pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
-        timeout(LOG_PATIENCE, line.client().attempts()).await.ok()?
+        let known = self.record.lock().kept().sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
+        timeout(LOG_PATIENCE, line.client().attempts(known)).await.ok()?
     }
 
     /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
     pub fn settle(self, tally: &Tally, others: Option<Attempts>) -> (Account, anyhow::Result<()>) {
         let (mut record, held_bytes) = (self.record.into_inner(), self.held_bytes.into_inner().unwrap_or(0));
-        let counted = others.filter(|it| !it.is_partial && it.unclosed == 0);
+        let mut untagged = self.untagged.into_inner().total();
+        let counted = others.filter(|it| !it.is_partial && !it.is_unanswered && it.unclosed == 0);
         let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
-        let recorded = record.explain(held_bytes.saturating_sub(most_bytes(trips)));
-        let since = record.begun.into_iter().fold(had_since(&self.file, SystemTime::now()), Day::min);
-        let account = Account::new(self.manifest.size, tally, others, record.untagged, since);
+        let is_unexplained = held_bytes.saturating_sub(most_bytes(trips)) > untagged.bytes.total();
+        // Another inbox would not know.
+        let recorded = record.change(|kept| kept.lacks_an_attempt |= is_unexplained || untagged.record_lost);
+        untagged.record_lost = record.kept().lacks_an_attempt;
+        let account = Account::new(self.manifest.size, tally, others, &untagged);
         (account, recorded.context("cannot record what was sent"))
     }
 
@@ -142,9 +165,12 @@ impl Upload {
     async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let stream = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await?;
-        if let Some(bureau) = line.client().last_bureau().filter(|_| self.record.lock().begun.is_none()) {
+        if let Some((bureau, session)) = line.client().last_sent() {
             line.client().keep_to(bureau.clone());
-            let recorded = self.record.lock().begin_at(bureau, Day::of(SystemTime::now()));
+            let recorded = self.record.lock().change(|kept| {
+                kept.bureaus.insert(self.choice.clone(), bureau);
+                kept.sessions.insert(session);
+            });
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
         let outcome = tokio::select! {
@@ -161,10 +187,18 @@ impl Upload {
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
         inbox.write_all(MARK).await?;
+        let questions = self.untagged.lock().questions(self.manifest.id(&self.secret));
+        for uploads in questions.chunks(RECALLED_AT_ONCE) {
+            inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
+        }
+        inbox.write_all(&offer).await?;
         let mut wait = Duration::ZERO;
         loop {
-            inbox.write_all(&offer).await?;
             match next_answer(&mut inbox).await? {
+                Answer::Recalled(uploads) => {
+                    uploads.into_iter().for_each(|upload| self.untagged.lock().hear(upload));
+                    continue;
+                }
                 Answer::Stored(path) => {
                     self.held_bytes.get_or_init(|| self.manifest.size);
                     return Ok(path);
@@ -181,6 +215,7 @@ impl Upload {
                 }
                 other => return Err(other.into()),
             }
+            inbox.write_all(&offer).await?;
         }
     }
 
@@ -293,16 +328,19 @@ mod tests {
 
     const SIZE: u64 = 100_000;
 
-    /// Of a fresh copy of one file.
-    fn upload(home: &tempfile::TempDir) -> Upload {
-        let manifest = Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO };
-        let record = Record::open(&alibi_base::Home::new(home.path()), manifest.id(&Hash::ZERO)).unwrap().into();
-        let (file, held_bytes) = (tempfile::tempfile().unwrap(), OnceLock::new());
-        Upload { file, manifest, secret: Hash::ZERO, service: String::new(), record, held_bytes }
-    }
+    const ITEM: ItemTag = ItemTag([1; 16]);
 
-    fn days_ago(days: u16) -> Day {
-        Day(Day::of(SystemTime::now()).0 - days)
+    fn upload(home: &tempfile::TempDir) -> Upload {
+        Upload {
+            file: tempfile::tempfile().unwrap(),
+            manifest: Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO },
+            secret: Hash::ZERO,
+            service: String::new(),
+            choice: String::new(),
+            record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
+            untagged: Mutex::default(),
+            held_bytes: OnceLock::new(),
+        }
     }
 
     /// The gap of an attempt from this home, whose inbox held so many bytes.
@@ -312,44 +350,20 @@ mod tests {
         upload.settle(&Tally::default(), Some(log)).0.gap
     }
 
-    /// A home that made an attempt 30 days ago, and a copy from before.
-    fn home_and_older_copy() -> [tempfile::TempDir; 2] {
-        let homes = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        upload(&homes[0]).record.lock().begin_at("paris".into(), days_ago(30)).unwrap();
-        homes
-    }
-
-    fn lost_until(day: Day) -> Attempts {
-        Attempts { lost_until: Some(day), ..Attempts::default() }
-    }
-
     #[test]
-    fn a_restore_casts_doubt_on_a_fresh_copy_if_her_home_had_begun_to_send_the_file_by_then() {
-        let ([home, _], before, after) = (home_and_older_copy(), days_ago(31), days_ago(20));
-        assert_eq!(gap(&home, 0, lost_until(before)), None);
-        assert_eq!(gap(&home, 0, lost_until(after)), Some(Gap::Restored(after)));
-    }
-
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_an_attempt_that_the_log_and_her_home_have_both_lost_casts_doubt_on_a_fresh_copy() {
-        let [_, copy] = home_and_older_copy();
-        assert!(gap(&copy, 0, lost_until(days_ago(20))).is_some(), "a known issue");
-    }
-
-    /// The inbox has half of the file from release 0.6.0. A later attempt added little to it, in small round trips.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_an_earlier_releases_attempt_is_missed_by_a_home_from_before_it() {
-        let later = Attempts { sessions: 1, proved: 4, ..Attempts::default() };
-        assert!(gap(&tempfile::tempdir().unwrap(), SIZE / 2, later).is_some(), "a known issue");
+    fn bytes_that_no_attempt_explains_stay_a_gap_when_later_attempts_could_explain_them() {
+        let (home, later) = (tempfile::tempdir().unwrap(), Attempts { sessions: 1, proved: 4, ..Attempts::default() });
+        assert_eq!(gap(&home, SIZE, later), None);
+        assert_eq!(gap(&home, 1, Attempts { is_unanswered: true, ..Attempts::default() }), Some(Gap::Unanswered));
+        assert_eq!(gap(&home, 1, Attempts::default()), Some(Gap::Unrecorded));
+        assert_eq!(gap(&home, 0, later), Some(Gap::Unrecorded));
     }
 
     #[test]
     fn bytes_that_no_attempt_explains_are_a_gap_although_her_record_cannot_be_written() {
         let home = tempfile::tempdir().unwrap();
         let upload = upload(&home);
-        std::fs::create_dir(home.path().join(format!("uploads/{}.toml", upload.manifest.id(&Hash::ZERO)))).unwrap();
+        std::fs::create_dir(home.path().join(format!("uploads/item-{ITEM}.toml"))).unwrap();
         upload.held_bytes.set(1).unwrap();
         let (account, recorded) = upload.settle(&Tally::default(), Some(Attempts::default()));
         assert!(recorded.is_err() && account.gap == Some(Gap::Unrecorded) && account.unknown == SIZE);

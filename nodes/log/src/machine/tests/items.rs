@@ -1,10 +1,10 @@
 //! Finding a reporter's attempts at an item.
 
-use alibi_records::receipts::{Attempts, ItemTag};
+use alibi_records::receipts::{Attempts, ItemMark, ItemTag};
 
 use super::*;
 use crate::attempts::Trace;
-use crate::store::items::{self, Mark};
+use crate::store::items;
 
 const ITEM: ItemTag = ItemTag([9; 16]);
 
@@ -21,12 +21,12 @@ fn attempt(log: &mut Log, client: u8, item: ItemTag, day: u16) {
 }
 
 fn attempts(log: &Log, client: u8, item: ItemTag) -> Attempts {
-    let (mark, mut trace) = (Mark::new(&PublicKey([client; 32]), item), Trace::default());
+    let (mark, mut trace) = (ItemMark::new(&PublicKey([client; 32]), item), Trace::default());
     for (segment, session) in items::find(&log.files, mark, 0).unwrap() {
         assert!(trace.admits(session));
         trace.follow(&log.view(Arc::default()), segment, [session].into()).unwrap();
     }
-    Trace::total([trace])
+    trace.total()
 }
 
 #[tokio::test]

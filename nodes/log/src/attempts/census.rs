@@ -1,0 +1,58 @@
+//! Finding every attempt at an item: the witnesses name them, and the shards say what became of each.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use alibi_directory::Follower;
+use alibi_records::receipts::{Day, ItemMark, SessionId};
+use alibi_records::witness::GroupName;
+use alibi_replica::{Group, Witnesses};
+use alibi_rpc::Node;
+use tokio::task::JoinSet;
+
+use super::{FindAttempts, Trace};
+
+const WITNESS_TIME: Duration = Duration::from_secs(5);
+/// Several elections long.
+const SHARD_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Clone)]
+pub struct Census {
+    pub node: Node,
+    pub directory: Follower,
+    pub witnesses: Witnesses,
+}
+
+impl Census {
+    /// `known` are the attempts that the asker remembers. `None` if no quorum of the witnesses answers.
+    pub async fn take(&self, question: FindAttempts, known: &[SessionId]) -> Option<Trace> {
+        let mark = ItemMark::new(&question.client, question.item);
+        let (set, named) = self.witnesses.attempts_at(mark, WITNESS_TIME).await.ok()?;
+        let founded = set.founded.map(|seconds| Day::of(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)));
+        let others = named.iter().chain(known).copied().filter(|session| Some(*session) != question.own);
+        let mut trace = Trace::expecting(others, founded);
+        if trace.is_whole() {
+            return Some(trace);
+        }
+        let ask = |shard: Group| async move { shard.call(&question, SHARD_TIME).await.ok() };
+        let mut answers = JoinSet::from_iter(self.shards().await?.map(ask));
+        while !trace.is_whole()
+            && let Some(answer) = answers.join_next().await
+        {
+            trace.add(answer.ok().flatten());
+        }
+        Some(trace)
+    }
+
+    /// The registers name those that a restored directory has forgotten, and the directory those that new witnesses lack.
+    async fn shards(&self) -> Option<impl Iterator<Item = Group>> {
+        let registers = self.witnesses.read_all(WITNESS_TIME).await.ok()?.groups();
+        let roster = self.directory.view().roster.clone();
+        let started = (0..roster.log_shards()).filter(|shard| roster.has_started(*shard));
+        let mut shards =
+            BTreeMap::from_iter(started.map(|shard| (GroupName::Shard(shard), roster.log_replicas(shard))));
+        shards.extend(registers.into_iter().map(|(group, held)| (group, held.voters())));
+        shards.remove(&GroupName::Directory);
+        Some(shards.into_values().map(|replicas| Group::new(&self.node, &replicas)))
+    }
+}
