@@ -45,7 +45,7 @@ pub struct Untagged {
     counts: BTreeMap<UploadId, Counts>,
     /// The ids that are known to be this file's, whether or not they were used.
     own: BTreeSet<UploadId>,
-    /// The secret and the bureau of an upload on these very terms, which is then resumed.
+    /// The secret and the bureau of an upload that these terms allow, which is then resumed.
     pub resumed: Option<(Hash, Option<String>)>,
 }
 
@@ -63,7 +63,9 @@ impl Untagged {
         if !counts.is_empty() {
             own.extend(lists(&names).map(id).filter(|id| counts.contains_key(id)));
         }
-        let resumed = counts.get(&id(given.clone())).map(|counts| (secret(given), counts.bureau.clone()));
+        let allowed = names.into_iter().filter(|name| profile.bureaus.allows(name));
+        let begun = |bureaus: String| counts.get(&id(bureaus.clone())).map(|it| (secret(bureaus), it.bureau.clone()));
+        let resumed = std::iter::once(given).chain(allowed).find_map(begun);
         Ok(Self { counts, own, resumed })
     }
 
