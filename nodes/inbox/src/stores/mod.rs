@@ -6,9 +6,11 @@
 mod adopt;
 pub mod backup;
 mod bucket;
+mod desk;
 mod folder;
 mod medium;
 mod member;
+mod parcels;
 mod refill;
 mod survey;
 
@@ -28,6 +30,7 @@ use self::folder::Folder;
 use self::medium::Finish;
 pub use self::member::KEPT;
 use self::member::Member;
+pub use self::parcels::Parcels;
 pub use self::survey::Survey;
 use crate::item::Name;
 use alibi_protocol::upload::{Manifest, measure};
