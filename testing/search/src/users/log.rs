@@ -49,7 +49,8 @@ impl Bureau {
         let session = Session { client, nonce, shard: 0, story: Some(STORY.into()), item: None };
         let policy = Policy::new("RU".parse().ok(), false);
         let reporter = Reporter::new(identity, session, policy, hops, &endpoint).expect("Paris is far from Russia");
-        Self { submitter: Submitter::new(node, directory.clone()), directory, reporter }
+        let witnesses = alibi_log::Witnesses::new(&node, &network()).expect("the network has some");
+        Self { submitter: Submitter::new(node, directory.clone(), witnesses), directory, reporter }
     }
 
     async fn save(&self, Signed { context, run, .. }: Signed) -> anyhow::Result<()> {
