@@ -1,7 +1,7 @@
 //! Bureaus and reporters: in real cities, with a few clients, bureaus and policies far busier than the rest.
 
 use alibi_atlas::{City, Outline, cities};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::builder::{Builder, Urn, city, countries};
 use crate::{Client, Countries, Country, Endpoint, Place, Policy, landmarks};
@@ -59,9 +59,13 @@ pub(super) const USUAL_POLICIES: &[&str] = &[
 
 /// Who the clients are.
 pub(super) struct Crowd {
+    /// How many bureaus there are at full scale.
+    pub bureaus: usize,
     pub policies: &'static [&'static str],
     /// The share of never-once clients who name any one country instead.
     pub tail: f64,
+    /// The share of never-once clients who add up to three countries of their own.
+    pub particular: f64,
     /// The share whose place, bureau and policy are drawn again until they surely can prove.
     pub meetable: f64,
     /// Whether wishes are drawn again until the straight way runs through or close by a forbidden country, and
@@ -72,7 +76,7 @@ pub(super) struct Crowd {
 }
 
 pub(super) const USUAL_CROWD: Crowd =
-    Crowd { policies: USUAL_POLICIES, tail: 0.05, meetable: 0.0, roundabout: false, load: 1.0 };
+    Crowd { bureaus: BUREAUS.len(), policies: USUAL_POLICIES, tail: 0.05, particular: 0.0, meetable: 0.0, roundabout: false, load: 1.0 };
 
 /// A client's city, bureau and policy.
 type Wish = (&'static City, usize, Policy);
@@ -80,8 +84,8 @@ type Wish = (&'static City, usize, Policy);
 impl Builder {
     /// Adds bureaus and clients. The relays must be there already.
     pub fn add_crowd(&mut self, crowd: &Crowd) {
-        let count = (BUREAUS.len() as f64 * self.scale.cbrt()).round() as usize;
-        let bureaus: Vec<_> = BUREAUS.into_iter().take(count.max(FEWEST_BUREAUS)).map(city).collect();
+        let count = (crowd.bureaus as f64 * self.scale.cbrt()).round() as usize;
+        let bureaus: Vec<_> = bureau_cities().take(count.max(FEWEST_BUREAUS)).collect();
         for bureau in &bureaus {
             self.add_endpoint(bureau.name, bureau.place);
         }
@@ -119,7 +123,12 @@ impl Builder {
                     sensible || careless
                 }
             };
-            let (_, (home, bureau, policy)) = wishes.find(suits).expect("wishes never run out");
+            let (_, (home, bureau, mut policy)) = wishes.find(suits).expect("wishes never run out");
+            if never_once && crowd.particular > 0.0 && self.chance(crowd.particular) {
+                let own = Vec::from_iter((0..self.one_of(&[1, 2, 3])).map(|_| *tail.draw(self)));
+                let ends = [home.country, bureaus[bureau].country];
+                policy.never = policy.never.union(own.into_iter().filter(|it| !ends.contains(it)).collect());
+            }
             let client = self.add_client(home.place, bureau, policy);
             self.vary(client, must_prove);
         }
@@ -161,6 +170,14 @@ impl Builder {
         let factor = PER_MINUTE_AT_FULL_SCALE * self.scale * share / total;
         clients.iter_mut().for_each(|client| client.per_minute = (client.per_minute * factor * 100.0).round() / 100.0);
     }
+}
+
+/// The usual bureaus, and then the largest city of each other country, of those whose names can be a bureau's.
+fn bureau_cities() -> impl Iterator<Item = &'static City> {
+    let usual = BUREAUS.map(city);
+    let mut taken = HashSet::from_iter(usual.iter().map(|city| city.country));
+    let plain = cities().iter().filter(|city| city.name.chars().all(|it| it.is_ascii_alphabetic() || it == ' '));
+    usual.into_iter().chain(plain.filter(move |city| taken.insert(city.country)))
 }
 
 /// Cities by the chance that a reporter works there. It grows more slowly than a country's population.
