@@ -3,7 +3,9 @@
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
 mod confirmation;
+mod disowned;
 pub mod inquiry;
+pub mod masthead;
 pub mod merkle;
 mod network;
 pub mod receipts;
@@ -16,5 +18,6 @@ pub mod volunteers;
 pub mod witness;
 
 pub use confirmation::Confirmation;
+pub use disowned::Disowned;
 pub use network::{DirectoryReplica, Network};
 pub use scope::Scope;
