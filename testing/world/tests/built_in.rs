@@ -79,6 +79,23 @@ fn the_internet_has_its_stated_last_miles_counts_and_tiny_relays() {
 }
 
 #[test]
+fn the_uneven_world_is_as_unequal_as_stated() {
+    let World { clients, endpoints, .. } = world("fenwater-uneven", 1.0);
+    assert_eq!((clients.len(), BTreeSet::from_iter(endpoints.iter().map(|it| &it.name)).len()), (30_000, 100));
+    let sets = BTreeSet::from_iter(clients.iter().map(|client| client.policy.never.to_string()));
+    assert!(sets.len() > 2_000, "{} region sets", sets.len());
+    assert!((2_800..3_200).contains(&clients.iter().filter(|client| client.is_virtual).count()));
+
+    let mut rates = Vec::from_iter(clients.iter().map(|client| client.per_minute));
+    rates.sort_by(f64::total_cmp);
+    assert!(rates.chunks(27_000).all(|half| (half.iter().sum::<f64>() - 1e6).abs() < 100.0));
+    let mut loads = vec![0.0; endpoints.len()];
+    clients.iter().for_each(|client| loads[client.endpoint.unwrap()] += client.per_minute);
+    loads.sort_by(f64::total_cmp);
+    assert!(loads[99] > 30.0 * loads[50], "{loads:?}");
+}
+
+#[test]
 fn a_surge_asks_for_its_stated_share_of_the_story_relays() {
     for (name, wanted) in [("surge", 0.7), ("surge-3x", 3.0)] {
         let world = world(name, 0.1);

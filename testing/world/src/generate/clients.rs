@@ -75,8 +75,15 @@ pub(super) struct Crowd {
     pub load: f64,
 }
 
-pub(super) const USUAL_CROWD: Crowd =
-    Crowd { bureaus: BUREAUS.len(), policies: USUAL_POLICIES, tail: 0.05, particular: 0.0, meetable: 0.0, roundabout: false, load: 1.0 };
+pub(super) const USUAL_CROWD: Crowd = Crowd {
+    bureaus: BUREAUS.len(),
+    policies: USUAL_POLICIES,
+    tail: 0.05,
+    particular: 0.0,
+    meetable: 0.0,
+    roundabout: false,
+    load: 1.0,
+};
 
 /// A client's city, bureau and policy.
 type Wish = (&'static City, usize, Policy);

@@ -118,13 +118,13 @@ pub(super) fn network(builder: &mut Builder) {
     unsettle_relays(builder);
 }
 
-fn unsettle_relays(builder: &mut Builder) {
+pub(super) fn unsettle_relays(builder: &mut Builder) {
     builder.make_hostile(HOSTILE_SHARE, countries(LAIRS));
     builder.churn(CHURN_PER_HOUR, 0);
 }
 
 /// One hijack every half minute, which lasts a quarter of one.
-fn hijacks(builder: &mut Builder) {
+pub(super) fn hijacks(builder: &mut Builder) {
     let share = (CIRCUITS_MET / 8.0 / builder.world.clients.len() as f64).clamp(HIJACKED_SHARE, 0.05);
     let targets = LAIRS.split(' ').flat_map(|code| countries(code).iter()).cycle();
     for (at_s, country) in builder.beats((builder.duration_s() / 4.0).min(10.0), 30.0).zip(targets) {

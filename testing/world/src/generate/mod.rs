@@ -10,6 +10,7 @@ mod relays;
 mod replicas;
 mod setbacks;
 mod surge;
+mod uneven;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -82,6 +83,7 @@ pub const BUILT_IN: &[Recipe] = &[
     recipe("demo", [8.0, 8.0], fixed::demo, "Six clients: four kinds of proof, a hijack and a refusal"),
     recipe("fenwater", [120.0, 10.0], fenwater::usual, "The whole network on an ordinary day"),
     recipe("fenwater-internet", [120.0, 10.0], fenwater::internet, "Measured pings, loss, many tiny relays, and last miles with rates and stalls").on_pings(),
+    recipe("fenwater-uneven", [120.0, 10.0], uneven::uneven, "A hundred bureaus, thousands of region sets, and all of it very unequal"),
     recipe("fenwater-meetable", [120.0, 10.0], fenwater::meetable, "Every policy can be met, and 5% more is offered"),
     recipe("fenwater-stretched", [120.0, 10.0], fenwater::stretched, "Links 1.4 to 2.6 times as long as the geodesic"),
     recipe("fenwater-pings", [120.0, 10.0], fenwater::pings, "As fenwater-internet, but no last mile has a rate or stalls").on_pings(),
