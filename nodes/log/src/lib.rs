@@ -29,6 +29,7 @@ mod submitter;
 mod upkeep;
 
 pub use alibi_records::receipts::Filter;
+pub use alibi_replica::Witnesses;
 pub use attempts::FindAttempts;
 pub use cosigning::Cosigner;
 pub use head::Head;
