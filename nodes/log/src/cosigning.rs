@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::calls::{Consistency, Reply};
 use crate::reading::Reading;
 
-const OFFER_EVERY: Duration = Duration::from_secs(60);
+const OFFER_EVERY: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const OFFER_TIME: Duration = Duration::from_secs(10);
 /// How often an offer is made again, when another has come between.

@@ -43,6 +43,8 @@ const REUSED_BYTES: i32 = 4 << 20;
 pub struct Config {
     /// The size at which its shard is full, if it leads.
     pub full_gb: f64,
+    /// With these, a reader can check that the log was never rewritten. There are none by default, since each learns how
+    /// fast the shard grows. Name some if outsiders will verify exports. See `journal/cosigners.md`.
     #[serde(rename = "cosigner", skip_serializing_if = "Vec::is_empty")]
     pub cosigners: Vec<Cosigner>,
 }

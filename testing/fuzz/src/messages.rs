@@ -13,7 +13,7 @@ use alibi_protocol::Vouched;
 use alibi_protocol::advice;
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
-use alibi_records::receipts::{Checkpoint, Circuits, Context, Run, check_signatures};
+use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, check_signatures};
 use alibi_records::registration::{self, Answer};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::samples::{self, ENTRIES, NETWORK};
 use crate::values;
+
+/// It has signed nothing.
+const COSIGNER: &str = "example.org/cosigner+9c859227+BJq/Kt/5UWApLQ0dCIOMW7bAFE+mWlK5OvN911xSwNGD";
 
 pub fn registration(input: &[u8]) -> bool {
     black_box(codec::decode::<Answer>(input).ok());
@@ -122,6 +125,9 @@ pub fn calls(input: &[u8]) -> bool {
                 let checkpoint: Checkpoint = codec::decode(&codec::encode(&note)).unwrap();
                 let genuine = samples::RECEIPT.checkpoint.verify(&NETWORK, 0).unwrap();
                 assert!(checkpoint.verify(&NETWORK, 0).ok().is_none_or(|head| head == genuine));
+                let cosigner: CosignerKey = COSIGNER.parse().unwrap();
+                assert_eq!(cosigner.line_among(&note, &checkpoint), None);
+                assert!(note.parse::<CosignerKey>().ok().is_none_or(|key| key.to_string() == note.trim()));
             }
             Call::Read(read) => drop(black_box(read.filter.to_string())),
             Call::Page(page) => {
