@@ -103,6 +103,14 @@ impl Session {
         revoked
     }
 
+    /// The operator's word that the roster is right, which opens a directory that may have lost orders.
+    pub async fn confirm_members(&self) -> anyhow::Result<()> {
+        let (_, ledger) = self.read_and_record().await?;
+        let is_done = self.directory.confirm_members(ledger.turn).await?;
+        ensure!(is_done, "another order came first: look at `alibi admin members`, and run this again");
+        self.read_and_record().await.map(drop)
+    }
+
     /// Bans a relay, or all the relays of an operator, by key. Revoking the key lifts the ban.
     pub async fn ban(&self, key: &str) -> anyhow::Result<PublicKey> {
         let registered = self.relays().await?;

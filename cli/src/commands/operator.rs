@@ -70,6 +70,8 @@ pub enum Action {
     },
     /// List everyone and every node that is enrolled
     Members,
+    /// Say that the members are right, which opens a directory that may have lost orders
+    ConfirmMembers,
     /// Remove a person, landmark, endpoint, planner or ban, by name or key; live circuits end
     Revoke {
         /// A name from `members`, or at least 12 digits of a key
@@ -158,7 +160,7 @@ pub enum Action {
         /// A replica whose host is gone with its address, and the address of a new one; repeat it for more
         #[arg(long, value_name = "OLD=NEW", value_parser = parse_replacement)]
         replace: Vec<(SocketAddr, SocketAddr)>,
-        /// Restore the directory although no copy has your last orders; every editor is then left with no story
+        /// Restore the directory although no copy has your last orders; it then admits nobody until `confirm-members`
         #[arg(long)]
         give_up_lost_orders: bool,
     },
@@ -247,6 +249,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
                 roster.members().map(|member| (describe(&member.role), &member.name, member.key)).collect();
             members.sort();
             members.iter().for_each(|(role, name, key)| println!("{key}  {name}: {role}"));
+        }
+        Action::ConfirmMembers => {
+            session(folder)?.confirm_members().await?;
+            println!("The directory admits its members. `alibi status` names any anchor that needs a survey.");
         }
         Action::Revoke { who } => {
             for member in session(folder)?.revoke(&who).await? {

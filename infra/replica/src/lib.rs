@@ -50,6 +50,7 @@ pub use process::runtime;
 pub use replica::Replica;
 pub use status::{Phase, Status};
 pub use store::files::Files;
+pub use watching::TENURE;
 
 /// The most bytes that an encoded command may take.
 pub const MAX_COMMAND: usize = 16 << 20;
@@ -75,6 +76,8 @@ pub enum Unavailable {
         "too few of the witnesses answer, or they hold what this group has lost: the operator's `alibi status` says which"
     )]
     NoWitnesses,
+    #[error("the directory may have lost orders, and admits nobody until the operator has confirmed its members")]
+    Closed,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

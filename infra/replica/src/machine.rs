@@ -30,7 +30,7 @@ pub trait Machine: Send + Sync + Sized + 'static {
     /// All the state that is not in the files. Replicas save at different moments, so this must not change the files.
     fn save(&self) -> Vec<u8>;
 
-    /// A short account of the state, which the witnesses keep. It may take up to 16 KiB.
+    /// A short account of the state, which the witnesses keep. It may take up to 64 KiB.
     fn head(&self) -> Vec<u8>;
 
     /// Whether a head, of any replica in this epoch, is of this state or of an earlier one from which this one came.

@@ -56,6 +56,8 @@ pub(crate) struct Member {
     pub heard: Mutex<Instant>,
     /// Changes when this replica must stop, since [the register](crate::watching) shows it to be out of its group.
     pub recalled: watch::Sender<()>,
+    /// Whether this disk says that the group has had a register.
+    pub was_registered: Arc<AtomicBool>,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
     /// Unset until the recovery rule has been followed.
@@ -100,6 +102,7 @@ impl Member {
             node: node.clone(),
             fitness: Arc::new(Fitness { disk: disk.clone(), state: state.clone(), cut_off: false.into() }),
             state,
+            was_registered: Arc::new(disk.registered().exists().into()),
             operator,
             tuning,
             disk,
@@ -257,6 +260,7 @@ impl Member {
             takes_commands: self.disk.takes_commands(),
             is_fit: self.fitness.is_fit() && self.is_caught_up(),
             reaches_witnesses: self.roll.reaches_witnesses(),
+            was_registered: self.was_registered.load(Relaxed),
             reads_promptly: self.disk.reads().is_prompt(),
         }
     }

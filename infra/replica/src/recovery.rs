@@ -8,6 +8,7 @@
 //! - It votes for no log, its own included, that is behind the highest reported. Whoever counted its copy of an entry
 //!   still holds that entry, so no leader can be elected without it.
 //! - It does not go on at all if no log reaches the register's entry, since most disks have then gone back.
+//! - Nor does it if the group has had a register and now has none, since nothing could then show that they have.
 //!
 //! A majority of answers is not enough: the one peer that counted the forgotten vote or entry may be outside it.
 //!
@@ -62,6 +63,8 @@ pub(crate) struct Report {
     /// Whether it could take over as leader.
     pub is_fit: bool,
     pub reaches_witnesses: bool,
+    /// Whether its disk says that the group has had a register.
+    pub was_registered: bool,
     /// Whether none of its reads has stalled lately.
     pub reads_promptly: bool,
 }
@@ -196,6 +199,9 @@ impl Roll {
         let is_held = |set: &Vec<Peer>| 2 * set.iter().filter_map(disk_of).count() >= set.len();
         if !sets.iter().all(is_held) {
             return Err(Phase::Divided);
+        }
+        if held.now.is_empty() && voters.iter().filter_map(report_of).any(|report| report.was_registered) {
+            return Err(Phase::Forgotten);
         }
         let log_of = |peer: &Peer| disk_of(peer).filter(|report| report.may_stand(&peer.key))?.last;
         if voters.iter().map(log_of).all(|last| last < floor) {

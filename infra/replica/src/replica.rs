@@ -105,6 +105,12 @@ impl<M: Machine> Replica<M> {
         self.member.witnessed().await
     }
 
+    /// For what is confirmed with no round, and so never waits. It fails from one [`crate::TENURE`] after a restore has
+    /// fenced this replica, and after as long without a quorum of the witnesses.
+    pub fn in_force(&self) -> Result<(), Unavailable> {
+        self.member.is_in_force().then_some(()).ok_or(Unavailable::NoWitnesses)
+    }
+
     /// [`Replica::read`], of a state that is then [witnessed](Replica::witnessed).
     pub async fn read_witnessed<T>(&self, view: impl FnOnce(&M) -> T) -> Result<T, Unavailable> {
         let seen = self.read(view).await?;

@@ -48,6 +48,8 @@ struct Proposing {
     proposals: u64,
     /// The voters that this replica means to change to, and the term in which it does.
     intent: Option<(u64, Vec<Peer>)>,
+    /// The series and the entry of a value that has had its round.
+    witnessed: Option<(u64, Option<EntryId>)>,
 }
 
 impl Rounds {
@@ -151,8 +153,9 @@ impl Member {
         let propose = move |held: &[Register]| member.proposal_after(epoch, term, held);
         let first = propose.clone();
         let proposal = spawn_blocking(move || first(&[])).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
+        let offered = (proposal.series, proposal.value.committed);
         let swapped = self.register.swap(&self.roll.to_pass_on(epoch), proposal, propose, ROUND_TIMEOUT).await;
-        swapped.map(drop).map_err(|error| {
+        swapped.map(|_| self.rounds.proposing.lock().witnessed = Some(offered)).map_err(|error| {
             tracing::debug!(%error, "a round of the witnesses failed");
             Unavailable::NoWitnesses
         })
@@ -165,14 +168,20 @@ impl Member {
     }
 
     /// This replica's state as a value, if it descends from these, and its last entry is of the term that it leads.
+    ///
+    /// It need not descend from a value that is no further on than one of its own that was witnessed. Such a value is an
+    /// ancestor, or else of a fork that holds nothing witnessed which this state lacks.
     fn proposal_after(&self, epoch: Epoch, term: u64, held: &[Register]) -> Option<Proposal> {
         let proposal = self.state.inspect(|machine, applied, members| {
             let entry = raft::entry_id(applied.filter(|id| raft::term_of(*id) == term)?);
+            let series = self.rounds.process.wrapping_add(self.roll.fillings());
+            let witnessed = self.rounds.proposing.lock().witnessed.filter(|(of, _)| *of == series).and_then(|(_, id)| id);
             let is_ancestor = |value: &Register| {
                 let is_before = |id: EntryId| id <= entry && id.index <= entry.index;
                 value.committed.is_none_or(|id| is_before(id) && machine.extends(&value.head).unwrap_or(false))
             };
-            (self.roll.epoch() == Some(epoch) && held.iter().all(is_ancestor)).then_some(())?;
+            let may_go = |value: &Register| value.committed <= witnessed || is_ancestor(value);
+            (self.roll.epoch() == Some(epoch) && held.iter().all(may_go)).then_some(())?;
             let (head, mut proposing) = (machine.account(), self.rounds.proposing.lock());
             proposing.proposals += 1;
             // An intent ends only once its change is in the log, so the intent is read first.
@@ -186,7 +195,7 @@ impl Member {
             let value = Register { epoch, voters, next, committed: Some(entry), head };
             Some(Proposal {
                 value,
-                series: self.rounds.process.wrapping_add(self.roll.fillings()),
+                series,
                 number: proposing.proposals,
             })
         });

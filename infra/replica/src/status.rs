@@ -73,6 +73,8 @@ pub enum Phase {
     Failed(String),
     /// Its service has yet to start it.
     Waiting,
+    /// All have answered, but the witnesses have lost the register by which these disks could be known for the newest.
+    Forgotten,
 }
 
 impl Status {

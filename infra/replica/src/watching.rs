@@ -1,11 +1,14 @@
 //! Reading the register, over and over, and stopping a replica that it shows to be out of its group.
 //!
-//! No confirmation rests on this, since each has a [round](crate::rounds) of its own. It is what brings a replica back.
+//! Nothing that is witnessed rests on this, since that has a [round](crate::rounds) of its own. What waits for no round
+//! rests on a reading within the last [`TENURE`].
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use alibi_records::witness::{Reading, Register};
+use alibi_base::files;
+use alibi_records::witness::{Answer, Reading, Register};
 use openraft::LogIdOptionExt;
 use tokio::time::sleep;
 
@@ -17,7 +20,19 @@ use crate::roll::Sighting;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_EVERY: Duration = Duration::from_millis(500);
 
+/// How long a replica takes its epoch to be in force after it has asked the witnesses. It is as long as a client's
+/// lease, so that claims are saved for as long as an outage of the witnesses lets payload flow.
+pub const TENURE: Duration = Duration::from_secs(30);
+
 impl Member {
+    /// A reading that began after a move shows that move, so this is false from one [`TENURE`] after it.
+    pub fn is_in_force(&self) -> bool {
+        let holds = |Sighting { asked, held }| {
+            asked.elapsed() < TENURE && held.is_none_or(|held| Some(held.epoch) <= self.roll.epoch())
+        };
+        self.roll.sighting().is_some_and(holds)
+    }
+
     pub async fn watch_register(self: &Arc<Self>) {
         loop {
             let asked = Instant::now();
@@ -38,6 +53,7 @@ impl Member {
     }
 
     async fn heed(self: &Arc<Self>, asked: Instant, reading: Reading) {
+        self.note_register(&reading);
         let (held, member) = (reading.groups().remove(&self.register.group()), self.clone());
         // Not while a command keeps the machine locked, since that must not keep a survey waiting.
         let judged = tokio::task::spawn_blocking(move || member.judge_disk(&reading));
@@ -58,6 +74,15 @@ impl Member {
         };
         tracing::warn!("this replica stops and recovers again, since {why}");
         self.recall();
+    }
+
+    /// Only a register that a whole quorum holds is sure to be in every later reading.
+    fn note_register(&self, reading: &Reading) {
+        let has_it = |answer: &Answer| answer.held(self.register.group()).is_some_and(|held| !held.now.is_empty());
+        if reading.answers.iter().all(has_it) && !self.was_registered.swap(true, Relaxed) {
+            let (path, noted) = (self.disk.registered(), self.was_registered.clone());
+            tokio::task::spawn_blocking(move || noted.store(files::write_durably(&path, &[]).is_ok(), Relaxed));
+        }
     }
 
     /// A disk has parted if so many witnesses hold what it lacks that it can never have a quorum again.

@@ -3,6 +3,9 @@
 //! A new witness copies from a quorum of the old set, and then *seals* a quorum of it with the new set. A sealed witness
 //! takes no more writes for the old set. Writes go on between those two steps, so the first copy is not enough: every
 //! member of the new set, kept ones too, counts only once it has copied from a sealed quorum, or from a quorum of the new set.
+//!
+//! Two copies of the operator's folder may name rival sets of one generation, and each seal some witnesses. At most one
+//! seals a quorum, and a witness leaves a set that never can.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,9 +33,13 @@ pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>) {
         let step = async {
             let standing = store.with(|registers| registers.standing.clone()).await?;
             let Standing { set, .. } = &standing;
-            if !standing.serves() && set.has(&node.peer().key) {
+            let (own, is_due) = (node.peer().key, announced.elapsed() >= ANNOUNCE_EVERY);
+            if !standing.serves() && is_due && set.previous.iter().any(|peer| peer.key == own) {
+                yield_to_rival(&node, &store, &standing).await?;
+                announced = Instant::now();
+            } else if !standing.serves() && set.has(&own) {
                 join(&node, &store, &standing).await?;
-            } else if standing.serves() && set.generation > 0 && announced.elapsed() >= ANNOUNCE_EVERY {
+            } else if standing.serves() && set.generation > 0 && is_due {
                 announced = Instant::now();
                 let (node, set) = (node.clone(), set.clone());
                 tokio::spawn(async move { ask(&node, &set, true, |_| false).await });
@@ -70,6 +77,33 @@ async fn join(node: &Node, store: &Arc<Store>, Standing { set, copied }: &Standi
     copy(store, set, answers, true).await?;
     tracing::info!(generation = set.generation, "this witness has copied the registers, and serves the new set");
     Ok(())
+}
+
+async fn yield_to_rival(node: &Node, store: &Arc<Store>, standing: &Standing) -> io::Result<()> {
+    let answers = ask(node, &standing.set, false, |answers| winner(&standing.set, answers).is_some()).await;
+    let Some(rival) = answers.and_then(|answers| winner(&standing.set, &answers)) else { return Ok(()) };
+    tracing::warn!("two changes of the witnesses were begun at once, and this witness goes over to the other");
+    let taken = store.with(|registers| {
+        if registers.standing == *standing {
+            registers.standing.set = rival;
+        }
+    });
+    taken.await
+}
+
+/// The rival that has sealed a quorum. Or else the highest, if those above this set leave it too few: a witness goes
+/// over to a lower set only once that has won.
+fn winner(set: &WitnessSet, answers: &[Answer]) -> Option<WitnessSet> {
+    let sealed = answers.iter().filter(|answer| set.previous.iter().any(|peer| peer.key == answer.witness));
+    let rivals = sealed.map(|answer| &answer.standing.set).filter(|it| it.generation == set.generation && *it != set);
+    let quorum = WitnessSet::quorum_of(set.previous.len());
+    let won = rivals.clone().find(|rival| rivals.clone().filter(|it| it == rival).count() >= quorum);
+    let higher = rivals.clone().filter(|rival| rival.members > set.members);
+    // A witness on an old disk may have been sealed by both.
+    let is_served = answers.iter().any(|answer| answer.standing.set == *set && answer.standing.serves());
+    let has_lost = higher.clone().count() > set.previous.len() - quorum && !is_served;
+    let all_answered = set.previous.iter().all(|peer| answers.iter().any(|answer| answer.witness == peer.key));
+    won.or(higher.max_by_key(|rival| &rival.members).filter(|_| has_lost && all_answered)).cloned()
 }
 
 /// Whatever any witness of this founding holds was committed, so more answers do no harm.

@@ -20,7 +20,7 @@ pub use writer::{Proposal, Writer};
 const REREAD_EVERY: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The most bytes that a group's head may take.
-pub const MAX_HEAD: usize = 16 << 10;
+pub const MAX_HEAD: usize = 64 << 10;
 
 /// Too few witnesses answered in time. A write may still have reached some.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

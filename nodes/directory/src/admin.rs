@@ -10,7 +10,7 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::calls::{GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
+use crate::calls::{Confirm, IsClosed, GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
@@ -44,6 +44,17 @@ impl Admin {
     /// The same, for an order whose surveys name these boots.
     pub async fn resurvey(&self, order: Order, boots: Vec<(PublicKey, Boot)>) -> Result<bool, Error> {
         self.0.call(&Resurvey(order, boots), TIMEOUT).await
+    }
+
+    /// Whether it may have lost an order, and so serves nobody else.
+    pub async fn is_closed(&self) -> Result<bool, Error> {
+        self.0.call_any(&IsClosed, TIMEOUT).await
+    }
+
+    /// Opens it again, unless it is past this [turn](Ledger::turn). Returns whether that was carried out.
+    pub async fn confirm_members(&self, turn: u64) -> Result<bool, Error> {
+        let order = Order { id: rand::random(), turn: Some(turn), enrolled: Vec::new(), removed: Vec::new() };
+        self.0.call(&Confirm(order), TIMEOUT).await
     }
 
     pub async fn surveys(&self) -> Result<Surveys, Error> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
-use alibi_records::snapshot::{Anchors, Delta, SignedHead};
+use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,22 @@ pub enum Feed {
     /// For a follower that is too far behind, or ahead.
     Whole(Box<View>),
 }
+
+/// From an endpoint or a log replica: how far it has seen the directory come.
+///
+/// It was told only what the witnesses held. So a directory that lacks this, and was not restored since, has gone back
+/// together with them. It then closes, and replies [`Unavailable::Closed`].
+#[derive(Serialize, Deserialize)]
+pub struct Compare {
+    pub position: u64,
+    pub snapshot: Option<SnapshotId>,
+}
+call!(Compare, "directory.compare", (), 64);
+
+/// From a log replica: the last mark that release 0.6 kept of this shard.
+#[derive(Serialize, Deserialize)]
+pub struct GetReleasedMark(pub u16);
+call!(GetReleasedMark, "directory.released-mark", Option<Vec<u8>>, 8);
 
 /// An old snapshot's head and anchors; `None` if there is none of that number.
 #[derive(Serialize, Deserialize)]
@@ -135,6 +151,16 @@ call!(Order, "directory.order", bool, 4 << 20);
 #[derive(Serialize, Deserialize)]
 pub struct Resurvey(pub Order, pub Vec<(PublicKey, Boot)>);
 call!(Resurvey, "directory.resurvey", bool, 4 << 20);
+
+/// The same, for an order that opens a closed directory.
+#[derive(Serialize, Deserialize)]
+pub struct Confirm(pub Order);
+call!(Confirm, "directory.confirm", bool, 64);
+
+/// From the operator: whether the directory waits for a [`Confirm`].
+#[derive(Serialize, Deserialize)]
+pub struct IsClosed;
+call!(IsClosed, "directory.is-closed", bool, 0);
 
 /// From the operator.
 #[derive(Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Confer, Conferred, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remind, Report, SetFull};
+use crate::calls::{Compare, GetReleasedMark, Confer, Conferred, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remind, Report, SetFull};
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Error, Finding, View};
@@ -150,6 +150,16 @@ impl Follower {
         self.0.snapshots.lock().iter().rfind(|(signed, _)| id.names(&signed.head)).cloned()
     }
 
+    /// For log replicas: has the directory close if it has gone back behind a snapshot that this one has stored.
+    pub async fn compare(&self, stored: SnapshotId) -> Result<(), Error> {
+        self.0.group().call(&Compare { position: 0, snapshot: Some(stored) }, TIMEOUT).await
+    }
+
+    /// For log replicas: the last mark that release 0.6 kept of a shard.
+    pub async fn released_mark(&self, shard: u16) -> Result<Option<Vec<u8>>, Error> {
+        self.0.group().call_any(&GetReleasedMark(shard), TIMEOUT).await
+    }
+
     /// Some consecutive deltas from this number on; none past the newest.
     pub async fn deltas(&self, first: u64) -> Result<Vec<Delta>, Error> {
         self.0.group().call_any(&GetDeltas(first), TIMEOUT).await
@@ -215,7 +225,11 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
-        let follows_on = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
+        let feed = self.group().call_any(&Follow { after, wait }, TIMEOUT).await?;
+        if let Feed::Whole(whole) = &feed {
+            self.compare(whole).await?;
+        }
+        let follows_on = match feed {
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => false,
             Feed::Whole(whole) => {
                 self.take_whole(*whole);
@@ -232,6 +246,17 @@ impl Following {
         }
         self.read.send_modify(|newest| *newest = Some(read).max(*newest));
         Ok(())
+    }
+
+    /// A whole view does not show that it follows on from this one, so the directory checks that. It takes the word of
+    /// endpoints and log replicas only.
+    async fn compare(&self, whole: &View) -> Result<(), Error> {
+        let is_heard = matches!(whole.roster.role(&self.node.peer().key), Some(Role::Endpoint { .. } | Role::Log { .. }));
+        let call = {
+            let view = self.view.read();
+            Compare { position: view.position, snapshot: view.snapshot() }
+        };
+        if is_heard && call.position > 0 { self.group().call_any(&call, TIMEOUT).await } else { Ok(()) }
     }
 
     /// Another call may have brought something newer meanwhile.

@@ -7,6 +7,7 @@ use alibi_base::{Hash, codec};
 use alibi_records::witness::{Held, Register};
 use serde::{Deserialize, Serialize};
 
+use crate::joinings::Joinings;
 use crate::key_changes;
 use crate::state::State;
 use crate::trail::Footprint;
@@ -21,6 +22,8 @@ pub(crate) struct Head {
     last_order: Option<u64>,
     /// The ids of all [changes of keys](key_changes).
     key_changes: BTreeSet<u64>,
+    joinings: Joinings,
+    is_closed: bool,
 }
 
 impl Head {
@@ -31,6 +34,8 @@ impl Head {
             trail: state.trail.end(),
             last_order: state.last_order,
             key_changes: key_changes::among(&state.ledger.done),
+            joinings: state.joinings.clone(),
+            is_closed: state.is_closed,
         }
     }
 
@@ -53,6 +58,9 @@ pub struct Legacy {
     /// Whoever has seen this order in the directory has seen every earlier one.
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
+    pub joinings: Joinings,
+    /// Whether the operator had yet to confirm the members.
+    pub is_closed: bool,
 }
 
 impl Legacy {
@@ -68,7 +76,8 @@ impl Legacy {
         let head: Head = codec::decode(&newer.head).map_err(io::Error::other)?;
         let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
         self.key_changes.extend(head.key_changes);
-        Ok(Self { reached: self.reached.max(Some(reached)), last_order: head.last_order, ..self })
+        let Head { last_order, joinings, is_closed, .. } = head;
+        Ok(Self { reached: self.reached.max(Some(reached)), last_order, joinings, is_closed, ..self })
     }
 }
 
@@ -142,7 +151,7 @@ mod tests {
         };
         let before = vec![value(2, Some(6), 70, 3), value(1, Some(9), 90, 1), value(2, Some(5), 60, 2)];
         let legacy = Legacy::of(&Held { now: vec![value(3, None, 0, 0)], before, ..Held::default() }).unwrap();
-        assert_eq!(legacy, Legacy { reached: Some(90), last_order: Some(3), key_changes: [60, 70, 90].into() });
+        assert_eq!(legacy, Legacy { reached: Some(90), last_order: Some(3), key_changes: [60, 70, 90].into(), ..Legacy::default() });
         assert_eq!(Legacy::of(&Held::default()).unwrap(), Legacy::default());
     }
 }

@@ -10,6 +10,7 @@ mod follower;
 mod head;
 mod history;
 mod inheriting;
+mod joinings;
 pub mod key_changes;
 mod ledger;
 mod listed_keys;

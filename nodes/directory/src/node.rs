@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators, GetSnapshot,
+    Compare, Confirm, GetReleasedMark, IsClosed, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators, GetSnapshot,
     GetStandings, GetSurveys, Redeem, Register, Remind, Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
@@ -38,6 +38,8 @@ pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: usize = 256;
+/// More than one node can have seen beyond another. The date covers a node that was down for months.
+const LEAP: u64 = 1 << 24;
 /// Only saves and whole views are larger, and those are rare.
 const REUSED_BYTES: i32 = 128 << 10;
 
@@ -194,6 +196,10 @@ impl Server {
         }
     }
 
+    fn shuts_out(&self, state: &State, key: &PublicKey) -> bool {
+        state.is_closed && !self.network.operator_keys.contains(key)
+    }
+
     fn serve<T, C: Call<Reply = Result<T, Unavailable>>, F: Future<Output = C::Reply> + Send + 'static>(
         &self,
         callers: Callers,
@@ -208,7 +214,13 @@ impl Server {
                 {
                     return Ok(Err(why));
                 }
-                if server.allows(callers, &key) { Ok(handler(server, key, call).await) } else { Err(Error::Denied) }
+                if !server.allows(callers, &key) {
+                    return Err(Error::Denied);
+                }
+                if !matches!(callers, Callers::Replicas) && server.replica.local(|it| server.shuts_out(it, &key)) == Ok(true) {
+                    return Ok(Err(Unavailable::Closed));
+                }
+                Ok(handler(server, key, call).await)
             }
         };
         self.node.serve_or_refuse(move |key| gate.allows(callers, key), answer);
@@ -216,7 +228,11 @@ impl Server {
 
     fn serve_all(&self) {
         self.serve(Callers::Followers, Self::follow);
-        self.serve(Callers::Historians, |server, _, GetSnapshot(number)| async move {
+        self.serve(Callers::Historians, |server, caller, GetSnapshot(number)| async move {
+            // The log asks in order to judge a claim, and none is Proved on a snapshot that may have been stale.
+            if matches!(server.role(&caller), Some(Role::Log { .. })) && number < server.replica.local(|it| it.sound_from)? {
+                return Ok(None);
+            }
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
         });
@@ -252,10 +268,25 @@ impl Server {
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;
-            server.tell(|state| state.view.roster.is_client(&client)).await
+            let outcome = |state: &State| match state.view.roster.role(&invitation) {
+                Some(Role::Invitation) if state.joinings.is_full() => {
+                    tracing::warn!("nobody can join until the operator's next order, such as an invitation");
+                    Err(Unavailable::TooLarge)
+                }
+                _ => Ok(state.view.roster.is_client(&client)),
+            };
+            server.tell(outcome).await?
         });
-        self.serve(Callers::Operator, |server, _, order: Order| server.order(Resurvey(order, Vec::new())));
-        self.serve(Callers::Operator, |server, _, order: Resurvey| server.order(order));
+        self.serve(Callers::Gatekeepers, Self::compare);
+        self.serve(Callers::Gatekeepers, |server, _, GetReleasedMark(shard)| async move {
+            server.replica.local(|state| state.released_marks.get(&shard).cloned())
+        });
+        self.serve(Callers::Operator, |server, _, Confirm(order)| server.order(order.id, Command::Confirm(order)));
+        self.serve(Callers::Operator, |server, _, IsClosed| async move {
+            server.replica.read_witnessed(|state| state.is_closed).await
+        });
+        self.serve(Callers::Operator, |server, _, order: Order| server.order(order.id, Command::Order(order, Vec::new())));
+        self.serve(Callers::Operator, |server, _, Resurvey(order, boots)| server.order(order.id, Command::Order(order, boots)));
         self.serve(Callers::Operator, |server, _, GetSurveys| async move {
             server.replica.read_witnessed(|state| state.listing.surveys().clone()).await
         });
@@ -293,14 +324,33 @@ impl Server {
         }
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        self.tell(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))
-            .await?
-            .ok_or(Unavailable::CatchingUp)
+        let feed = |state: &State| match state.is_stale() {
+            _ if self.shuts_out(state, &caller) => Err(Unavailable::Closed),
+            true => Err(Unavailable::CatchingUp),
+            false => Ok(state.feed(after, with_people)),
+        };
+        self.tell(feed).await?
     }
 
-    async fn order(self, Resurvey(order, boots): Resurvey) -> Result<bool, Unavailable> {
-        let id = order.id;
-        self.replica.propose(&Command::Order(order, boots)).await?;
+    async fn compare(self, caller: PublicKey, Compare { position, snapshot }: Compare) -> Result<(), Unavailable> {
+        let (own, leapt_to) = self.replica.local(|state| (state.view.position, state.leapt_to))?;
+        let mut has_it = position <= own;
+        if let Some(id) = snapshot.filter(|id| id.number >= leapt_to) {
+            let head = self.read_history(id.number, move |history| history.head(id.number)).await?;
+            has_it &= head.is_some_and(|signed| id.names(&signed.head));
+        }
+        if has_it {
+            return Ok(());
+        }
+        let reached = own.max(position).max(snapshot.map_or(0, |id| id.number));
+        let start = (reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64);
+        self.replica.propose(&Command::GoneBack(start)).await?;
+        tracing::error!(%caller, "the directory has closed: it and its witnesses lack what this node has seen");
+        Err(Unavailable::Closed)
+    }
+
+    async fn order(self, id: u64, command: Command) -> Result<bool, Unavailable> {
+        self.replica.propose(&command).await?;
         let done = self.replica.local(|state| state.ledger.done.contains(&id))?;
         self.replica.witnessed().await.map(|()| done)
     }

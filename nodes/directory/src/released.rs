@@ -1,6 +1,6 @@
 //! What releases up to 0.6 saved and logged.
 //!
-//! Their anchors' remembered times, their doubts about old disks and their marks of shards are read, and dropped. No survey
+//! Their anchors' remembered times and their doubts about old disks are read, and dropped. No survey
 //! of theirs names a boot, so no anchor is listed on one, whatever stood for it or against it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,12 +51,12 @@ pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
     let _: Format2 = take(format >= 2, &mut bytes)?;
     let (leapt_to, _): Format3 = take(format >= 3, &mut bytes)?;
     let (_, _, _, unheard, _): Format4 = take(format >= 4, &mut bytes)?;
-    let (ledger, (_, revoked), _, _, _, trail): Format5 = take(format >= 5, &mut bytes)?;
+    let (ledger, (_, revoked), _, released_marks, _, trail): Format5 = take(format >= 5, &mut bytes)?;
     if !bytes.is_empty() {
         return Err(io::Error::other(format!("the directory's state is longer than format {format} allows")));
     }
     let trail = if format >= 5 { trail } else { Trail::from(leapt_to) };
-    Ok(Saved { view, listing, founded, leapt_to, ledger, trail, revoked, unheard, ..Saved::default() })
+    Ok(Saved { view, listing, founded, leapt_to, ledger, trail, revoked, unheard, released_marks, ..Saved::default() })
 }
 
 /// The replicas of the shards that their restores took for started.

@@ -10,6 +10,7 @@ use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::joinings::Joinings;
 use crate::listing::anchors_of;
 use crate::state::{Command, State};
 use crate::{Ledger, Legacy, View};
@@ -59,8 +60,8 @@ pub struct Succession {
     pub start: u64,
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
-    /// Whether the operator has given up orders that the register names.
-    pub lacks_orders: bool,
+    pub joinings: Joinings,
+    pub closes: bool,
 }
 
 impl RosterPart {
@@ -92,9 +93,12 @@ impl Restoring<'_> {
         }
     }
 
+    /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
+    pub fn closes(&self) -> io::Result<bool> {
+        Ok(self.legacy.reached.is_none() || self.legacy.is_closed || self.lacks_orders()?)
+    }
+
     /// Formats one replica. Snapshots and positions count on from `start`, which must be above all that were ever used.
-    ///
-    /// If it [lacks orders](Self::lacks_orders), no editor may read any story until the operator says so again.
     pub async fn fill(&self, data: &Path, replicas: &[Peer], epoch: Epoch, start: u64) -> io::Result<()> {
         let Self { source, seen, legacy } = self;
         if legacy.reached >= Some(start) {
@@ -107,10 +111,10 @@ impl Restoring<'_> {
         };
         let ids = Vec::from_iter(seen.orders.iter().copied());
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
-        let (lacks_orders, key_changes) = (self.lacks_orders()?, legacy.key_changes.clone());
+        let closes = self.closes()?;
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
-        let last_order = legacy.last_order;
-        let last = Command::Succeed(Succession { start, last_order, key_changes, lacks_orders });
+        let Legacy { last_order, key_changes, joinings, .. } = legacy.clone();
+        let last = Command::Succeed(Succession { start, last_order, key_changes, joinings, closes });
         let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }

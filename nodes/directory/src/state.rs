@@ -1,6 +1,6 @@
 //! The state that the replicas agree on, and the commands that change it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::Feed;
 use crate::head::Head;
 use crate::history::History;
+use crate::joinings::Joinings;
 use crate::listing::{Application, Listing};
 use crate::restoring::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch, Surveys};
@@ -38,6 +39,13 @@ pub struct State {
     pub trail: Trail,
     /// The newest order but for changes of keys, which the register has apart.
     pub last_order: Option<u64>,
+    pub joinings: Joinings,
+    /// Whether it may have lost an order, and so serves only the operator until she has confirmed the members.
+    pub is_closed: bool,
+    /// Snapshots below this number may have been signed on old disks, in the place of newer ones.
+    pub sound_from: u64,
+    /// How far each shard had come under release 0.6.
+    pub released_marks: BTreeMap<u16, Vec<u8>>,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -55,6 +63,10 @@ pub struct Saved {
     pub unheard: BTreeSet<PublicKey>,
     pub surveys: Surveys,
     pub revoked: BTreeSet<PublicKey>,
+    pub joinings: Joinings,
+    pub is_closed: bool,
+    pub sound_from: u64,
+    pub released_marks: BTreeMap<u16, Vec<u8>>,
 }
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
@@ -110,6 +122,10 @@ pub enum Command {
     Dispatch(PublicKey, Box<Dispatch>),
     /// Ends a restore.
     Succeed(Succession),
+    /// A node has seen what the directory lacks. It closes, and counts on from here.
+    GoneBack(u64),
+    /// The operator's word that the members are right, if the ledger admits it.
+    Confirm(Order),
 }
 
 impl Machine for State {
@@ -125,12 +141,12 @@ impl Machine for State {
             Some([format @ 1..FORMAT, state @ ..]) => released::open(*format, state)?,
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, revoked } =
-            saved;
+        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, .. } = saved;
+        let Saved { revoked, joinings, is_closed, sound_from, released_marks, .. } = saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, history, recent })
+        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, joinings, is_closed, sound_from, released_marks, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -152,9 +168,9 @@ impl Machine for State {
             Command::RecallOrders(ids) => self.ledger.recall(ids),
             Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
             Command::Join { invitation, client } => {
-                if self.redeem(invitation, client) {
-                    self.ledger.joined(&invitation);
-                    self.trail.extend(&(invitation, client));
+                // The first order stands for all who joined before it.
+                if !self.joinings.is_full() && self.join(invitation, client) && self.last_order.is_some() {
+                    self.joinings.note(&invitation, &client);
                 }
             }
             Command::WereAnchors(keys) => {
@@ -175,6 +191,23 @@ impl Machine for State {
             Command::SetFull { replica, full } => self.set_full(&replica, full),
             Command::Recall(part) => self.recall_roster(part),
             Command::Succeed(succession) => self.succeed(succession),
+            Command::GoneBack(start) if !self.is_closed => {
+                self.close();
+                self.count_on_from(start);
+                self.sound_from = self.leapt_to;
+                self.trail.extend(&start);
+            }
+            Command::GoneBack(_) => {}
+            Command::Confirm(order) => {
+                let before = self.trail.end();
+                self.order(order, Some(&[]))?;
+                self.is_closed &= self.trail.end() == before;
+            }
+            Command::ReleasedTidemark((shard, expected, new)) => {
+                if self.released_marks.get(&shard) == expected.as_ref() {
+                    self.released_marks.insert(shard, new);
+                }
+            }
             Command::ReleasedLeap(start) => {
                 released::unstarted(&self.view.roster).iter().for_each(|replica| self.set_full(replica, false));
                 self.leap(start);
@@ -185,7 +218,6 @@ impl Machine for State {
             | Command::ReleasedDoubt
             | Command::ReleasedTestify(_)
             | Command::ReleasedGoneBack(_)
-            | Command::ReleasedTidemark(_)
             | Command::ReleasedCallRoll
             | Command::ReleasedAttend(_) => {}
         }
@@ -195,7 +227,8 @@ impl Machine for State {
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, leapt_to, ledger, trail, last_order, .. } = self;
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
-        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart))
+        let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks);
+        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, rest))
     }
 
     fn head(&self) -> Vec<u8> {
@@ -227,7 +260,7 @@ impl State {
         if let Some(boots) = boots {
             let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
             if !(is_empty && key_changes::among(&self.ledger.done).contains(&order.id)) {
-                self.last_order = Some(order.id);
+                (self.last_order, self.joinings) = (Some(order.id), Joinings::default());
             }
             let returning =
                 Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
@@ -263,26 +296,51 @@ impl State {
         self.record(Event::Roster { enrolled, removed: Vec::new() });
     }
 
-    fn succeed(&mut self, Succession { start, last_order, key_changes, lacks_orders }: Succession) {
-        if lacks_orders {
-            // A lost order may have revoked any of them. Nobody can send either, until the operator has surveyed.
-            let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
-            let role = Role::Editor { stories: Some(Vec::new()) };
-            let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
-            self.record(Event::Roster { enrolled, removed: Vec::new() });
+    fn succeed(&mut self, Succession { start, last_order, key_changes, joinings, closes }: Succession) {
+        let invitations = self.view.roster.members().filter(|member| member.role == Role::Invitation);
+        let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
+        used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));
+        self.is_closed = false;
+        if closes {
+            self.close();
         }
         self.ledger.done.extend(key_changes);
-        self.last_order = last_order;
+        (self.last_order, self.joinings) = (last_order, joinings);
         self.leap(start);
     }
 
+    /// A lost order may have revoked anyone. An editor could read the most, so the operator must name each again.
+    fn close(&mut self) {
+        let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
+        let role = Role::Editor { stories: Some(Vec::new()) };
+        let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
+        self.record(Event::Roster { enrolled, removed: Vec::new() });
+        self.is_closed = true;
+    }
+
+    /// Begins an epoch.
     fn leap(&mut self, start: u64) {
+        self.count_on_from(start);
+        self.trail = Trail::from(self.leapt_to);
+    }
+
+    /// This voids every survey, and every order that is on its way.
+    fn count_on_from(&mut self, start: u64) {
         self.leapt_to = start.max(self.view.position + 1);
         self.view.position = self.leapt_to;
         self.ledger.leap(self.leapt_to);
         self.listing.restored(&self.view.roster, self.leapt_to);
-        self.trail = Trail::from(self.leapt_to);
         self.recent.clear();
+    }
+
+    /// As [`Self::redeem`], and the ledger notes it.
+    fn join(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
+        let has_joined = self.redeem(invitation, client);
+        if has_joined {
+            self.ledger.joined(&invitation);
+            self.trail.extend(&(invitation, client));
+        }
+        has_joined
     }
 
     fn recall_roster(&mut self, part: RosterPart) {

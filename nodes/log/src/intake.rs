@@ -70,7 +70,7 @@ impl Intake {
     }
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
-        self.worker.replica.leading()?;
+        self.worker.replica.leading().and(self.worker.replica.in_force())?;
         let weight = call.runs.len().max(call.contexts.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
@@ -85,6 +85,7 @@ impl Intake {
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
         };
+        self.worker.replica.in_force()?;
         let opened = answers.iter_mut().zip(openings).filter(|(answer, is_opening)| *is_opening && answer.is_ok());
         let opened = Vec::from_iter(opened.map(|(answer, _)| answer));
         if !opened.is_empty()
@@ -102,7 +103,7 @@ impl Intake {
         self,
         Trial { snapshot, client, opening }: Trial,
     ) -> Result<Result<(), NotSaved>, Unavailable> {
-        self.worker.replica.leading()?;
+        self.worker.replica.leading().and(self.worker.replica.in_force())?;
         let checker = &self.worker.checker;
         if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));

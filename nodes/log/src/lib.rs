@@ -18,6 +18,7 @@ mod machine;
 mod node;
 mod orders;
 mod reading;
+mod released_mark;
 mod restoring;
 mod retention;
 mod seat;

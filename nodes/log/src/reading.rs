@@ -11,11 +11,12 @@ use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Phase, Replica, Unavailable};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
 use crate::machine::Log;
+use crate::released_mark::ReleasedMark;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
 use crate::{Filter, Loss};
 
@@ -33,6 +34,7 @@ pub struct Reading {
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
     shares: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
+    released_mark: OnceCell<Option<Vec<u8>>>,
 }
 
 impl Reading {
@@ -55,6 +57,7 @@ impl Reading {
             dictionaries,
             turns,
             shares: Mutex::default(),
+            released_mark: OnceCell::new(),
         }
     }
 
@@ -79,7 +82,15 @@ impl Reading {
 
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         let days = Filter { from, to, ..Filter::default() };
-        let losses = self.replica.read(|log| log.losses().filter(|loss| loss.touches(&days)).collect()).await?;
+        let (mut losses, size) = self.replica.read(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
+        let mark = self.released_mark.get_or_try_init(|| self.directory.released_mark(self.shard)).await;
+        if let Some(mark) = mark.or(Err(Unavailable::CatchingUp))?.as_deref().and_then(ReleasedMark::decode) {
+            match self.with_view(size, move |view| mark.losses(size, view)).await? {
+                Ok(earlier) => losses.extend(earlier),
+                Err(refusal) => return Ok(Err(refusal)),
+            }
+        }
+        losses.retain(|loss| loss.touches(&days));
         Ok(Ok(Loss::joined(losses)))
     }
 

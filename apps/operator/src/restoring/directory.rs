@@ -14,8 +14,9 @@ use crate::Folder;
 const LACKS_ORDERS: &str = "nothing was restored: the witnesses know of orders that neither the copy nor this folder has, \
     and one may be a revocation. Restore from the copy of the folder that gave your last order, or from a newer backup or \
     survivor. If none is left, add --give-up-lost-orders, and then give those orders again";
-const GAVE_UP: &str = "Orders are lost, so every editor is left with no story. Once the directory runs, compare `alibi admin \
-    members` with what you ordered, repeat what it lacks, and give editors their stories with `alibi admin stories`.";
+const CLOSES: &str = "Orders may be lost, so the directory will admit nobody, and every editor is left with no story. Once it \
+    runs, compare `alibi admin members` with what you ordered, repeat what it lacks, give editors their stories with `alibi \
+    admin stories`, and run `alibi admin confirm-members`.";
 const VOIDED: &str = "Every survey is void, so nobody can send until you have checked the anchors' places and run `alibi \
     admin resurvey`.";
 
@@ -33,12 +34,12 @@ impl Folder {
     ) -> anyhow::Result<Vec<String>> {
         let (seen, legacy) = (&self.orders()?.directory, legacy_in(register)?);
         self.keys_unless_outdated(&legacy.key_changes)?;
-        let lacks_orders = Restoring { source, seen, legacy }.lacks_orders()?;
-        ensure!(asked.give_up_orders || !lacks_orders, BadInput::new(LACKS_ORDERS));
+        let restoring = Restoring { source, seen, legacy };
+        ensure!(asked.give_up_orders || !restoring.lacks_orders()?, BadInput::new(LACKS_ORDERS));
 
         let unlisted = seen.members.iter().filter(|member| seen.unlisted.contains(&member.key));
         let unlisted = Vec::from_iter(unlisted.map(|anchor| anchor.name.as_str())).join(", ");
-        let mut notes = Vec::from_iter(lacks_orders.then_some(GAVE_UP).into_iter().chain([VOIDED]).map(str::to_owned));
+        let mut notes = Vec::from_iter(restoring.closes()?.then_some(CLOSES).into_iter().chain([VOIDED]).map(str::to_owned));
         notes.extend(
             (!unlisted.is_empty()).then(|| format!("These were out of service at your last command: {unlisted}.")),
         );

@@ -72,7 +72,7 @@ impl Heard {
         let is_whole = |status: &Status| {
             status.epoch.is_some_and(is_enough)
                 && status.logged == entries
-                && !matches!(status.phase, Phase::Behind | Phase::Divided)
+                && !matches!(status.phase, Phase::Behind | Phase::Divided | Phase::Forgotten)
         };
         let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
         if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {

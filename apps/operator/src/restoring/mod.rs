@@ -16,7 +16,7 @@ use alibi_base::{BadInput, Home, Peer, files};
 use alibi_log::Restoring;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{GroupName, Held};
-use alibi_replica::Examined;
+use alibi_replica::{Examined, TENURE};
 use anyhow::{Context, ensure};
 
 use self::directory::legacy_in;
@@ -30,6 +30,8 @@ const MARGIN: u64 = 1 << 21;
 /// Two restores from copies of one folder, under one wrong date, must still differ in where they start.
 const SPREAD: u64 = 1 << 16;
 const MOVE_TIME: Duration = Duration::from_secs(10);
+/// Covers the drift between two clocks over a [`TENURE`], and an answer that is on its way.
+const TENURE_SLACK: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Where no witness can say how far the directory had counted, it goes on from this far past the date, which may be slow.
 const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -117,6 +119,17 @@ impl Session {
         let mut moves = Vec::new();
         for copy in &copies {
             moves.push(self.move_on(&folder, copy).await?);
+        }
+        // An old host that stays must be stopped to get its new home. One that is left behind may run on, unseen.
+        let leaves_a_host = |(copy, moved): (&Copy, &Held)| {
+            let old = registers.get(&copy.group.name()).map(Held::voters).unwrap_or_default();
+            let is_new = |peer: &Peer| asked.replace.iter().any(|(_, new)| *new == peer.address);
+            let voters = moved.voters();
+            copy.group.shard.is_some() && (voters.iter().any(is_new) || old.iter().any(|peer| !voters.contains(peer)))
+        };
+        if copies.iter().zip(&moves).any(leaves_a_host) {
+            tell(format!("Waiting {} s, after which no replaced replica saves a receipt.", TENURE.as_secs()));
+            tokio::time::sleep(TENURE + TENURE_SLACK).await;
         }
         // An order may have come between the first reading and the fence.
         let fenced = copies.iter().zip(&moves).find_map(|(copy, moved)| copy.group.shard.is_none().then_some(moved));

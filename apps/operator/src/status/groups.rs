@@ -166,6 +166,11 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
             "stopped, since no disk of the group has all that the witnesses saw: find the newest copy, and restore from it",
             Some(Cause::GroupGoneBack),
         ),
+        Phase::Forgotten => (
+            "stopped, since the witnesses have forgotten the group and cannot say whether its disks are old: stop its \
+             replicas, and restore it from its newest disk",
+            Some(Cause::GroupForgotten),
+        ),
         Phase::AwaitingWitnesses => ("waiting for a quorum of the witnesses", Some(Cause::CutOffFromWitnesses)),
         Phase::Removed => (REMOVED, Some(Cause::ReplicaRemoved)),
         Phase::Failed(why) => return (format!("stopped until it is restarted: {why}"), Some(Cause::ReplicaDown)),

@@ -24,6 +24,8 @@ use crate::session::GoneBack;
 use crate::strays::{advice, strays};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+const CLOSED: &str = "it may have lost orders, and admits nobody: compare `alibi admin members` with what you ordered, \
+                      repeat what it lacks, and run `alibi admin confirm-members`";
 
 /// What the network is doing, and what needs the operator.
 #[derive(Default, Serialize)]
@@ -95,7 +97,8 @@ impl Session {
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
-        let problems = strays.keys().map(forgotten).chain(self.unwitnessed(&groups).await).collect();
+        let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
+        let problems = closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
         Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

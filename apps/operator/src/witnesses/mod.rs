@@ -140,7 +140,7 @@ impl Session {
         let in_force = self.registers().await?.set;
         let named = folder.network.witnesses.clone().context("network.toml names no witnesses")?;
         let is_named = |address: &SocketAddr| named.members.iter().any(|peer| peer.address == *address);
-        if in_force.generation > named.generation {
+        if in_force.generation >= named.generation && in_force != named {
             bail!(BadInput::new("another copy of this folder has changed the witnesses: copy its `network.toml` here"));
         }
         // An earlier try has named them.

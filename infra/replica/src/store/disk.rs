@@ -113,6 +113,11 @@ impl Disk {
         folder.join("manifest")
     }
 
+    /// An empty file, which says that the group has had a register.
+    pub fn registered(&self) -> PathBuf {
+        self.folder.join("registered")
+    }
+
     pub fn files(&self) -> PathBuf {
         self.folder.join("files")
     }

@@ -151,6 +151,10 @@ impl Rows {
         self.rows.get(id).copied()
     }
 
+    pub fn newest(&self) -> Option<SnapshotId> {
+        self.rows.keys().copied().max()
+    }
+
     /// Writes those of the snapshots that the segment lacks.
     pub fn add(&mut self, files: &Files, segment: &mut Segment, snapshots: &Snapshots) {
         for &(id, head) in &snapshots.heads {

@@ -211,6 +211,7 @@ impl Line {
 fn not_saved(why: &GroupError) -> NotSaved {
     match why {
         GroupError::Unavailable(Unavailable::DiskFull) => NotSaved::DiskFull,
+        GroupError::Unavailable(Unavailable::NoWitnesses) => NotSaved::Unwitnessed,
         GroupError::Rpc(alibi_rpc::Error::Denied) => NotSaved::NotEnrolled,
         _ => NotSaved::Unreachable,
     }

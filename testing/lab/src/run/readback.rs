@@ -8,7 +8,8 @@ use alibi_base::{Hash, PublicKey};
 use alibi_judge::{Disc, Judge, Receipt, Terms, Timing};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
 use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SessionId};
-use alibi_world::{Countries, Place, Policy};
+use alibi_records::roster::{Member, Role};
+use alibi_world::{Action, Node, Countries, Place, Policy};
 
 use super::output::Sink;
 use super::recorder::trip_id;
@@ -37,6 +38,7 @@ pub fn read_back(
         return Ok(());
     }
     stage.runtime.block_on(async {
+        confirm_members(stage).await?;
         let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
         let mut reader = Reader::default();
         editor.scan(&all, |circuit, claim, verdict| reader.tell(judge, circuit, claim, verdict)).await?;
@@ -45,6 +47,19 @@ pub fn read_back(
         }
         Ok(export.flush()?)
     })
+}
+
+/// A directory that has gone back with its witnesses lets nobody read. A run gives no orders for it to lose, so where the
+/// world did that, its operator says so. In any other world a closed directory fails the run.
+async fn confirm_members(stage: &Stage) -> anyhow::Result<()> {
+    if stage.world.events.iter().any(|event| matches!(event.action, Action::Rollback(Node::Witnesses))) {
+        while stage.admin.is_closed().await? {
+            stage.admin.confirm_members(stage.admin.ledger().await?.0.turn).await?;
+        }
+        let key = stage.cast.identity(stage.cast.runner(stage.host)).public();
+        stage.admin.enrol(vec![Member { key, name: "runner".into(), role: Role::Editor { stories: None } }]).await?;
+    }
+    Ok(())
 }
 
 /// Puts receipts into the judge's words. It remembers each circuit's terms.
