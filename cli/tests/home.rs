@@ -81,10 +81,14 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     let joined = ana(&network, &join).ok();
     network.send("ana", "harbour", "hello").ok();
 
-    // The directory is restored from before she joined. That voids the surveys, but joining needs none.
+    // The directory is restored from before she joined, and no witness remembers her. Joining needs no survey.
     DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
+    network.kill(common::WITNESS);
+    let told = network.run(&["admin", "found-witnesses"]).ok();
+    network.start_listed(&told);
     let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
     network.start_listed(&told);
+    network.confirm_members();
     network.kill("endpoint-7400");
     network.start_node("endpoint-7400");
     let again = eventually("she joins again", || match ana(&network, &["join", &invitation]) {

@@ -77,11 +77,14 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
 }
 
 /// A landmark's restarts make far more snapshots before the directory goes back than it can make again afterwards.
+/// The log is down meanwhile, since it would close that directory.
 #[test]
 fn an_older_snapshot_accepted() {
     let mut world = small("rewind", 7);
     let landmark = Node::Relay(world.relays.len() - 1);
     world.events.extend((1..16).map(|beat| Event { at_s: f64::from(beat) / 2.0, action: Action::Wipe(landmark) }));
+    let at_s = world.settings.duration_s / 2.0 - 0.5;
+    world.events.push(Event { at_s, action: Action::Kill(Node::Log(Which::All)) });
     catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 

@@ -128,8 +128,8 @@ impl Session {
 
     /// Takes a replica out of its group. `force` is for a group whose other replicas restarted and wait for it.
     ///
-    /// Returns the group, less that replica.
-    pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
+    /// Returns the group, and how many now vote in it. A restored directory may list others.
+    pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<(Group, usize)> {
         let (Group { shard, members }, old) = self.find_old_replica(address).await?;
         let admin = Admin::new(&self.node, &members);
         // A roster that has gone back lists an earlier key for a replica that was rebuilt in place since.
@@ -150,8 +150,8 @@ impl Session {
         }
         self.unlist_replica(shard, old).await?;
         // An `add-replica` that waited for it may have put it back before it was unlisted.
-        admin.remove(old.key).await?;
-        self.group(shard).await
+        let voters = admin.remove(old.key).await?;
+        Ok((self.group(shard).await?, voters))
     }
 
     /// Takes a replica off the roster or out of `network.toml`, and retires its home.

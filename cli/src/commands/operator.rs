@@ -287,8 +287,8 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::AddReplica { beside, new } => add_replica(session(folder)?, beside, new).await?,
         Action::RemoveReplica(old) => {
-            let group = session(folder)?.remove_replica(old.old, old.force).await?;
-            println!("{group} now has {} replicas.", group.members.len());
+            let (group, voters) = session(folder)?.remove_replica(old.old, old.force).await?;
+            println!("{group} now has {voters} replicas.");
         }
         Action::ReplaceWitness { old, new, wait } => {
             change_witnesses(session(folder)?, Some(old), &[new], wait).await?

@@ -264,6 +264,14 @@ impl Network {
         }
     }
 
+    /// Opens a directory that may have lost orders, once it runs.
+    pub fn confirm_members(&self) {
+        eventually("the members are confirmed", || match self.run(&["admin", "confirm-members"]) {
+            Ran { code: Some(0), .. } => Ok(()),
+            other => Err(other),
+        });
+    }
+
     pub fn invite(&self, name: &str) -> String {
         self.run(&["admin", "invite", name]).ok().trim().to_owned()
     }

@@ -1,7 +1,8 @@
-//! Saved receipts need nothing from the directory, and a snapshot's number may have been used twice.
+//! Saved receipts need nothing from the directory, and close one that has forgotten their snapshots.
 
 use alibi_logbench::REPLICAS;
 use alibi_records::receipts::SNAPSHOT_LOST;
+use alibi_records::roster::Member;
 
 use super::*;
 
@@ -33,10 +34,17 @@ async fn receipts_of_both_histories_recheck_after_the_directory_goes_back() {
     room.rig.logs.clear();
     room.roll_back();
     (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
+    let admin = room.rig.admin();
+    eventually("it closes", async || admin.is_closed().await.ok().filter(|it| *it)).await.unwrap();
+    assert!(admin.confirm_members(admin.ledger().await.unwrap().0.turn).await.unwrap());
+    let editor = Member { key: room.editor.public(), name: "editor".into(), role: Role::Editor { stories: None } };
+    admin.enrol(vec![editor]).await.unwrap();
     assert_says(&room.alibi("audit --home editor", 1), "2 Proved");
 
-    room.restart_endpoint(&first).await;
-    assert!(room.snapshot.number == forgotten.number && room.snapshot != forgotten);
+    // The first endpoint's survey is void.
+    room.endpoint = room.rig.add_anchors(&[(Some("paris"), point(PARIS))]).await.unwrap().remove(0);
+    room.snapshot = room.rig.directory.view().snapshot().unwrap();
+    assert!(room.snapshot.number > forgotten.number);
     room.save_session(room.session(client, 0, "late", never(&["RU"])), 3).await;
 
     // A retry is told what was saved. A claim that was still in an outbox can no longer be checked.

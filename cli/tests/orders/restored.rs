@@ -47,6 +47,7 @@ impl Network {
             &DIRECTORY_PORTS.map(|port| format!("directory-{port}")),
             "backup --group directory --give-up-lost-orders",
         );
+        self.confirm_members();
         self.survey(&ANCHORS);
     }
 
@@ -177,7 +178,7 @@ fn a_replica_that_a_restored_directory_and_an_old_folder_have_forgotten_can_be_r
     ["log-7100", "log-7101"].iter().for_each(|name| network.start_node(name));
     let both_serve = || ["log-7100", "log-7101"].map(|name| network.log_of(name).matches("serving").count()) == [2, 2];
     eventually("the others wait for it", || both_serve().then_some(()).ok_or(()));
-    network.say(&format!("admin remove-replica {forgotten} --force")).ok();
+    assert!(network.say(&format!("admin remove-replica {forgotten} --force")).ok().contains("now has 2 replicas"));
     network.say(&format!("admin remove-replica {dead}")).ok();
     assert!(!network.await_status("log-0").contains(&forgotten));
 }

@@ -13,7 +13,7 @@ use crate::common::{LOG_PORTS, Network, eventually};
 const ADDED_PORTS: [u16; 3] = [7111, 7112, 7113];
 
 impl Network {
-    fn log_peer(&self, port: u16) -> Peer {
+    pub fn log_peer(&self, port: u16) -> Peer {
         let key = Home::new(self.home_of(&format!("log-{port}"))).identity().unwrap().public();
         Peer { key, address: self.address(port).parse().unwrap() }
     }

@@ -1,5 +1,6 @@
 //! Whatever is restored, the operator's orders stand, reporters carry on, and saved receipts can be rechecked.
 
+mod closing;
 #[path = "../common/mod.rs"]
 mod common;
 mod dates;
@@ -40,6 +41,9 @@ impl Network {
     fn restore(&mut self, arguments: &[&str]) {
         let told = self.run(&[&["admin", "restore"], arguments].concat()).ok();
         self.start_listed(&told);
+        if arguments.contains(&"--give-up-lost-orders") {
+            self.confirm_members();
+        }
     }
 
     /// Audits a story as an editor who is new to the log. Returns that, and how many receipts she could recheck.

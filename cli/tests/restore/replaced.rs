@@ -1,10 +1,13 @@
 //! Hosts that `restore --replace` has left behind may run on. No audit passes by what they say.
 
 use std::fs;
+use std::time::Duration;
 
 use alibi_directory::{Admin, Follower, Order};
+use alibi_log::calls::Submit;
+use alibi_replica::{Group, GroupError, Unavailable};
 
-use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, Ran, WITNESS, eventually};
 use crate::losing::LOST;
 
 pub const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
@@ -115,4 +118,25 @@ fn an_audit_reads_the_new_hosts_of_a_network_that_was_replaced_whole_and_runs_on
 
     network.stop("directory-701");
     network.run(&AUDIT).fails(1, "cannot find the log");
+}
+
+/// The old hosts are only paused for the restore, and no witness answers them when they wake.
+#[test]
+fn a_replaced_shard_that_cannot_reach_the_witnesses_saves_nothing() {
+    let (mut network, runtime) = (Network::to_be_replaced(), tokio::runtime::Runtime::new().unwrap());
+    let _entered = runtime.enter();
+    let (bureau, _) = network.caller_from(&network.home_of("endpoint-7400"));
+    let old = Group::new(&bureau, &LOG_PORTS.map(|port| network.log_peer(port)));
+    let submit = || runtime.block_on(old.call(&Submit::default(), Duration::from_secs(2)));
+    eventually("a save", submit);
+
+    LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), rustix::process::Signal::STOP));
+    let moves = LOG_PORTS.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
+    network.admin(&["restore", "backup", "--group", "log-0", &moves[0], &moves[1], &moves[2]]).ok();
+    network.kill(WITNESS);
+    LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), rustix::process::Signal::CONT));
+    eventually("the leader's refusal", || match submit().expect_err("the old hosts save") {
+        GroupError::Unavailable(Unavailable::NoWitnesses) => Ok(()),
+        other => Err(other),
+    });
 }

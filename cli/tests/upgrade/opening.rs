@@ -42,6 +42,30 @@ fn all_that_a_release_stored_opens_whole() {
     }
 }
 
+#[test]
+fn an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses() {
+    let _alone = take_stored_ip();
+    let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
+    let archive = format!("{STORED}/alibi-0.6.0.tar.gz");
+    assert!(Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status().unwrap().success());
+    network.run(&["admin", "add-witnesses"]).ok();
+    for home in fs::read_dir(network.home_of("")).unwrap().map(Result::unwrap) {
+        let (name, data) = (home.file_name().into_string().unwrap(), home.path().join("data"));
+        if name.starts_with("log-") {
+            let members = alibi_replica::examine(&data).unwrap().members;
+            fs::remove_dir_all(&data).and_then(|()| alibi_replica::create(&data, &members)).unwrap();
+        }
+        network.start_node(&name);
+    }
+    eventually("the directory", || network.run(&["admin", "members"]).out.find("edna").ok_or(()));
+    // Unlike edna, she remembers no checkpoint.
+    network.add_editor("newcomer");
+    eventually("the loss is reported", || match network.run(&["audit", "--home", "newcomer"]) {
+        audit if audit.out.contains("may have lost receipts") => Ok(()),
+        other => Err(other),
+    });
+}
+
 fn exports_verify(network: &Network) {
     let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]);
     assert!(verify("harbour.bundle").out.contains("2 Proved, 0 Unproved.\nThe bundle is whole"));

@@ -89,7 +89,7 @@ impl Admin {
     /// Fills a node that runs on an empty folder, then gives it a vote. It can be called again after a timeout.
     pub async fn add(&self, new: Peer, timeout: Duration) -> Result<(), AdminError> {
         let deadline = Instant::now() + timeout;
-        while !self.change(Edit::Add(new)).await? {
+        while self.change(Edit::Add(new)).await?.is_none() {
             if Instant::now() > deadline {
                 let why = "has not caught up yet, and has no vote: is it running?";
                 return Err(AdminError::Refused(format!("{} {why}", new.address)));
@@ -99,8 +99,10 @@ impl Admin {
     }
 
     /// Takes a replica out of the group. It gets no entries or files from then on.
-    pub async fn remove(&self, old: PublicKey) -> Result<(), AdminError> {
-        self.change(Edit::Remove(old)).await.map(drop)
+    ///
+    /// Returns how many voters are left.
+    pub async fn remove(&self, old: PublicKey) -> Result<usize, AdminError> {
+        self.change(Edit::Remove(old)).await.map(Option::unwrap_or_default)
     }
 
     pub async fn replace(&self, dead: PublicKey, new: Peer, timeout: Duration) -> Result<(), AdminError> {
@@ -192,12 +194,12 @@ impl Admin {
     }
 
     /// Returns whether the change is complete.
-    async fn change(&self, edit: Edit) -> Result<bool, AdminError> {
+    async fn change(&self, edit: Edit) -> Result<Option<usize>, AdminError> {
         let mut expected = None;
         loop {
             match self.group.call(&Change { edit, expected }, CHANGE_TIMEOUT).await? {
-                Changed::Done => return Ok(true),
-                Changed::StillFilling => return Ok(false),
+                Changed::Done(voters) => return Ok(Some(voters)),
+                Changed::StillFilling => return Ok(None),
                 Changed::Refused(why) => return Err(AdminError::Refused(why)),
                 Changed::Unexpected(members) => expected = members,
             }

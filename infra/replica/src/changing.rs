@@ -42,7 +42,8 @@ pub struct Change {
 
 #[derive(Serialize, Deserialize)]
 pub enum Changed {
-    Done,
+    /// So many now vote.
+    Done(usize),
     StillFilling,
     Refused(String),
     /// Nothing was done, since this entry set the members.
@@ -117,7 +118,9 @@ impl Member {
         self.witnessed().await?;
         // A stopped replica's folder names the members of its last save. A slow disk does not undo the change.
         let _ = timeout(WRITING_WAIT, self.saved_by_most(entry)).await;
-        Ok(Changed::Done)
+        let members = raft.metrics().borrow_watched().membership_config.clone();
+        let others = raft::voters(&members).filter(|voter| !matches!(edit, Edit::Remove(old) if old == voter.key));
+        Ok(Changed::Done(others.count()))
     }
 
     async fn saved_by_most(&self, entry: LogId) {

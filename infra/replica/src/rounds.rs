@@ -175,7 +175,8 @@ impl Member {
         let proposal = self.state.inspect(|machine, applied, members| {
             let entry = raft::entry_id(applied.filter(|id| raft::term_of(*id) == term)?);
             let series = self.rounds.process.wrapping_add(self.roll.fillings());
-            let witnessed = self.rounds.proposing.lock().witnessed.filter(|(of, _)| *of == series).and_then(|(_, id)| id);
+            let witnessed =
+                self.rounds.proposing.lock().witnessed.filter(|(of, _)| *of == series).and_then(|(_, id)| id);
             let is_ancestor = |value: &Register| {
                 let is_before = |id: EntryId| id <= entry && id.index <= entry.index;
                 value.committed.is_none_or(|id| is_before(id) && machine.extends(&value.head).unwrap_or(false))
@@ -193,11 +194,7 @@ impl Member {
             next.sort();
             next.dedup();
             let value = Register { epoch, voters, next, committed: Some(entry), head };
-            Some(Proposal {
-                value,
-                series,
-                number: proposing.proposals,
-            })
+            Some(Proposal { value, series, number: proposing.proposals })
         });
         proposal.flatten()
     }

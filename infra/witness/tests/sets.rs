@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use alibi_base::{Home, Identity, Peer, codec, files};
 use alibi_records::Network;
-use alibi_records::witness::{EntryId, Epoch, GroupName, Held, Register, WitnessSet};
-use alibi_rpc::Node;
+use alibi_records::witness::{Answer, EntryId, Epoch, GroupName, Held, Question, Register, WitnessSet};
+use alibi_rpc::{Call, Node};
 use alibi_witness::{Error, Proposal, Server, Witnesses, Writer, create};
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -266,4 +266,35 @@ async fn the_witnesses_are_in_the_file_and_in_no_invitation() {
     let released = codec::encode(&(format, name, operator_keys, snapshot_keys, log_keys, directory));
     assert_eq!([&rig.network, &without].map(codec::encode), [released.clone(), released.clone()]);
     assert_eq!(codec::decode::<Network>(&released).unwrap(), without);
+}
+
+/// Each change seals two of the four, and so neither has a quorum.
+#[tokio::test]
+async fn of_two_changes_that_split_the_set_one_takes_effect() {
+    let (mut rig, first) = (Rig::new(4).await, Held::default());
+    let (writer, old) = (rig.writer(), rig.network.witnesses.clone().unwrap());
+    swap(&writer, &first, "a", PATIENCE).await.unwrap();
+    let caller = Node::caller(&Identity::generate(), rig.peers[0].address).unwrap();
+    for (new, sealed) in [(4, [0, 1]), (5, [2, 3])] {
+        let set = old.changed(&operator(), [0, 1, 2, new].map(|host| rig.peers[host]).into());
+        for host in sealed {
+            caller.call(rig.peers[host], &Seal(Question::fresh(None), Some(set.clone())), PATIENCE).await.unwrap();
+        }
+    }
+    for new in [4, 5] {
+        rig.network.witnesses = Some(old.clone());
+        rig.change_to(&[0, 1, 2, new]);
+        rig.add(new).await;
+    }
+    swap(&writer, &first, "ab", PATIENCE).await.unwrap();
+    assert!(swap(&writer, &first, "x", A_WHILE).await.is_err());
+}
+
+/// What a new witness sends to the old ones.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Seal(Question, Option<WitnessSet>);
+
+impl Call for Seal {
+    const NAME: &'static str = "witness.read";
+    type Reply = Answer;
 }

@@ -10,7 +10,9 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::calls::{Confirm, IsClosed, GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, Resurvey};
+use crate::calls::{
+    Confirm, GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, IsClosed, Resurvey,
+};
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 

@@ -19,7 +19,9 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Compare, GetReleasedMark, Confer, Conferred, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remind, Report, SetFull};
+use crate::calls::{
+    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMark, GetSnapshot, Redeem, Remind, Report, SetFull,
+};
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Error, Finding, View};
@@ -251,7 +253,8 @@ impl Following {
     /// A whole view does not show that it follows on from this one, so the directory checks that. It takes the word of
     /// endpoints and log replicas only.
     async fn compare(&self, whole: &View) -> Result<(), Error> {
-        let is_heard = matches!(whole.roster.role(&self.node.peer().key), Some(Role::Endpoint { .. } | Role::Log { .. }));
+        let is_heard =
+            matches!(whole.roster.role(&self.node.peer().key), Some(Role::Endpoint { .. } | Role::Log { .. }));
         let call = {
             let view = self.view.read();
             Compare { position: view.position, snapshot: view.snapshot() }

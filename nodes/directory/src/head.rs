@@ -151,7 +151,10 @@ mod tests {
         };
         let before = vec![value(2, Some(6), 70, 3), value(1, Some(9), 90, 1), value(2, Some(5), 60, 2)];
         let legacy = Legacy::of(&Held { now: vec![value(3, None, 0, 0)], before, ..Held::default() }).unwrap();
-        assert_eq!(legacy, Legacy { reached: Some(90), last_order: Some(3), key_changes: [60, 70, 90].into(), ..Legacy::default() });
+        assert_eq!(
+            legacy,
+            Legacy { reached: Some(90), last_order: Some(3), key_changes: [60, 70, 90].into(), ..Legacy::default() }
+        );
         assert_eq!(Legacy::of(&Held::default()).unwrap(), Legacy::default());
     }
 }

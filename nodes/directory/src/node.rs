@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::calls::{
-    Compare, Confirm, GetReleasedMark, IsClosed, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators, GetSnapshot,
-    GetStandings, GetSurveys, Redeem, Register, Remind, Report, Resurvey, SetFull, WriteNothing,
+    Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators,
+    GetReleasedMark, GetSnapshot, GetStandings, GetSurveys, IsClosed, Redeem, Register, Remind, Report, Resurvey,
+    SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -217,7 +218,9 @@ impl Server {
                 if !server.allows(callers, &key) {
                     return Err(Error::Denied);
                 }
-                if !matches!(callers, Callers::Replicas) && server.replica.local(|it| server.shuts_out(it, &key)) == Ok(true) {
+                if !matches!(callers, Callers::Replicas)
+                    && server.replica.local(|it| server.shuts_out(it, &key)) == Ok(true)
+                {
                     return Ok(Err(Unavailable::Closed));
                 }
                 Ok(handler(server, key, call).await)
@@ -230,7 +233,9 @@ impl Server {
         self.serve(Callers::Followers, Self::follow);
         self.serve(Callers::Historians, |server, caller, GetSnapshot(number)| async move {
             // The log asks in order to judge a claim, and none is Proved on a snapshot that may have been stale.
-            if matches!(server.role(&caller), Some(Role::Log { .. })) && number < server.replica.local(|it| it.sound_from)? {
+            if matches!(server.role(&caller), Some(Role::Log { .. }))
+                && number < server.replica.local(|it| it.sound_from)?
+            {
                 return Ok(None);
             }
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
@@ -285,8 +290,12 @@ impl Server {
         self.serve(Callers::Operator, |server, _, IsClosed| async move {
             server.replica.read_witnessed(|state| state.is_closed).await
         });
-        self.serve(Callers::Operator, |server, _, order: Order| server.order(order.id, Command::Order(order, Vec::new())));
-        self.serve(Callers::Operator, |server, _, Resurvey(order, boots)| server.order(order.id, Command::Order(order, boots)));
+        self.serve(Callers::Operator, |server, _, order: Order| {
+            server.order(order.id, Command::Order(order, Vec::new()))
+        });
+        self.serve(Callers::Operator, |server, _, Resurvey(order, boots)| {
+            server.order(order.id, Command::Order(order, boots))
+        });
         self.serve(Callers::Operator, |server, _, GetSurveys| async move {
             server.replica.read_witnessed(|state| state.listing.surveys().clone()).await
         });

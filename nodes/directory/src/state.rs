@@ -146,7 +146,21 @@ impl Machine for State {
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self { view, listing, founded, leapt_to, ledger, trail, last_order, joinings, is_closed, sound_from, released_marks, history, recent })
+        Ok(Self {
+            view,
+            listing,
+            founded,
+            leapt_to,
+            ledger,
+            trail,
+            last_order,
+            joinings,
+            is_closed,
+            sound_from,
+            released_marks,
+            history,
+            recent,
+        })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {

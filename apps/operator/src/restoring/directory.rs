@@ -39,7 +39,8 @@ impl Folder {
 
         let unlisted = seen.members.iter().filter(|member| seen.unlisted.contains(&member.key));
         let unlisted = Vec::from_iter(unlisted.map(|anchor| anchor.name.as_str())).join(", ");
-        let mut notes = Vec::from_iter(restoring.closes()?.then_some(CLOSES).into_iter().chain([VOIDED]).map(str::to_owned));
+        let mut notes =
+            Vec::from_iter(restoring.closes()?.then_some(CLOSES).into_iter().chain([VOIDED]).map(str::to_owned));
         notes.extend(
             (!unlisted.is_empty()).then(|| format!("These were out of service at your last command: {unlisted}.")),
         );

@@ -98,7 +98,8 @@ impl Session {
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
         let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
-        let problems = closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
+        let problems =
+            closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
         Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -145,6 +145,16 @@ impl Cluster {
         self.start_witness(witness).await;
     }
 
+    pub fn witness_images(&self) -> [Vec<u8>; 4] {
+        std::array::from_fn(|witness| self.witness_image(witness))
+    }
+
+    pub async fn roll_back_witnesses(&mut self, images: &[Vec<u8>; 4]) {
+        for (witness, image) in images.iter().enumerate() {
+            self.roll_back_witness(witness, image).await;
+        }
+    }
+
     pub fn cut_from_witnesses(&self, host: usize) {
         self.witnesses.iter().for_each(|(listen, _)| self.links.cut_link(self.listens[host], *listen));
     }
@@ -155,6 +165,19 @@ impl Cluster {
 
     pub async fn register(&self) -> Held {
         self.witnesses().read_all(PATIENCE).await.unwrap().groups().remove(&table::GROUP).unwrap_or_default()
+    }
+
+    /// Waits until one witness of the first set holds this.
+    pub async fn await_at_witness(&self, witness: usize, holds: impl Fn(&Held) -> bool) -> Held {
+        let (witnesses, start) = (self.witnesses(), Instant::now());
+        loop {
+            let answer = witnesses.each(Duration::from_secs(1)).await.remove(witness).1;
+            match answer.ok().and_then(|answer| answer.held(table::GROUP).cloned()) {
+                Some(held) if holds(&held) => return held,
+                last => assert!(start.elapsed() < PATIENCE, "witness {witness} still holds {last:#?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
     }
 
     /// The first step of a restore.

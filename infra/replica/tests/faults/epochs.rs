@@ -329,13 +329,14 @@ async fn a_backup_keeps_what_old_disks_lost_though_the_file_outgrew_it_and_was_r
     for is_restored in [false, true] {
         let (mut cluster, history) = (Cluster::new(3).await, History::default());
         let [image, nightly, forked] = ["image", "nightly", "forked"].map(|name| cluster.path(name));
+        let witnesses = cluster.witness_images();
         for folder in [&image, &nightly] {
             history.fill(&cluster.group(), 1, 1).await;
             cluster.admin().backup(folder).await.unwrap();
         }
         (0..3).for_each(|at| cluster.kill(at));
-        // Only new witnesses let a group go on from old disks in the same epoch.
-        cluster.found_witnesses(true).await;
+        // A group goes on from old disks in the same epoch only if its witnesses go back too.
+        cluster.roll_back_witnesses(&witnesses).await;
         for at in 0..3 {
             fs::remove_dir_all(cluster.data(at)).unwrap();
             assert!(Command::new("cp").arg("-r").arg(&image).arg(cluster.data(at)).status().unwrap().success());
@@ -362,6 +363,7 @@ async fn keeps_its_first_file(cluster: &Cluster, folder: &Path) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_caller_finds_the_leader_of_a_group_whose_terms_went_back() {
     let mut cluster = Cluster::new(3).await;
+    let witnesses = cluster.witness_images();
     let (group, backup) = (cluster.group(), cluster.path("backup"));
     cluster.admin().backup(&backup).await.unwrap();
     (0..3).for_each(|host| cluster.back_up(host));
@@ -370,7 +372,7 @@ async fn a_caller_finds_the_leader_of_a_group_whose_terms_went_back() {
     group.call(&Write::DropFile(0), PATIENCE).await.unwrap();
 
     (0..3).for_each(|host| cluster.signal(host, Signal::STOP));
-    cluster.found_witnesses(true).await;
+    cluster.roll_back_witnesses(&witnesses).await;
     (0..3).for_each(|host| cluster.roll_back(host));
     cluster.settle(0..3).await;
     cluster.kill(leader);

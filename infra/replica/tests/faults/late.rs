@@ -10,7 +10,7 @@ async fn make(cluster: &Cluster, edit: Edit) -> Change {
     let mut change = Change { edit, expected: None };
     loop {
         match cluster.group().call(&change, PATIENCE).await.unwrap() {
-            Changed::Done => return change,
+            Changed::Done(_) => return change,
             Changed::StillFilling => {}
             Changed::Refused(why) => panic!("{why}"),
             Changed::Unexpected(members) => change.expected = members,

@@ -214,3 +214,33 @@ async fn no_bar_leaves_less_than_a_majority() {
     (1..3).for_each(|host| cluster.start(host));
     cluster.settle(0..3).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_value_of_an_abandoned_fork_that_reached_one_witness_is_replaced() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..3).await;
+    (0..3).for_each(|witness| cluster.stop_witness(witness));
+    (0..3).for_each(|host| cluster.back_up(host));
+    History::default().fill(&cluster.group(), 3, 1).await;
+    let applied = cluster.wait_for(cluster.settle(0..3).await, "up", |_| true).await.applied;
+    cluster.await_at_witness(3, |held| held.committed().is_some_and(|entry| entry.index + 1 >= applied)).await;
+    (0..3).for_each(|host| cluster.kill(host));
+    let stale = cluster.await_at_witness(3, |_| true).await.committed();
+    cluster.stop_witness(3);
+    for witness in 0..3 {
+        cluster.start_witness(witness).await;
+    }
+    (0..3).for_each(|host| cluster.start_on(host, "copy"));
+    history.fill(&cluster.group(), 1, 1).await;
+    // A value of a later term would stop the group, which then says that it has gone back.
+    while cluster.register().await.committed() <= stale {
+        let leader = cluster.settle(0..3).await;
+        cluster.kill(leader);
+        cluster.start(leader);
+        history.fill(&cluster.group(), 1, 1).await;
+    }
+    cluster.start_witness(3).await;
+    cluster.await_at_witness(3, |held| held.now.iter().all(|value| value.committed > stale)).await;
+    history.check(&cluster, 0..3).await;
+}

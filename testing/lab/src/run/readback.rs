@@ -9,7 +9,7 @@ use alibi_judge::{Disc, Judge, Receipt, Terms, Timing};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
 use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SessionId};
 use alibi_records::roster::{Member, Role};
-use alibi_world::{Action, Node, Countries, Place, Policy};
+use alibi_world::{Action, Countries, Node, Place, Policy};
 
 use super::output::Sink;
 use super::recorder::trip_id;

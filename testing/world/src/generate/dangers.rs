@@ -131,7 +131,7 @@ pub(super) fn clients(builder: &mut Builder) {
 }
 
 /// More than the promises cover: every directory replica and every witness goes back to an old disk, and the endpoints
-/// forget what they knew. Clients, who remember newer snapshots, must still refuse the older ones.
+/// forget what they knew. The log must close the directory, and until then clients must refuse its older snapshots.
 pub(super) fn rewind(builder: &mut Builder) {
     builder.add_relays();
     let (duration_s, directory) = (builder.duration_s(), Node::Directory(Which::All));
@@ -145,7 +145,7 @@ pub(super) fn rewind(builder: &mut Builder) {
     for action in [Action::Kill(directory), Action::Rollback(Node::Witnesses), Action::Rollback(directory)] {
         builder.at(duration_s / 2.0, action);
     }
-    // The log's replicas refuse it too, and so let nobody read, until they have restarted.
+    // The log's replicas then know only the snapshots that they have stored.
     for action in [Action::Kill(Node::Log(Which::All)), Action::Start(Node::Log(Which::All))] {
         builder.at(duration_s * 0.9, action);
     }

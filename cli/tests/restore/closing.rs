@@ -1,0 +1,131 @@
+//! Where the witnesses have forgotten, nothing goes on from a disk or a copy until the operator has spoken.
+
+use std::fs;
+
+use alibi_directory::Follower;
+
+use crate::common::{ANCHORS, Network, WITNESS, eventually};
+use crate::losing::LOST;
+use crate::replaced::AUDIT;
+
+impl Network {
+    fn await_cause(&self, cause: &str) {
+        eventually(cause, || Some(self.run(&["status", "--json"]).out).filter(|it| it.contains(cause)).ok_or(()));
+    }
+
+    /// Neither a reporter, an editor nor a node gets anything from the directory.
+    #[tokio::main]
+    async fn assert_closed(&self) {
+        let [ana, eve, bureau] =
+            [self.path("ana"), self.path("eve"), self.home_of("endpoint-7400")].map(|home| self.caller_from(&home));
+        let bureau = Follower::start(&bureau.0, &bureau.1);
+        let ask = async |(node, file): &(alibi_rpc::Node, alibi_records::Network)| {
+            let directory = alibi_replica::Group::new(node, &file.directory_peers());
+            directory.call_any(&alibi_directory::calls::GetLogShards, std::time::Duration::from_secs(10)).await
+        };
+        let (ana, eve, lease) = tokio::join!(ask(&ana), ask(&eve), bureau.refresh());
+        assert!(lease.is_err() && ana.is_err() && eve.is_err(), "{lease:?} {ana:?} {eve:?}");
+    }
+}
+
+#[test]
+fn a_restore_under_new_witnesses_does_not_undo_a_revocation_that_its_folder_lacks() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    ["ana", "bo"].iter().for_each(|name| network.join(name));
+    network.run(&["admin", "backup", "backup"]).ok();
+    let orders = network.path("alibi-network/orders");
+    let old_orders = fs::read(&orders).unwrap();
+    ["eve", "ana"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
+    network.stop("directory");
+    network.stop("witness");
+    let told = network.run(&["admin", "found-witnesses"]).ok();
+    network.start_listed(&told);
+    // The second restore has a register, which says that she has yet to speak.
+    for _ in 0..2 {
+        network.stop("directory");
+        fs::write(&orders, &old_orders).unwrap();
+        let source = Some(network.path("later")).filter(|it| it.exists()).unwrap_or(network.path("backup"));
+        network.restore(&[source.to_str().unwrap(), "--group", "directory"]);
+        network.await_directory();
+        assert!(!network.run(&["admin", "members"]).ok().contains("eve: editor of every story"));
+        network.await_cause("directory_closed");
+        network.run(&["admin", "backup", "later"]).ok();
+    }
+    network.assert_closed();
+
+    network.run(&["admin", "revoke", "ana"]).ok();
+    network.confirm_members();
+    network.survey(&ANCHORS);
+    eventually("a send", || network.send("bo", "harbour", "hello").code.filter(|code| *code == 0).ok_or(()));
+    assert_ne!(network.run(&AUDIT).code, Some(0));
+}
+
+#[test]
+fn a_witness_that_starts_blank_under_its_old_key_hides_no_loss() {
+    let mut network = Network::start();
+    network.join("ana");
+    let has_noted = |name: &String| !name.starts_with("log") || network.home_of(name).join("data/registered").exists();
+    eventually("the shard's register", || network.names().iter().all(has_noted).then_some(()).ok_or(()));
+    let replicas = network.stop("log");
+    for name in &replicas {
+        network.copy(&network.home_of(name).join("data"), name);
+        network.start_node(name);
+    }
+    network.await_send();
+    replicas.iter().for_each(|name| network.signal(name, rustix::process::Signal::STOP));
+    network.kill(WITNESS);
+    let witness = alibi_base::Home::new(network.home_of(WITNESS));
+    fs::remove_dir_all(witness.data()).and_then(|()| alibi_witness::create(&witness)).unwrap();
+    network.start_node(WITNESS);
+    network.roll_back(&replicas);
+    network.await_cause("group_forgotten");
+
+    network.stop("log");
+    network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.await_status("log-0");
+    network.audit("harbour").0.fails(1, LOST);
+}
+
+/// Every node loses power, so only the snapshots on the log's disks can tell.
+#[test]
+fn a_directory_that_goes_back_with_its_witness_is_closed_by_what_the_log_has_stored() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.join("ana");
+    network.kill(WITNESS);
+    network.copy(&network.home_of(WITNESS).join("data"), WITNESS);
+    let old = [network.keep_directory_disks(), vec![WITNESS.into()]].concat();
+    network.start_node(WITNESS);
+    network.start_volunteer(6);
+    network.await_status("7 volunteer relays");
+    network.restart("endpoint-7400");
+    network.await_send();
+
+    let others = [network.stop("log"), network.stop("endpoint")].concat();
+    network.roll_back(&old);
+    others.iter().for_each(|name| network.start_node(name));
+    network.await_cause("directory_closed");
+    network.assert_closed();
+    network.confirm_members();
+    network.survey(&ANCHORS);
+    network.await_send();
+}
+
+#[test]
+fn a_reporter_who_joined_after_the_backup_and_the_last_command_outlasts_restores() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let (invitation, orders) = (network.invite("ana"), network.path("alibi-network/orders"));
+    let old_orders = fs::read(&orders).unwrap();
+    network.run(&["join", &invitation, "--home", "ana"]).ok();
+    let key = alibi_base::Home::new(network.path("ana")).identity().unwrap().public();
+    for _ in 0..2 {
+        network.stop("directory");
+        fs::write(&orders, &old_orders).unwrap();
+        network.restore(&["backup", "--group", "directory"]);
+        network.await_directory();
+        let members = network.run(&["admin", "members"]).ok();
+        assert!(members.contains(&format!("{key}  ana")) && !members.contains("unused invitation"), "{members}");
+    }
+}
