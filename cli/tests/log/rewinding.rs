@@ -37,7 +37,7 @@ async fn receipts_of_both_histories_recheck_after_the_directory_goes_back() {
     let admin = room.rig.admin();
     eventually("it closes", async || admin.is_closed().await.ok().filter(|it| *it)).await.unwrap();
     assert!(admin.confirm_members(admin.ledger().await.unwrap().0.turn).await.unwrap());
-    let editor = Member { key: room.editor.public(), name: "editor".into(), role: Role::Editor { stories: None } };
+    let editor = Member { key: room.editor.public(), name: "editor".into(), role: Role::auditor(None) };
     admin.enrol(vec![editor]).await.unwrap();
     assert_says(&room.alibi("audit --home editor", 1), "2 Proved");
 

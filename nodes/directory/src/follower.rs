@@ -11,6 +11,7 @@ use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
+use alibi_records::masthead::SignedMasthead;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::{Group, Unavailable};
@@ -22,6 +23,7 @@ use tokio::sync::{broadcast, watch};
 use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMark, GetSnapshot, Redeem, Remind, Report, SetFull,
 };
+use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Error, Finding, View};
@@ -190,6 +192,11 @@ impl Follower {
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
     pub async fn set_full(&self, full: bool) -> Result<(), Error> {
         self.0.group().call(&SetFull(full), TIMEOUT).await
+    }
+
+    /// For endpoints: who edits a story.
+    pub async fn masthead(&self, call: &GetMasthead) -> Result<Option<SignedMasthead>, Error> {
+        self.0.group().call_any(call, TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.

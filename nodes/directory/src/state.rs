@@ -326,7 +326,7 @@ impl State {
     /// A lost order may have revoked anyone. An editor could read the most, so the operator must name each again.
     fn close(&mut self) {
         let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
-        let role = Role::Editor { stories: Some(Vec::new()) };
+        let role = Role::auditor(Some(Vec::new()));
         let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
         self.record(Event::Roster { enrolled, removed: Vec::new() });
         self.is_closed = true;

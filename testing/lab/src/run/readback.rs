@@ -57,7 +57,7 @@ async fn confirm_members(stage: &Stage) -> anyhow::Result<()> {
             stage.admin.confirm_members(stage.admin.ledger().await?.0.turn).await?;
         }
         let key = stage.cast.identity(stage.cast.runner(stage.host)).public();
-        stage.admin.enrol(vec![Member { key, name: "runner".into(), role: Role::Editor { stories: None } }]).await?;
+        stage.admin.enrol(vec![Member { key, name: "runner".into(), role: Role::auditor(None) }]).await?;
     }
     Ok(())
 }
