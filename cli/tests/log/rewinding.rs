@@ -41,8 +41,10 @@ async fn receipts_of_both_histories_recheck_after_the_directory_goes_back() {
     admin.enrol(vec![editor]).await.unwrap();
     assert_says(&room.alibi("audit --home editor", 1), "2 Proved");
 
-    // The first endpoint's survey is void.
-    room.endpoint = room.rig.add_anchors(&[(Some("paris"), point(PARIS))]).await.unwrap().remove(0);
+    // Every survey is void.
+    let anchors = room.rig.add_anchors(&[(Some("paris"), point(PARIS)), (None, point(FRANKFURT))]).await.unwrap();
+    let [endpoint, (_, landmark)] = anchors.try_into().unwrap();
+    (room.endpoint, room.landmarks) = (endpoint, vec![landmark]);
     room.snapshot = room.rig.directory.view().snapshot().unwrap();
     assert!(room.snapshot.number > forgotten.number);
     room.save_session(room.session(client, 0, "late", never(&["RU"])), 3).await;

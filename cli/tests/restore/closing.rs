@@ -65,6 +65,7 @@ fn a_restore_under_new_witnesses_does_not_undo_a_revocation_that_its_folder_lack
 fn a_witness_that_starts_blank_under_its_old_key_hides_no_loss() {
     let mut network = Network::start();
     network.join("ana");
+    network.await_send();
     let has_noted = |name: &String| !name.starts_with("log") || network.home_of(name).join("data/registered").exists();
     eventually("the shard's register", || network.names().iter().all(has_noted).then_some(()).ok_or(()));
     let replicas = network.stop("log");
