@@ -13,6 +13,7 @@ use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbo
 #[test]
 fn all_that_a_release_stored_opens_whole() {
     let _alone = take_stored_ip();
+    an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses();
     let archives: Vec<_> = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!archives.is_empty());
     for archive in archives {
@@ -42,9 +43,7 @@ fn all_that_a_release_stored_opens_whole() {
     }
 }
 
-#[test]
 fn an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses() {
-    let _alone = take_stored_ip();
     let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
     let archive = format!("{STORED}/alibi-0.6.0.tar.gz");
     assert!(Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status().unwrap().success());

@@ -16,6 +16,7 @@ use crate::head::Head;
 use crate::history::History;
 use crate::joinings::Joinings;
 use crate::listing::{Application, Listing};
+use crate::marks::{self, Marks};
 use crate::restoring::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::trail::Trail;
@@ -39,6 +40,7 @@ pub struct State {
     pub trail: Trail,
     /// The newest order but for changes of keys, which the register has apart.
     pub last_order: Option<u64>,
+    pub marks: Marks,
     pub joinings: Joinings,
     /// Whether it may have lost an order, and so serves only the operator until she has confirmed the members.
     pub is_closed: bool,
@@ -63,6 +65,7 @@ pub struct Saved {
     pub unheard: BTreeSet<PublicKey>,
     pub surveys: Surveys,
     pub revoked: BTreeSet<PublicKey>,
+    pub marks: Marks,
     pub joinings: Joinings,
     pub is_closed: bool,
     pub sound_from: u64,
@@ -122,6 +125,8 @@ pub enum Command {
     Dispatch(PublicKey, Box<Dispatch>),
     /// Ends a restore.
     Succeed(Succession),
+    /// From this endpoint.
+    ChangeMarks(PublicKey, marks::Change),
     /// A node has seen what the directory lacks. It closes, and counts on from here.
     GoneBack(u64),
     /// The operator's word that the members are right, if the ledger admits it.
@@ -142,7 +147,7 @@ impl Machine for State {
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
         let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, .. } = saved;
-        let Saved { revoked, joinings, is_closed, sound_from, released_marks, .. } = saved;
+        let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, .. } = saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
@@ -154,6 +159,7 @@ impl Machine for State {
             ledger,
             trail,
             last_order,
+            marks,
             joinings,
             is_closed,
             sound_from,
@@ -203,6 +209,7 @@ impl Machine for State {
                 }
             }
             Command::SetFull { replica, full } => self.set_full(&replica, full),
+            Command::ChangeMarks(endpoint, change) => self.marks.change(&endpoint, change, &self.view.roster),
             Command::Recall(part) => self.recall_roster(part),
             Command::Succeed(succession) => self.succeed(succession),
             Command::GoneBack(start) if !self.is_closed => {
@@ -239,10 +246,10 @@ impl Machine for State {
     }
 
     fn save(&self) -> Vec<u8> {
-        let Self { view, listing, founded, leapt_to, ledger, trail, last_order, .. } = self;
+        let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
         let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks);
-        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, rest))
+        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest))
     }
 
     fn head(&self) -> Vec<u8> {

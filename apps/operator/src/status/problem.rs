@@ -39,6 +39,7 @@ pub enum Cause {
     BureauDown,
     CannotSave,
     PlaceUnconfirmed,
+    FasterThanLight,
     AnchorUnlisted,
     LandmarkDown,
     VolunteersUnheard,

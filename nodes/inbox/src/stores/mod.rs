@@ -6,6 +6,7 @@
 mod adopt;
 pub mod backup;
 mod bucket;
+mod desk;
 mod folder;
 mod medium;
 mod member;
@@ -27,6 +28,7 @@ use serde::Deserialize;
 use self::bucket::Bucket;
 use self::folder::Folder;
 use self::medium::Finish;
+pub use self::member::KEPT;
 use self::member::Member;
 pub use self::parcels::Parcels;
 pub use self::survey::Survey;
