@@ -158,8 +158,9 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
         if !ailing.is_empty() {
             whole_since = kernel::now();
         } else if may_restore {
-            // A restore that gives up an order takes every editor's stories.
+            // A restore that gives up an order closes the directory, and takes every editor's stories.
             drop(session().set_stories(EDITOR, None).await);
+            drop(session().confirm_members().await);
         }
         let served = RECORD.lock().served.clone();
         ailing.extend(served.iter().filter(|(_, at)| **at < whole_since).map(|(user, _)| format!("{user} waits")));
