@@ -102,6 +102,7 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
         let (identity, role) =
             (Identity::generate(), Role::Landmark { surveyed: site.surveyed(), steady: site.steady });
         let config = alibi_relay::Config {
+            tcp_443: false,
             listen: site.address,
             position: site.place,
             capacity: LANDMARK_CAPACITY,

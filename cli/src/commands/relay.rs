@@ -33,9 +33,15 @@ pub struct Start {
     /// Where this machine is: a city, or LAT,LON (needed at the first start)
     #[arg(long, allow_hyphen_values = true)]
     place: Option<String>,
-    /// The UDP address to listen on [first start: 0.0.0.0:7400]
+    /// The address to listen on, for both UDP and TCP [first start: 0.0.0.0:7400]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Also listen on TCP port 443, for reporters whose networks pass only the web
+    #[arg(long)]
+    tcp_443: bool,
+    /// Give port 443 up again
+    #[arg(long, conflicts_with = "tcp_443")]
+    no_tcp_443: bool,
     /// The most megabits a second to send [first start: 20]
     #[arg(long, value_name = "MBIT")]
     rate_mbit: Option<f64>,
@@ -74,11 +80,12 @@ pub fn run(Command::Relay { action, start }: Command) -> anyhow::Result<ExitCode
 }
 
 fn relay(start: Start) -> anyhow::Result<ExitCode> {
-    let Start { home, network, place, listen, rate_mbit, monthly_gb, no_monthly_cap, operator_key } = start;
+    let Start { home, network, place, listen, rate_mbit, monthly_gb, no_monthly_cap, operator_key, .. } = start;
+    let tcp_443 = (start.tcp_443 || start.no_tcp_443).then_some(start.tcp_443);
     let (home, place) = (super::service::own_home(home)?, place.as_deref().map(alibi_places::locate).transpose()?);
     let monthly_gb = (no_monthly_cap || monthly_gb.is_some()).then_some(monthly_gb);
     let position = place.as_ref().map(|place| place.point);
-    Settings { network, position, listen, rate_mbit, monthly_gb, operator_key }.apply(&home)?;
+    Settings { network, position, listen, tcp_443, rate_mbit, monthly_gb, operator_key }.apply(&home)?;
     if let Some(place) = place {
         tracing::info!("the relay's place is {}", place.name);
     }

@@ -4,6 +4,7 @@
 
 mod bytes;
 pub mod codec;
+mod delivery;
 pub mod files;
 mod hash;
 mod home;
@@ -17,6 +18,7 @@ mod stamp;
 pub mod stderr;
 pub mod version;
 
+pub use delivery::Delivery;
 pub use hash::Hash;
 pub use home::Home;
 pub use in_use::InUse;

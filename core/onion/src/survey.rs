@@ -8,7 +8,7 @@ use alibi_base::{Hash, PublicKey, codec};
 use aws_lc_rs::{constant_time, hmac};
 use serde::{Deserialize, Serialize};
 
-use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
+use crate::packet::{CELL_BYTES, Cell, HEADER_BYTES, Kind, LinkId, parse_header, write_header};
 use crate::{NodeKeys, noise};
 
 /// The length of a challenge, and of an answer.
@@ -93,6 +93,13 @@ impl Challenge {
         encode(Kind::Challenge, self.nonce, &self.node)
     }
 
+    /// The same, as long as a cell. So is its answer, which shows a client that her network passes cells both ways.
+    pub fn encode_in_full(&self) -> [u8; CELL_BYTES] {
+        let mut cell = [0; CELL_BYTES];
+        cell[..SURVEY_BYTES].copy_from_slice(&self.encode());
+        cell
+    }
+
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         decode(Kind::Challenge, datagram).map(|(nonce, node)| Self { node, nonce })
     }
@@ -129,6 +136,12 @@ pub fn answer(keys: &NodeKeys, datagram: &[u8], load: impl FnOnce() -> Load) -> 
     let (nonce, (timer, pass)) = decode::<(_, Pass)>(Kind::Challenge, datagram)?;
     let bond = (pass == Pass::of(keys)).then(|| Bond::new(keys, timer))??;
     Some(Answer { nonce, circuit_key: bond.seal(Bond::ANSWER, &nonce), load: Load::default() }.encode())
+}
+
+/// Turns a plain challenge that is as long as a cell into its answer, if it is to this node.
+pub(crate) fn answer_in_full(keys: &NodeKeys, cell: &mut Cell) -> bool {
+    let challenge = Challenge::decode(&cell[..SURVEY_BYTES]).filter(|plain| plain.node == keys.identity);
+    challenge.map(|Challenge { nonce, .. }| write_header(cell, Kind::Answer, LinkId(nonce))).is_some()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
-//! Clocks and UDP sockets: the only way by which a node learns the time or reaches another.
+//! Clocks and sockets: the only way by which a node learns the time or reaches another.
 //!
 //! Both pass the [`seam`], where the lab can delay packets and skew clocks. Outside the lab it does nothing.
-//! Encryption, retries and framing are left to the callers.
+//! A datagram's encryption and retries are left to the callers.
 
 pub mod clock;
 pub mod links;
@@ -9,4 +9,6 @@ pub mod memory;
 pub mod quic;
 pub mod seam;
 pub mod suspend;
+pub mod tcp;
+pub mod tls;
 pub mod udp;

@@ -1,5 +1,6 @@
 //! All that a relay does with packets and time, with no I/O: its circuits, its uplink and its registration.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
@@ -7,7 +8,7 @@ use alibi_base::{Identity, Stamp};
 use alibi_net::udp::Outbox;
 use alibi_onion::relay::Limits;
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay, has_slept};
+use alibi_onion::{CELL_BYTES, Incoming, LinkId, NodeKeys, Relay, has_slept};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
@@ -15,7 +16,7 @@ use rand::CryptoRng;
 
 use crate::hook::{Controls, Hooked};
 use crate::neighbourhood::Neighbourhood;
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, is_caller};
 use crate::{Config, Hook};
 
 /// After each batch of datagrams, and at each deadline, call [`Self::tick`] and send what is in the outbox.
@@ -80,7 +81,7 @@ impl<H: Hook> Carrier<H> {
 
     pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
         self.see_time(now).then_some(())?;
-        self.uplink.count(packet.bytes);
+        self.uplink.count(packet.from, packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
                 return None;
@@ -94,14 +95,19 @@ impl<H: Hook> Carrier<H> {
         if packet.bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
             return None;
         }
-        let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6();
+        let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6() || is_caller(packet.from);
         let challenged = self.hook.incoming(now, &mut packet)
             && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
-        // The directory's check of a second address shows nothing about the first.
+        // The directory's check of a second address shows nothing about the first, and nor does a connection.
         (challenged && !is_second).then(|| {
             self.registrar.challenged(now);
             Heard::Challenge
         })
+    }
+
+    /// Takes word that the connection which carried a circuit has ended.
+    pub fn hang_up(&mut self, from: SocketAddr, link: LinkId) {
+        self.relay.hang_up(self.uplink.now, from, link, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
     }
 
     /// Does what is due. Returns whether it asked to be registered.
@@ -134,6 +140,11 @@ impl<H: Hook> Carrier<H> {
 
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.uplink.outbox
+    }
+
+    /// What is to go by [callers'](crate::caller_at) connections. A datagram's link id says by which.
+    pub fn for_callers(&mut self) -> &mut Outbox {
+        &mut self.uplink.for_callers
     }
 }
 

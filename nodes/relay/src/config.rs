@@ -20,8 +20,12 @@ const DEFAULT_RATE_MBIT: f64 = 20.0;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where clients and other relays reach it, over UDP.
+    /// Where clients and other relays reach it over UDP, and clients over TCP too.
     pub listen: SocketAddr,
+    /// Whether it also takes TCP port 443, which lets in reporters whose networks pass only the web. It is off because that
+    /// port needs a privilege, and may be a web server's. Turn it on where it is free. See `journal/a-way-in-without-udp.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tcp_443: bool,
     /// Where it says that it is. Only a landmark's place enters a proof.
     pub position: Point,
     /// The packets a second that it offers to send. It admits circuits up to most of this.
@@ -86,6 +90,7 @@ pub struct Settings {
     pub network: Option<PathBuf>,
     pub position: Option<Point>,
     pub listen: Option<SocketAddr>,
+    pub tcp_443: Option<bool>,
     pub rate_mbit: Option<f64>,
     /// `Some(None)` lifts the cap.
     pub monthly_gb: Option<Option<f64>>,
@@ -125,6 +130,7 @@ impl Settings {
             Some(config) => config,
             None => Config {
                 listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into(),
+                tcp_443: false,
                 position: self.position.ok_or_else(|| missing(home, "--place with this machine's city or LAT,LON"))?,
                 capacity: cells_per_s(DEFAULT_RATE_MBIT),
                 endorsement: None,
@@ -134,6 +140,7 @@ impl Settings {
             },
         };
         config.listen = self.listen.unwrap_or(config.listen);
+        config.tcp_443 = self.tcp_443.unwrap_or(config.tcp_443);
         config.position = self.position.unwrap_or(config.position);
         config.caps.monthly_gb = self.monthly_gb.unwrap_or(config.caps.monthly_gb);
         if let Some(mbit) = self.rate_mbit {

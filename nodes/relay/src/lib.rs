@@ -1,11 +1,13 @@
-//! The relay process: one socket and one thread around [`alibi_onion::Relay`].
+//! The relay process: one thread around [`alibi_onion::Relay`].
 //!
 //! It registers with the directory, admits only the circuits that it can carry, keeps within its owner's caps, and
 //! says why it is or isn't used. It keeps nothing on disk but the month's count of bytes, and logs no address.
 
 mod admission;
+mod callers;
 mod carrier;
 mod config;
+mod door;
 mod hook;
 mod ipv6;
 mod month;
@@ -24,6 +26,7 @@ pub use carrier::{Carrier, Heard};
 pub use config::{Caps, Config, Settings};
 pub use hook::{Controls, Hook};
 pub use status::Status;
+pub use uplink::caller_at;
 
 /// What a landmark runs beside its relay, on a thread of its own. The caller brings it, since a volunteer needs none of it.
 pub type Survey = fn(&Home, Hold, alibi_onion::NodeKeys, Signpost) -> anyhow::Result<()>;

@@ -15,9 +15,11 @@ use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
+use crate::door::Door;
 use crate::month::Month;
 use crate::neighbourhood::Neighbourhood;
 use crate::status::{self, MonthStatus, UNHEARD_S};
+use crate::uplink::is_caller;
 use crate::{Config, Hook, Status, Survey, ipv6};
 
 /// How often a resting relay looks at the calendar.
@@ -29,6 +31,7 @@ const BUSY_PER_S: u32 = 10_000;
 
 pub struct Node<H> {
     socket: Socket,
+    door: Option<Door>,
     carrier: Carrier<H>,
     month: Option<Month>,
     home: Home,
@@ -58,6 +61,7 @@ impl<H: Hook> Node<H> {
         if let Some(doubt) = udp::wrong_host(config.listen, socket.local_addr()) {
             tracing::warn!("{doubt}");
         }
+        let door = Door::open(&config, &identity, socket.local_addr())?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
         let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
@@ -72,6 +76,7 @@ impl<H: Hook> Node<H> {
         network.follow_file(home, move |network| drop(hand_out.send(network.clone())))?;
         let mut node = Self {
             socket,
+            door,
             carrier,
             month,
             home: home.clone(),
@@ -120,6 +125,11 @@ impl<H: Hook> Node<H> {
             }
             self.receive_all(now, &mut inbox);
             self.run_timers(now);
+            let is_resting = self.is_resting();
+            if let Some(door) = &mut self.door {
+                door.receive(now, &mut self.carrier, is_resting);
+                door.send(&mut self.carrier);
+            }
             if let Some(month) = &mut self.month {
                 month.count(self.carrier.uplink.totals.bytes - bytes_before, clock::wall())?;
             }
@@ -146,11 +156,16 @@ impl<H: Hook> Node<H> {
     }
 
     fn wait(&self, inbox: &mut Inbox) -> std::io::Result<bool> {
+        let watched = self.door.as_ref().and_then(Door::watched);
         if self.is_resting() {
-            return self.socket.receive(inbox, Some(REST));
+            return self.socket.receive_beside(watched.map(|(callers, _)| callers), inbox, Some(REST));
         }
         let until = |due: Stamp, now_ns| Duration::from_nanos(due.raw_ns.saturating_sub(now_ns));
         let due = self.carrier.deadline();
+        if let Some((callers, sweep)) = watched {
+            let due = self.carrier.hook.deadline().into_iter().fold(due.min(sweep), Stamp::min);
+            return self.socket.receive_beside(Some(callers), inbox, Some(clock::until(due)));
+        }
         match self.carrier.hook.deadline() {
             Some(exact) => self.socket.receive(inbox, Some(until(due.min(exact), clock::raw_ns()))),
             None if self.carrier.uplink.packets_per_s > BUSY_PER_S => {
@@ -171,6 +186,9 @@ impl<H: Hook> Node<H> {
     }
 
     fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes, .. }: Datagram<'_>) {
+        if is_caller(peer) {
+            return;
+        }
         self.carrier.uplink.local = local;
         if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));
@@ -180,7 +198,7 @@ impl<H: Hook> Node<H> {
             return;
         }
         if let Some(sign) = self.signpost.answer(bytes) {
-            self.carrier.uplink.count(bytes);
+            self.carrier.uplink.count(peer, bytes);
             return self.carrier.uplink.send(Outgoing { to: peer, bytes: &sign, tag: 0, purpose: Purpose::Survey });
         }
         match self.carrier.receive(now, Incoming { from: peer, bytes, tag }) {
@@ -209,6 +227,8 @@ impl<H: Hook> Node<H> {
         Status {
             key: self.key,
             port: self.socket.local_addr().port(),
+            tcp_ports: self.door.as_ref().map(Door::ports).unwrap_or_default(),
+            connections: self.door.as_ref().map_or(0, Door::connections) as u32,
             running_s: seconds_since(self.started),
             standing: self.carrier.registrar.standing(),
             unanswered_s: self.registering.map(seconds_since),

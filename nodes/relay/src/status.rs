@@ -24,6 +24,9 @@ pub(crate) const UNHEARD_S: u64 = 30;
 pub struct Status {
     pub key: PublicKey,
     pub port: u16,
+    /// Where it listens for reporters without UDP, and how many connections it has there.
+    pub tcp_ports: Vec<u16>,
+    pub connections: u32,
     pub running_s: u64,
     /// The directory's latest answer.
     pub standing: Option<Standing>,
@@ -131,6 +134,10 @@ impl fmt::Display for Status {
             Some(ago) => writeln!(f, "reachable  {reachable}: a surveyor reached UDP port {port} {ago} s ago")?,
             None => writeln!(f, "reachable  no: no surveyor has reached UDP port {port}")?,
         }
+        match Vec::from_iter(self.tcp_ports.iter().map(u16::to_string)).join(" and ") {
+            ports if ports.is_empty() => writeln!(f, "tcp        not offered")?,
+            ports => writeln!(f, "tcp        listening on {ports}; {} connections", self.connections)?,
+        }
         let Totals { circuits_admitted: admitted, circuits_refused: refused, packets_over_rate: dropped, .. } = totals;
         writeln!(f, "circuits   {circuits} open; {admitted} admitted and {refused} turned away for lack of capacity")?;
         writeln!(
@@ -157,6 +164,8 @@ mod tests {
         let status = |located| Status {
             key: PublicKey([0; 32]),
             port: 7400,
+            tcp_ports: vec![7400],
+            connections: 0,
             running_s: 60,
             standing: Some(Standing::Volunteer),
             unanswered_s: None,

@@ -38,8 +38,18 @@ pub struct Totals {
     pub bytes: u64,
 }
 
+/// The address that stands for a host's TCP connections. No socket has its port.
+pub fn caller_at(ip: IpAddr) -> SocketAddr {
+    SocketAddr::new(ip.to_canonical(), 0)
+}
+
+pub fn is_caller(address: SocketAddr) -> bool {
+    address.port() == 0
+}
+
 pub struct Uplink {
     pub outbox: Outbox,
+    pub for_callers: Outbox,
     pub now: Stamp,
     /// The address at which the datagram in hand arrived. What it causes leaves from there.
     pub local: Option<IpAddr>,
@@ -67,6 +77,7 @@ impl Uplink {
             config.caps.rate_mbit.map(|mbit| Duration::from_nanos((8e3 * UNIT_BYTES as f64 / mbit).ceil() as u64));
         Self {
             outbox: Outbox::default(),
+            for_callers: Outbox::default(),
             now: Stamp::default(),
             local: None,
             ipv6: None,
@@ -88,8 +99,11 @@ impl Uplink {
         (self.metered, self.packets_per_s) = (self.totals.packets_sent, self.admission.load(self.now));
     }
 
-    pub fn count(&mut self, datagram: &[u8]) {
-        self.totals.bytes += (datagram.len() + HEADER_BYTES) as u64;
+    /// A connection's bytes are counted by its kernel.
+    pub fn count(&mut self, peer: SocketAddr, datagram: &[u8]) {
+        if !is_caller(peer) {
+            self.totals.bytes += (datagram.len() + HEADER_BYTES) as u64;
+        }
     }
 
     /// Where a stranger's create arrived has no say in where this leaves from.
@@ -102,7 +116,10 @@ impl Uplink {
     /// Queues a datagram whatever the rate.
     pub fn push(&mut self, to: SocketAddr, tag: u64, bytes: &[u8]) {
         self.totals.packets_sent += 1;
-        self.count(bytes);
+        self.count(to, bytes);
+        if is_caller(to) {
+            return self.for_callers.push(to, None, tag, bytes);
+        }
         let from = self.local.into_iter().chain(self.ipv6).find(|own| own.is_ipv4() == to.is_ipv4());
         self.outbox.push(to, from, tag, bytes);
     }

@@ -179,6 +179,10 @@ impl Circuit {
         self.destroy(host)
     }
 
+    pub fn hang_up(&mut self, host: &mut impl Host, from: SocketAddr) -> Option<Fate> {
+        (*self.back.peer == from).then(|| self.destroy(host))
+    }
+
     fn destroy(&mut self, host: &mut impl Host) -> Fate {
         if let Some(link) = &mut self.onward.link {
             link.signal(Signal::Destroy, &mut |packet| host.send(packet));

@@ -16,6 +16,7 @@ use rand::CryptoRng;
 
 use self::circuit::{Circuit, Context, Fate};
 use self::shares::Shares;
+pub use self::shares::Source;
 use crate::client::Cause;
 use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
 use crate::layer::Note;
@@ -164,6 +165,11 @@ impl Relay {
                     }
                 }
             }
+            (Kind::Challenge, Ok(cell)) => {
+                if survey::answer_in_full(&self.gate.keys, cell) {
+                    host.send(Outgoing::untagged(from, cell, Purpose::Survey));
+                }
+            }
             (Kind::Challenge, Err(_)) => {
                 let load = || Load { circuits: self.circuits.len() as u32, ..host.load(now) };
                 let answer = survey::answer(&self.gate.keys, bytes, load);
@@ -185,6 +191,11 @@ impl Relay {
                 .for_each(|(byte, given)| *byte = *given);
             circuit.pass(cx, passing.direction, &mut cell, passing.tag)
         });
+    }
+
+    /// Ends a circuit that came from this address, by a connection which has ended.
+    pub fn hang_up(&mut self, now: Stamp, from: SocketAddr, id: LinkId, host: &mut impl Host) {
+        self.visit(now, id, host, |circuit, cx| circuit.hang_up(cx.host, from));
     }
 
     /// Forgets every circuit. Their clients learn of it when they next send.

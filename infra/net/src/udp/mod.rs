@@ -106,6 +106,12 @@ impl Socket {
         Ok(nix::sys::socket::setsockopt(&self.socket, nix::sys::socket::sockopt::AttachReusePortCbpf, &program)?)
     }
 
+    /// Moves to another port, which the kernel picks. Its waker stays good.
+    pub fn rebind(&mut self) -> io::Result<()> {
+        *self = Self { waker: self.waker.clone(), ..Self::bind(SocketAddr::new(self.address.ip(), 0))? };
+        Ok(())
+    }
+
     pub fn local_addr(&self) -> SocketAddr {
         self.address
     }
@@ -119,9 +125,14 @@ impl Socket {
     /// Waits for packets, a wake or the timeout (`None` is for ever, and zero doesn't wait), then fills `inbox`
     /// with one batch. Returns whether the socket had anything: it is drained once this is false.
     pub fn receive(&self, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
+        self.receive_beside(None, inbox, timeout)
+    }
+
+    /// The same, but the wait also ends once `other` is readable.
+    pub fn receive_beside(&self, other: Option<BorrowedFd<'_>>, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
         inbox.clear();
         self.block_for_ms(0)?;
-        if timeout != Some(Duration::ZERO) && !self.wait(timeout)? {
+        if timeout != Some(Duration::ZERO) && !self.wait(other, timeout)? {
             return Ok(false);
         }
         inbox.fill::<{ inbox::SLOTS }>(self)
@@ -149,12 +160,13 @@ impl Socket {
         Ok(())
     }
 
-    fn wait(&self, timeout: Option<Duration>) -> io::Result<bool> {
+    fn wait(&self, other: Option<BorrowedFd<'_>>, timeout: Option<Duration>) -> io::Result<bool> {
         let waker = self.waker.get();
-        let mut waited = [self.as_fd(), waker.map_or(self.as_fd(), Waker::as_fd)]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let mut waited = [None, waker.map(Waker::as_fd).or(other), other]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor.unwrap_or(self.as_fd()), PollFlags::IN));
+        let count = 1 + usize::from(waker.is_some()) + usize::from(other.is_some());
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        match poll(&mut waited[..1 + usize::from(waker.is_some())], timeout.as_ref()) {
+        match poll(&mut waited[..count], timeout.as_ref()) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }

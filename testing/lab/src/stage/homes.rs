@@ -100,6 +100,7 @@ impl Scenery {
         let (relay, member) = (&self.world.relays[index], self.cast.member(self.cast.relay(index)));
         let operator = self.cast.shared_key(&format!("operator {}", relay.operator));
         alibi_relay::Config {
+            tcp_443: false,
             listen: member.at(NODE_PORT),
             position: point(claimed),
             capacity: relay.claimed_capacity,

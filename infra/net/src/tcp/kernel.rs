@@ -1,0 +1,141 @@
+//! From a kernel's counts of bytes and resends, to what they show of each datagram. Proofs over TCP rest on this.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::AsRawFd;
+
+use alibi_base::Delivery;
+use nix::libc;
+
+/// The kernel's name for a connection that waits for its first answer.
+const SYN_SENT: u8 = 2;
+/// What IPv6 and TCP with its time stamps add to a segment.
+const HEADER_BYTES: u64 = 72;
+
+/// One connection's counts. The kernel reads them all under one lock, and counts a resend before it makes it.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counts {
+    pub is_connecting: bool,
+    acknowledged_bytes: u64,
+    /// Segments, for whatever cause: a time-out, a gap that the peer reported, or a probe for a lost tail.
+    resends: u32,
+    /// Of all packets, both ways.
+    pub bytes: u64,
+}
+
+impl Counts {
+    #[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
+    pub fn of(socket: &socket2::Socket) -> io::Result<Self> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes of it.
+        let (code, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let place = (&raw mut info).cast();
+            (libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
+        };
+        if code != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        if (length as usize) < offset_of!(libc::tcp_info, tcpi_bytes_retrans) {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let segments = u64::from(info.tcpi_segs_in) + u64::from(info.tcpi_segs_out);
+        Ok(Self {
+            is_connecting: info.tcpi_state == SYN_SENT,
+            acknowledged_bytes: info.tcpi_bytes_acked,
+            resends: info.tcpi_total_retrans,
+            bytes: info.tcpi_bytes_sent + info.tcpi_bytes_received + segments * HEADER_BYTES,
+        })
+    }
+}
+
+/// A kernel does not say what it resent. So a resend is charged to every datagram that it had been given by then.
+#[derive(Default)]
+pub struct Ledger {
+    /// The counts before the first byte was written, which have the SYN in them.
+    first: Option<Counts>,
+    resends: u32,
+    /// Where each datagram that is not acknowledged ends, in the connection's bytes.
+    ends: VecDeque<u64>,
+    /// How many datagrams the kernel may have had any byte of.
+    written: u64,
+    delivery: Delivery,
+}
+
+impl Ledger {
+    /// Takes the next datagram, which ends with this many of the connection's bytes.
+    pub fn queued(&mut self, end: u64) {
+        self.ends.push_back(end);
+    }
+
+    /// Call it before each write, and after a [`Self::read`], so that earlier resends are not charged to what is new.
+    pub fn writing(&mut self) {
+        self.written = self.delivery.acknowledged + self.ends.len() as u64;
+    }
+
+    pub fn read(&mut self, counts: Counts) -> Delivery {
+        let bytes = counts.acknowledged_bytes.saturating_sub(self.first.get_or_insert(counts).acknowledged_bytes);
+        while self.ends.pop_front_if(|end| *end <= bytes).is_some() {
+            self.delivery.acknowledged += 1;
+        }
+        if std::mem::replace(&mut self.resends, counts.resends) != counts.resends {
+            self.delivery.sent_once_from = self.written;
+        }
+        self.delivery
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// A kernel that takes any part of what waits, and acknowledges and resends at any time.
+    #[test]
+    fn no_datagram_that_is_ever_resent_is_called_acknowledged_and_sent_once() {
+        const LENGTH: u64 = 10;
+        let (mut random, mut ledger) = (StdRng::seed_from_u64(1), Ledger::default());
+        let (mut queued, mut written, mut acknowledged, mut resends) = (0, 0, 0, 0);
+        let (mut resent, mut vouched) = (vec![false; 100_000], vec![false; 100_000]);
+        for _ in 0..100_000 {
+            match random.random_range(0..20) {
+                0 if acknowledged < written => {
+                    resent[(random.random_range(acknowledged..written) / LENGTH) as usize] = true;
+                    resends += 1;
+                }
+                0..6 => {
+                    queued += LENGTH;
+                    ledger.queued(queued);
+                }
+                6..12 => acknowledged = random.random_range(acknowledged..=written),
+                step => {
+                    let counts = Counts { acknowledged_bytes: 1 + acknowledged, resends, ..Counts::default() };
+                    let delivery = ledger.read(counts);
+                    assert_eq!(delivery.acknowledged, acknowledged / LENGTH);
+                    (delivery.sent_once_from..delivery.acknowledged).for_each(|number| vouched[number as usize] = true);
+                    if step > 14 {
+                        ledger.writing();
+                        written = random.random_range(written..=queued);
+                    }
+                }
+            }
+        }
+        let count = |marks: &[bool]| marks.iter().filter(|mark| **mark).count();
+        assert!(count(&resent) > 1_000 && count(&vouched) > 1_000);
+        assert!(resent.iter().zip(&vouched).all(|(resent, vouched)| !(resent & vouched)));
+    }
+
+    #[test]
+    fn a_resend_in_an_idle_time_is_not_charged_to_the_next_datagram() {
+        let mut ledger = Ledger::default();
+        let counts = |acknowledged_bytes, resends| Counts { acknowledged_bytes, resends, ..Counts::default() };
+        for (end, before) in [(10, counts(0, 0)), (20, counts(10, 1))] {
+            ledger.queued(end);
+            ledger.read(before);
+            ledger.writing();
+        }
+        assert_eq!(ledger.read(counts(20, 1)), Delivery { acknowledged: 2, sent_once_from: 1 });
+    }
+}
