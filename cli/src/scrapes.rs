@@ -26,6 +26,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(100);
 pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = runtime.block_on(TcpListener::bind(address))?;
+    // A relay listens on every address, often at this very port. Binding first still finds a port that is in use.
+    rustix::net::sockopt::set_socket_reuseport(&listener, true)?;
     let metrics = PrometheusBuilder::new().install_recorder()?;
     std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(accept(listener, metrics)))?;
     Ok(())

@@ -13,9 +13,9 @@ pub enum Refusal {
     #[error("there is no bureau of that name; there are: {}", known.join(", "))]
     UnknownBureau { known: Vec<String> },
     #[error(
-        "none of the volunteers' relays that you know answers. If this network is down or blocks UDP, try another, \
-         such as a phone's hotspot. If none answers there either, `alibi join` with a new invitation finds new ones, \
-         and keeps your key"
+        "none of the volunteers' relays that you know answers. This network may be down, or want you to sign in. If it \
+         blocks UDP and TCP alike, try another, such as a phone's hotspot. If none answers there either, `alibi join` \
+         with a new invitation finds new ones, and keeps your key"
     )]
     NoRelayAnswers,
     #[error(
@@ -24,8 +24,8 @@ pub enum Refusal {
     )]
     RelaysAnswerLate,
     #[error(
-        "relays answer short packets, but none has answered a full one. This network may drop packets of 1,200 bytes, \
-         as a VPN or a tunnel with a small MTU does; try without it, or try another network"
+        "relays answer short packets, but none has answered a full one, or a call by TCP. This network may drop \
+         long packets, as a VPN or a tunnel with a small MTU does; try without it, or try another network"
     )]
     OnlyShortPackets,
     #[error(

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp, codec};
+use alibi_base::{Peer, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_prover::Heads;
+use alibi_records::receipts::Link;
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde::Serialize;
@@ -27,10 +28,25 @@ pub enum Action {
     Forget(LinkId),
 }
 
+/// What a core asks of its driver's sockets. The driver does it before it takes a turn's packets, and again before they leave.
+pub enum Wiring {
+    /// Datagrams with this id go by a new TCP connection to this relay, and by nothing else.
+    Connect(LinkId, Peer),
+    /// Ask what both kernels say of this id's connection, if it has one.
+    Ask(LinkId),
+    /// End this id's connection, if it has one, and discard what waits in it.
+    Reset(LinkId),
+    /// Move to another UDP port.
+    NewPort,
+}
+
 /// What all of a driver's cores share.
 pub struct DriverState {
     pub random: StdRng,
     pub actions: Vec<Action>,
+    pub wirings: Vec<Wiring>,
+    /// Whether the driver can make connections. If not, it is never asked for any wiring.
+    pub has_tcp: bool,
     pub store_failing: bool,
     /// Names this run of the program to endpoints.
     pub(crate) sender: u64,
@@ -46,6 +62,8 @@ impl DriverState {
             offers: 0,
             random,
             actions: Vec::new(),
+            wirings: Vec::new(),
+            has_tcp: false,
             store_failing: false,
             heads: Heads::new(snapshot_keys),
         }
@@ -91,6 +109,23 @@ impl<'a> Turn<'a> {
 
     pub fn act(&mut self, action: Action) {
         self.shared.actions.push(action);
+    }
+
+    pub fn wire(&mut self, wiring: Wiring) {
+        self.shared.wirings.extend(self.shared.has_tcp.then_some(wiring));
+    }
+
+    /// Has datagrams with this id pass between this client and a relay.
+    pub fn open(&mut self, id: LinkId, link: Link, relay: Peer) {
+        self.act(Action::Listen(id));
+        if link == Link::Tcp {
+            self.wire(Wiring::Connect(id, relay));
+        }
+    }
+
+    pub fn forget(&mut self, id: LinkId) {
+        self.act(Action::Forget(id));
+        self.wire(Wiring::Reset(id));
     }
 
     pub fn tell(&mut self, event: Event) {

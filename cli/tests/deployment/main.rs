@@ -4,6 +4,7 @@ mod addresses;
 #[path = "../common/mod.rs"]
 mod common;
 mod links;
+mod ways;
 
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader};

@@ -5,6 +5,7 @@ mod clients;
 mod echo;
 mod madrid;
 mod stages;
+mod tcp;
 
 use alibi_judge::Fault;
 use alibi_world::{Node, World};

@@ -28,6 +28,11 @@ pub enum Fault {
     /// An anchor keeps its key and circuits through a suspend.
     StampsAfterSleep,
     UnsteadyCarries,
+    /// Over TCP, what her own kernel resent, or her entry's, goes unheeded.
+    OwnResendIgnored,
+    EntryResendIgnored,
+    /// Over TCP, the verdict does not wait for the kernels' word.
+    VerdictBeforeReport,
     /// Never-twice asks nothing of the last stage.
     LastStageIgnored,
     /// An anchor's survey outlasts its boot, or its sleep.

@@ -53,6 +53,6 @@ impl Gate {
     /// Takes word that a round trip's first cell has left, which gives it its number and its snapshot.
     pub fn passed(&self, course: &Course, session: &mut Session) -> InFlight {
         let lease = self.0.filter(|lease| lease.link == course.link).expect("payload leaves only under a clearance");
-        InFlight::new(session.number(course), lease)
+        InFlight::new(session.number(course), lease, course)
     }
 }

@@ -188,7 +188,8 @@ impl Counts {
 
     pub fn carrying(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<Carrying> {
         // Round trips whose times are overdue are likely to be counted, and a relay that withholds them must gain nothing.
-        let (relays, overdue) = (course.context().relays(), wire.untimed().filter(|&it| it + wire.timeout() <= now));
+        let overdue = wire.untimed().chain(course.unreported()).filter(|&it| it + wire.timeout() <= now);
+        let relays = course.context().relays();
         let is_allowed =
             !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
         is_allowed.then_some(Carrying(course.link))

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{Delivery, Stamp};
 use alibi_onion::client::{Hop, Route};
-use alibi_onion::{Binding, ClientCircuit, LinkId};
+use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
 use alibi_records::receipts::{self, Anchor, Basis, Context, Link, SessionId};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use rand::CryptoRng;
 
 use crate::claim::Sealed;
+use crate::tcp::Connection;
 
 /// The context and the terms of one circuit, made together with it from the same entries.
 #[derive(Debug)]
@@ -23,12 +24,15 @@ pub struct Course {
     timing: Timing,
     anchors: Vec<Entry>,
     chunk_bytes: usize,
+    /// If its entry is reached by TCP.
+    pub(crate) connection: Option<Box<Connection>>,
 }
 
-/// How a circuit is to be used. Nothing here but `timing` enters a proof.
+/// How a circuit is to be used. Nothing here but `timing` and `link` enters a proof.
 #[derive(Debug, Clone, Copy)]
 pub struct Tuning {
     pub timing: Timing,
+    pub link: Link,
     pub ipv6_only: bool,
     /// As in [`Route`].
     pub tolerant: bool,
@@ -47,7 +51,7 @@ impl Course {
         random: &mut impl CryptoRng,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<(Self, ClientCircuit), Reason> {
-        let (borders, Tuning { timing, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
+        let (borders, Tuning { timing, link, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
         let (endpoint, relays) = nodes.split_last().ok_or(Reason::PastLimits)?;
         let anchors = Vec::from_iter(nodes.iter().filter(|node| node.is_anchor()).cloned());
         if !anchors.iter().all(Entry::is_steady) {
@@ -61,13 +65,14 @@ impl Course {
             endpoint_name: name.to_owned(),
             endpoint: anchor,
             hops: relays.iter().map(receipts::Hop::of).collect(),
-            basis: Basis::Stages { timing, link: Link::Udp },
+            basis: Basis::Stages { timing, link },
         };
         let terms = Terms::new(borders, policy, &Vec::from_iter(context.anchors().map(|anchor| anchor.disc)))?;
         if !terms.attainable() {
             return Err(Reason::TooSlow);
         }
 
+        let (expected_rtt, connection) = (expected_rtt * link.first_rtts(), (link == Link::Tcp).then(Box::default));
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
         let mut route =
             Route { timing, tolerant, expected_rtt, brisk, ..Route::new(Vec::from_iter(nodes.iter().map(hop))) };
@@ -76,7 +81,35 @@ impl Course {
         route.stamping.iter_mut().zip(relays).for_each(|(stamps, relay)| *stamps = relay.is_anchor());
         let wire = ClientCircuit::new(now, random, &route, hello).map_err(|_| Reason::PastLimits)?;
         let (link, session, chunk_bytes) = (wire.id(), session.id(), route.chunk_bytes());
-        Ok((Self { link, session, context: Sealed::new(context), terms, timing, anchors, chunk_bytes }, wire))
+        Ok((
+            Self { link, session, context: Sealed::new(context), terms, timing, anchors, chunk_bytes, connection },
+            wire,
+        ))
+    }
+
+    /// Has its circuit transmit, and numbers the datagrams of one that goes by TCP. None of those may be dropped.
+    pub fn transmit(&mut self, wire: &mut ClientCircuit, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        let Some(connection) = &mut self.connection else { return wire.transmit(now, out) };
+        connection.before = connection.passed;
+        wire.transmit(now, &mut |packet| {
+            connection.passed[0] += 1;
+            out(packet);
+        });
+    }
+
+    /// Takes word that its connection has brought a datagram.
+    pub fn received_by_tcp(&mut self) {
+        self.connection.iter_mut().for_each(|connection| connection.passed[1] += 1);
+    }
+
+    /// Takes what her kernel and her entry's say of its connection.
+    pub fn report(&mut self, own: Delivery, far: Delivery) {
+        self.connection.iter_mut().for_each(|connection| connection.report([own, far]));
+    }
+
+    /// When each reply came that waits for such a report, the oldest first.
+    pub fn unreported(&self) -> impl Iterator<Item = Stamp> {
+        self.connection.iter().flat_map(|connection| connection.awaited())
     }
 
     pub fn context(&self) -> &Arc<Sealed> {

@@ -1,6 +1,7 @@
 //! A round trip whose payload has left, and which therefore owes the log exactly one claim.
 
 use alibi_base::Stamp;
+use alibi_onion::ClientCircuit;
 use alibi_onion::client::Flaw;
 use alibi_proof::{Reason, Timing, Timings, Verdict};
 use alibi_records::receipts::{Claim, ClaimId};
@@ -9,6 +10,10 @@ use crate::claim::Timed;
 use crate::counts::{Counted, Counts};
 use crate::course::Course;
 use crate::lease::{FreshLease, Leases};
+use crate::tcp::{Finding, Mark};
+
+/// A round trip's times, and the endpoint's clock as its reply left.
+pub type Outcome = Result<(Timings, u64), Flaw>;
 
 #[derive(Debug)]
 #[must_use]
@@ -19,6 +24,22 @@ pub struct InFlight {
     spoiled: Option<(Reason, Counted)>,
     /// When its reply was whole.
     replied: Option<Stamp>,
+    /// Over TCP: the marks before its first cell, and after its reply.
+    from: Mark,
+    to: Mark,
+}
+
+/// One round trip's outcome, which no resend can change any more.
+#[derive(Debug)]
+pub struct Settled {
+    id: ClaimId,
+    outcome: Outcome,
+}
+
+impl Settled {
+    pub fn outcome(&self) -> Outcome {
+        self.outcome
+    }
 }
 
 fn reason(flaw: Flaw, timing: Timing) -> Reason {
@@ -33,8 +54,9 @@ fn reason(flaw: Flaw, timing: Timing) -> Reason {
 }
 
 impl InFlight {
-    pub(crate) fn new(id: ClaimId, under: FreshLease) -> Self {
-        Self { id, under, spoiled: None, replied: None }
+    pub(crate) fn new(id: ClaimId, under: FreshLease, course: &Course) -> Self {
+        let from = course.connection.as_ref().map(|connection| connection.before).unwrap_or_default();
+        Self { id, under, spoiled: None, replied: None, from, to: from }
     }
 
     pub fn id(&self) -> ClaimId {
@@ -53,8 +75,23 @@ impl InFlight {
         self.replied
     }
 
-    pub fn take_reply(&mut self, now: Stamp) {
+    /// Over TCP, the caller must now ask for a [report](Course::report).
+    pub fn take_reply(&mut self, course: &mut Course, now: Stamp) {
         self.replied = Some(now);
+        course.connection.iter_mut().for_each(|connection| self.to = connection.replied(now));
+    }
+
+    /// Takes its circuit's word on it. Over TCP, times are `None` until a report covers them, or the circuit has closed.
+    pub fn settle(&self, course: &Course, wire: &ClientCircuit, outcome: Outcome) -> Option<Settled> {
+        assert_eq!(self.under.link, course.link, "a round trip ends on the circuit that it left by");
+        let connection = course.connection.as_ref().filter(|_| outcome.is_ok());
+        let outcome = match connection.map(|connection| connection.finding(self.from, self.to)) {
+            None | Some(Finding::SentOnce) => outcome,
+            Some(Finding::Resent) => Err(Flaw::Lost),
+            Some(Finding::Unacknowledged) if wire.is_open() => return None,
+            Some(Finding::Unacknowledged) => Err(Flaw::Closed),
+        };
+        Some(Settled { id: self.id, outcome })
     }
 
     /// Counts it at once, so that its circuit can stop before a resend. `cells` is a guess at all that it will have.
@@ -63,17 +100,17 @@ impl InFlight {
         self.spoiled.get_or_insert_with(|| (reason, counts.unproved(course.context().relays(), reason, cells, now)));
     }
 
-    /// Judges and counts it. `outcome` has its times, and the endpoint's clock as its reply left.
+    /// Judges and counts it.
     pub fn finish(
         self,
         course: &Course,
-        outcome: Result<(Timings, u64), Flaw>,
+        Settled { id, outcome }: Settled,
         cells: u32,
         leases: &Leases,
         counts: &mut Counts,
         now: Stamp,
     ) -> Timed {
-        assert_eq!(self.under.link, course.link, "a round trip ends on the circuit that it left by");
+        assert_eq!((self.id, self.under.link), (id, course.link), "a round trip ends as it was settled");
         let outcome = outcome.map_err(|flaw| reason(flaw, course.timing()));
         let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), |(reason, _)| Err(reason)));
         let timed = outcome.as_ref().ok().map(|(timings, left_us)| (timings, *left_us));

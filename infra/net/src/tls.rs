@@ -33,7 +33,8 @@ pub fn server(identity: &Identity, admit: Option<Box<Check>>) -> rustls::ServerC
 }
 
 pub fn client(identity: Option<&Identity>, expected: PublicKey) -> rustls::ClientConfig {
-    let check = move |key: &PublicKey| (*key == expected).then_some(()).ok_or(CertificateError::ApplicationVerificationFailure);
+    let check =
+        move |key: &PublicKey| (*key == expected).then_some(()).ok_or(CertificateError::ApplicationVerificationFailure);
     let builder = rustls::ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect(SUPPORTED)

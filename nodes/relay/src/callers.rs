@@ -182,7 +182,9 @@ mod tests {
     fn a_connection_carries_one_link_and_cannot_take_over_anothers() {
         let callers = &mut Callers::new(9, at(0));
         assert!(call(callers, 1, 1, true) && call(callers, 1, 2, false) && call(callers, 1, 3, true));
-        assert!(callers.heard(at(4), 2, Some(LinkId(1))).is_none() && callers.heard(at(4), 3, Some(LinkId(9))).is_none());
+        assert!(
+            callers.heard(at(4), 2, Some(LinkId(1))).is_none() && callers.heard(at(4), 3, Some(LinkId(9))).is_none()
+        );
         assert_eq!(dismissed(callers), [2, 3]);
         assert_eq!(callers.token(([192, 0, 2, 1], 0).into(), LinkId(1)), Some(1));
     }

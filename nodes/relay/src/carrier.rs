@@ -14,6 +14,7 @@ use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
 use rand::CryptoRng;
 
+use crate::held::{Create, Held};
 use crate::hook::{Controls, Hooked};
 use crate::neighbourhood::Neighbourhood;
 use crate::uplink::{Uplink, is_caller};
@@ -29,6 +30,7 @@ pub struct Carrier<H> {
     has_ipv4: bool,
     /// The first time that it was given.
     started: Option<Stamp>,
+    held: Held,
     pub hook: H,
 }
 
@@ -58,6 +60,7 @@ impl<H: Hook> Carrier<H> {
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             started: None,
+            held: Held::default(),
             hook,
         }
     }
@@ -84,7 +87,7 @@ impl<H: Hook> Carrier<H> {
         self.uplink.count(packet.from, packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
-                return None;
+                return self.release_held(now);
             }
             let Some(registration) = self.registrar.handle(packet.from, packet.bytes, now) else {
                 return Some(Heard::Standing);
@@ -96,13 +99,25 @@ impl<H: Hook> Carrier<H> {
             return None;
         }
         let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6() || is_caller(packet.from);
-        let challenged = self.hook.incoming(now, &mut packet)
-            && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
+        self.hook.incoming(now, &mut packet).then_some(())?;
+        let (Incoming { from, bytes, tag }, host) =
+            (packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
+        let challenged = self.relay.receive(now, Incoming { from, bytes, tag }, host);
+        if let Some(next) = self.uplink.awaited.take() {
+            self.held.add(Create { came: now, from, local: self.uplink.local, next, bytes: bytes.to_vec() });
+        }
         // The directory's check of a second address shows nothing about the first, and nor does a connection.
         (challenged && !is_second).then(|| {
             self.registrar.challenged(now);
             Heard::Challenge
         })
+    }
+
+    fn release_held(&mut self, now: Stamp) -> Option<Heard> {
+        let near = self.uplink.neighbourhood.as_mut()?;
+        let Create { from, local, mut bytes, .. } = self.held.release(now, |next| near.allows(now, next).is_some())?;
+        self.uplink.local = local;
+        self.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 })
     }
 
     /// Takes word that the connection which carried a circuit has ended.

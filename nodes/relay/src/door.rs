@@ -5,8 +5,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use alibi_base::{Identity, Stamp};
-use alibi_net::tcp::{self, Doorbell, Greeter, Heard, Pool, WEB_PORT};
 use alibi_net::clock;
+use alibi_net::tcp::{self, Doorbell, Greeter, Heard, Pool, WEB_PORT};
 use alibi_onion::{Incoming, LinkId};
 use anyhow::Context;
 
@@ -41,7 +41,10 @@ impl Door {
             return Ok(None);
         }
         let warn = |error: &io::Error| {
-            tracing::warn!("cannot listen on TCP {} ({error}), so reporters without UDP cannot enter there", config.listen);
+            tracing::warn!(
+                "cannot listen on TCP {} ({error}), so reporters without UDP cannot enter there",
+                config.listen
+            );
         };
         let mut listeners = Vec::from_iter(tcp::listen(address).inspect_err(warn));
         if config.tcp_443 && address.port() != WEB_PORT {

@@ -8,6 +8,7 @@ mod callers;
 mod carrier;
 mod config;
 mod door;
+mod held;
 mod hook;
 mod ipv6;
 mod month;

@@ -413,7 +413,35 @@ mod tests {
         };
         assert_eq!(
             ["198.51.100.1:53", "203.0.113.10:53", "203.0.113.10:7401"].map(circuits),
-            [[1; 3], [0; 3], [0, 0, 1]]
+            [[1; 3], [0; 3], [0, 1, 1]]
         );
+    }
+
+    #[test]
+    fn a_first_create_passes_any_number_of_new_neighbours_and_no_packet_causes_two() {
+        let (now, network, registry) = (Stamp::default(), network(&["192.0.2.1:7001"]), at("192.0.2.1:7001"));
+        let config =
+            toml::from_str("listen = '0.0.0.0:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400").unwrap();
+        let identity = |hop: u16| Identity::from_seed([hop as u8; 32]);
+        let peer = |hop: u16| Peer { key: identity(hop).public(), address: ([203, 0, 113, 10], 7400 + hop).into() };
+        for count in [3, 6] {
+            let (route, mut create) = (Route::new(Vec::from_iter((0..=count).map(|hop| peer(hop).into()))), Vec::new());
+            let mut client = ClientCircuit::new(now, &mut rand::rng(), &route, |_| Vec::new()).unwrap();
+            client.transmit(now, &mut |packet| create = packet.bytes.to_vec());
+            for hop in 0..count {
+                let mut relay = Carrier::new(&config, &identity(hop), &network, Honest, &mut rand::rng());
+                relay.uplink.neighbourhood = Some(seen_at("203.0.113.10", Neighbourhood::new(&network, home, 7)));
+                let mut causes = |from, mut bytes: Vec<u8>, expected| {
+                    relay.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 });
+                    let mut sent = Vec::new();
+                    relay.outbox().drain(|to, _, bytes| sent.push((to, bytes.to_vec())));
+                    assert!(sent.len() == 1 && sent[0].0 == expected);
+                    sent.remove(0).1
+                };
+                let inquiry = Inquiry::decode(&causes(at("198.51.100.9:1"), create, registry)).unwrap();
+                create =
+                    causes(registry, inquiry.reply(peer(hop).address.ip(), |_| true).encode(), peer(hop + 1).address);
+            }
+        }
     }
 }

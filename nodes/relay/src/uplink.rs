@@ -69,6 +69,8 @@ pub struct Uplink {
     pub scope: Scope,
     /// On a machine of a public network.
     pub neighbourhood: Option<Neighbourhood>,
+    /// The next hop of the create in hand, if that must wait for the directory's word.
+    pub awaited: Option<SocketAddr>,
 }
 
 impl Uplink {
@@ -91,6 +93,7 @@ impl Uplink {
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
             scope,
             neighbourhood: None,
+            awaited: None,
         }
     }
 
@@ -137,7 +140,8 @@ impl Host for Uplink {
 
     fn must_wait(&mut self, now: Stamp, next: SocketAddr) -> bool {
         let Some(near) = self.neighbourhood.as_mut().filter(|_| self.scope.allows(next)) else { return false };
-        near.inquire(now, next).map(|question| self.ask(question)).is_some()
+        self.awaited = near.inquire(now, next).map(|question| self.ask(question)).and(Some(next));
+        self.awaited.is_some()
     }
 
     /// A circuit without payload is light, and a client needs one to find any other, so load never bars it.

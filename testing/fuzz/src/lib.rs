@@ -7,6 +7,7 @@ mod messages;
 mod samples;
 
 use alibi_base::codec;
+use alibi_net::tcp::frame::{self, Unread};
 use alibi_onion::fuzz as cells;
 use alibi_protocol::service::{Exchange, Slice, Standing};
 use serde::Serialize;
@@ -35,6 +36,11 @@ pub const TARGETS: &[Target] = &[
         name: "cells-to-client",
         run: |input| play(input, cells::hostile_endpoint).is_some(),
         seeds: || script(&[vec![1; 8], vec![2; 8]]),
+    },
+    Target {
+        name: "tcp-frames",
+        run: tcp_frame,
+        seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 16][..], &[9; 16]].concat()],
     },
     Target { name: "registration", run: messages::registration, seeds: samples::registrations },
     Target { name: "messages-to-endpoint", run: messages::to_endpoint, seeds: samples::ups },
@@ -83,6 +89,19 @@ pub const TARGETS: &[Target] = &[
     Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
     Target { name: "settings", run: files::settings, seeds: samples::settings },
 ];
+
+/// A frame has one encoding, and none is waited for that is longer than a cell.
+fn tcp_frame(input: &[u8]) -> bool {
+    let (mut copy, mut written) = (input.to_vec(), Vec::new());
+    match frame::read(&mut copy) {
+        Ok((frame, length)) => {
+            frame.write(&mut written);
+            assert_eq!(written, input[..length]);
+        }
+        Err(why) => assert!(why == Unread::Malformed || input.len() < 3 + frame::LONGEST_DATAGRAM),
+    }
+    !written.is_empty()
+}
 
 /// The values that an input starts with, if there are any. None may stand for more than it brought.
 fn values<T: Serialize + DeserializeOwned>(mut input: &[u8]) -> Option<Vec<T>> {

@@ -1,10 +1,10 @@
 //! A client's core, with a disk that takes time.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use alibi_base::{Stamp, codec};
-use alibi_client::engine::{Action, Core};
+use alibi_base::{Peer, Stamp, codec};
+use alibi_client::engine::{Action, Core, DriverState, Wiring};
 use alibi_client::{Kept, Slot};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Change, NODE_PORT, Reporter, What};
@@ -12,7 +12,9 @@ use alibi_onion::LinkId;
 
 use crate::groups::SYNC;
 use crate::host;
+use crate::network::Network;
 use crate::simulation::Simulation;
+use crate::tcp::{self, Tcp};
 
 /// About how long a write that nobody waits for gathers others.
 const GATHER: Duration = Duration::from_millis(125);
@@ -40,6 +42,8 @@ pub struct Client {
     id: NodeId,
     index: usize,
     core: Core,
+    /// If her network blocks UDP. Any other blocks TCP.
+    tcp: Option<Tcp>,
     unwritten: Vec<Action>,
     /// When its disk next writes.
     sync_due: Option<Stamp>,
@@ -53,7 +57,10 @@ impl Client {
         let core =
             Core::new(reporter.profile(contacts), disk, Some(reporter.address.into()), now, &mut simulation.shared);
         simulation.tell(index, What::Asks(reporter.policy));
-        let mut client = Self { id, index, core, unwritten: Vec::new(), sync_due: None, due: now };
+        let blocked =
+            |clients: usize| (clients as f64 * simulation.scenery.world.settings.network.udp_blocked) as usize;
+        let tcp = (blocked(index) < blocked(index + 1)).then(Tcp::default);
+        let mut client = Self { id, index, core, tcp, unwritten: Vec::new(), sync_due: None, due: now };
         client.carry_out(now, simulation);
         client
     }
@@ -65,6 +72,13 @@ impl Client {
     /// Returns its next deadline.
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
         let stirred = match input {
+            host::Input::Packet(frame, bytes) if frame.to.port() == tcp::PORT => {
+                let tcp = self.tcp.as_mut().expect("only a client that has connected is sent segments");
+                tcp.receive(now, (&frame, &bytes), false, &mut simulation.network, |link, heard, _| {
+                    self.core.receive_by_tcp(link, heard, now);
+                });
+                true
+            }
             host::Input::Packet(frame, mut bytes) => {
                 if !LinkId::of(&bytes).is_some_and(|link| self.core.receive(link, &mut bytes, now)) {
                     simulation.network.courier.decline(&frame);
@@ -77,8 +91,17 @@ impl Client {
         if stirred || self.due <= now {
             let Simulation { shared, network, homes, .. } = simulation;
             let address = SocketAddrV4::new(homes[self.index].reporter.address, NODE_PORT);
+            shared.has_tcp = self.tcp.is_some();
             self.core.advance(now, shared);
-            self.due = self.core.transmit(now, shared, &mut |packet| network.send(address, packet));
+            self.due = match &mut self.tcp {
+                None => self.core.transmit(now, shared, &mut |packet| network.send(address, packet)),
+                Some(tcp) => {
+                    rewire(tcp, address, shared, network);
+                    let due = self.core.transmit(now, shared, &mut |packet| tcp.send(packet.bytes, packet.tag));
+                    rewire(tcp, address, shared, network);
+                    tcp.flush(now, network).map_or(due, |resend| resend.min(due))
+                }
+            };
         }
         self.carry_out(now, simulation);
         self.due
@@ -150,6 +173,17 @@ impl Client {
             self.sync_due = Some(now + wait);
             let synced = host::Input::Client(Input::Synced.into());
             simulation.hosts[self.id as usize].later(wait, synced, &mut simulation.network);
+        }
+    }
+}
+
+fn rewire(tcp: &mut Tcp, own: SocketAddrV4, shared: &mut DriverState, network: &mut Network) {
+    for wiring in shared.wirings.drain(..) {
+        match wiring {
+            Wiring::Connect(link, Peer { address: SocketAddr::V4(relay), .. }) => tcp.connect(link, own, relay),
+            Wiring::Ask(link) => tcp.ask(link),
+            Wiring::Reset(link) => tcp.reset(link, network),
+            Wiring::Connect(..) | Wiring::NewPort => {}
         }
     }
 }

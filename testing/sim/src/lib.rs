@@ -23,6 +23,7 @@ mod relays;
 mod search;
 mod simulation;
 mod surveyors;
+mod tcp;
 mod tunnels;
 
 use std::path::Path;

@@ -5,18 +5,21 @@ use std::net::SocketAddrV4;
 use alibi_base::Stamp;
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Mischief, NODE_PORT};
+use alibi_net::tcp::Heard;
 use alibi_onion::relay::Passing;
 use alibi_onion::{Incoming, Outgoing};
-use alibi_relay::{Carrier, Controls, Hook};
+use alibi_relay::{Carrier, Controls, Hook, caller_at};
 
 use crate::Packets;
 use crate::host::Input;
 use crate::simulation::Simulation;
 use crate::surveyors::{SURVEY_PORT, Survey};
+use crate::tcp::{self, Tcp};
 
 pub struct Relay {
     address: SocketAddrV4,
     carrier: Carrier<Counting>,
+    tcp: Tcp,
     pub survey: Option<Box<Survey>>,
 }
 
@@ -39,6 +42,7 @@ impl Relay {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             survey: config.landmark.then(survey),
             carrier,
+            tcp: Tcp::default(),
         }
     }
 
@@ -52,6 +56,19 @@ impl Relay {
             (Input::Packet(frame, bytes), Some(survey)) if frame.to.port() == SURVEY_PORT => {
                 survey.receive(now, &bytes)
             }
+            (Input::Packet(frame, bytes), _) if frame.to.port() == tcp::PORT => {
+                let from = caller_at((*frame.from.ip()).into());
+                self.tcp.receive(
+                    now,
+                    (&frame, &bytes),
+                    true,
+                    &mut simulation.network,
+                    |link, heard, tag| match heard {
+                        Heard::Datagram(bytes) => drop(self.carrier.receive(now, Incoming { from, bytes, tag })),
+                        _ => self.carrier.hang_up(from, link),
+                    },
+                );
+            }
             (Input::Packet(frame, mut bytes), _) => {
                 self.carrier.receive(now, Incoming { from: frame.from.into(), bytes: &mut bytes, tag: frame.tag });
             }
@@ -61,12 +78,14 @@ impl Relay {
         self.carrier.tick(now);
         let network = &mut simulation.network;
         self.carrier.outbox().drain(|to, tag, bytes| network.send_bytes(self.address, to, tag, bytes));
+        self.carrier.for_callers().drain(|_, tag, bytes| self.tcp.send(bytes, tag));
+        let resend = self.tcp.flush(now, network);
         let sent = std::mem::take(&mut self.carrier.hook.packets);
         if network.is_scored() {
             network.packets.add(sent);
         }
         let survey = self.survey.as_mut().map(|survey| survey.turn(id, now, simulation));
-        [survey, self.carrier.hook.deadline()].into_iter().flatten().fold(self.carrier.deadline(), Stamp::min)
+        [survey, resend, self.carrier.hook.deadline()].into_iter().flatten().fold(self.carrier.deadline(), Stamp::min)
     }
 }
 

@@ -34,8 +34,15 @@ pub struct Network {
     pub jitter_ms: f64,
     /// The share of packets dropped on each link.
     pub loss: f64,
+    /// The share of clients whose networks pass only TCP, which only the simulator carries.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub udp_blocked: f64,
     /// A folder of measured pings that replaces `stretch`. Reading a world resolves it against the world's folder.
     pub pings: Option<PathBuf>,
+}
+
+fn is_zero(share: &f64) -> bool {
+    *share == 0.0
 }
 
 /// What the cooperative runs.
@@ -72,7 +79,7 @@ impl Default for Settings {
 
 impl Default for Network {
     fn default() -> Self {
-        Self { stretch: [1.0, 1.15], hop_ms: 0.1, jitter_ms: 0.2, loss: 0.0, pings: None }
+        Self { stretch: [1.0, 1.15], hop_ms: 0.1, jitter_ms: 0.2, loss: 0.0, udp_blocked: 0.0, pings: None }
     }
 }
 
@@ -102,6 +109,7 @@ impl Settings {
             ("hop_ms", network.hop_ms, 0.0, 10_000.0),
             ("jitter_ms", network.jitter_ms, 0.0, 10_000.0),
             ("loss", network.loss, 0.0, 1.0),
+            ("udp_blocked", network.udp_blocked, 0.0, 1.0),
             ("landmarks", run.landmarks as f64, 0.0, landmarks::COUNT as f64),
             ("steady_share", run.steady_share, 0.0, 1.0),
             ("replicas", run.replicas as f64, 1.0, 9.0),

@@ -2,26 +2,14 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
-use alibi_net::clock;
-use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_onion::LinkId;
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
-use anyhow::Context;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::reporter::{make_folder, read, write};
-use crate::platform::address;
-use crate::routing::knock::Knock;
-use crate::turn::DriverState;
+use crate::driver::knock;
 use crate::{Refusal, Reporter, Settings};
-
-const PATIENCE: Duration = Duration::from_secs(12);
 
 /// Which invitation the home's key was enrolled by. Releases before 0.6.0 did not store it.
 #[derive(Serialize, Deserialize)]
@@ -122,30 +110,4 @@ fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> 
 
 fn joined_path(home: &Home) -> PathBuf {
     home.path().join("joined.toml")
-}
-
-/// Returns whether the key was let in.
-fn knock(
-    contacts: &Contacts,
-    identity: Identity,
-    redemption: Option<Redemption>,
-) -> anyhow::Result<Result<(), Refusal>> {
-    let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
-    let ipv6_only = address::source(address::toward(relay)).is_some_and(|source| source.is_ipv6());
-    let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);
-    let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
-    let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
-    loop {
-        let now = clock::now();
-        let due = knock.advance(now, &mut shared, &mut |packet| outbox.push(packet.to, None, 0, packet.bytes));
-        socket.send(&mut outbox);
-        if let Some(outcome) = knock.outcome.take() {
-            return Ok(outcome);
-        }
-        socket.receive(&mut inbox, Some(due.at_least_since(now)))?;
-        let now = clock::now();
-        for datagram in inbox.datagrams() {
-            LinkId::of(datagram.bytes).into_iter().for_each(|id| knock.receive(id, datagram.bytes, now));
-        }
-    }
 }

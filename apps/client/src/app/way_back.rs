@@ -12,6 +12,7 @@ use anyhow::ensure;
 
 use super::reporter::contacts_path;
 use crate::platform::address;
+use crate::platform::nat64::{self, Prefix};
 use crate::{Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
@@ -25,12 +26,17 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
     let landmarks = Vec::from_iter(contacts.landmarks.iter().map(|(landmark, _)| landmark.address));
     let is_reachable = landmarks.iter().any(|&landmark| address::toward(landmark) == landmark);
-    ensure!(is_reachable, "this network has only IPv6, and landmarks are reached over IPv4; try another");
+    let prefix = (!is_reachable).then(Prefix::find).flatten();
+    ensure!(
+        is_reachable || prefix.is_some(),
+        "this network has only IPv6, and landmarks are reached over IPv4; try another"
+    );
 
     let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
     let (nonce, mut entries, mut is_answered) = (rand::random(), Vec::<Entry>::new(), false);
     // One that is cut off from the directory names old hosts, so another try starts from another.
     for &landmark in landmarks.iter().cycle().skip(rand::random_range(0..landmarks.len())).take(ROUNDS) {
+        let landmark = nat64::translate(prefix, landmark);
         (0..signpost::SIGNS).for_each(|number| outbox.push(landmark, None, 0, &signpost::question(nonce, number)));
         socket.send(&mut outbox);
         let until = clock::now() + ROUND;

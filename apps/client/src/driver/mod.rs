@@ -1,7 +1,9 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
 mod keeping;
+mod knocking;
 mod timers;
+mod transport;
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,8 +12,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use alibi_base::{Private, PublicKey, Stamp, codec};
-use alibi_net::clock;
-use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
+use alibi_net::udp::{Socket, Waker};
+use alibi_net::{clock, tcp};
 use alibi_onion::LinkId;
 use alibi_proof::{Point, Policy};
 use alibi_records::Network;
@@ -21,12 +23,14 @@ use rand::rngs::StdRng;
 
 use self::keeping::{Keeping, KeptClaim};
 use self::timers::Timers;
-use crate::engine::{Action, Core, DriverState};
+use self::transport::{Came, Transport};
+use crate::engine::{Action, Core, DriverState, Wiring};
 use crate::platform::address;
 use crate::platform::family::Stranded;
 use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 
+pub use self::knocking::knock;
 pub use self::timers::ClientId;
 
 /// How often a busy client looks whether the machine has another address.
@@ -39,10 +43,7 @@ const STALL: Duration = Duration::from_millis(250);
 const REUSED_BYTES: i32 = 1 << 20;
 
 pub struct Driver {
-    socket: Socket,
-    inbox: Inbox,
-    arrivals: Arrivals,
-    outbox: Outbox,
+    transport: Transport,
     shared: DriverState,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
@@ -91,6 +92,10 @@ impl Source {
         if let Self::Given(address) = self { Some(*address) } else { None }
     }
 
+    fn has_ipv4_relays(&self) -> bool {
+        matches!(self, Self::Machine { relay: Some(SocketAddr::V4(_)), .. })
+    }
+
     /// The machine's address, if it is time to look and it has one.
     fn look(&mut self, now: Stamp) -> Option<IpAddr> {
         let Self::Machine { relay, toward: Some(toward), looked, stranded } = self else { return None };
@@ -118,12 +123,9 @@ impl Driver {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
-        shared.store_failing = true;
+        (shared.store_failing, shared.has_tcp) = (true, tcp::is_carried());
         Ok(Self {
-            socket,
-            inbox: Inbox::default(),
-            arrivals: Arrivals::new()?,
-            outbox: Outbox::default(),
+            transport: Transport::new(socket)?,
             shared,
             seats: Vec::new(),
             listeners: HashMap::default(),
@@ -141,7 +143,7 @@ impl Driver {
 
     /// Lets another thread end a wait in [`Self::poll`].
     pub fn waker(&self) -> io::Result<Waker> {
-        self.socket.waker()
+        self.transport.socket.waker()
     }
 
     /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
@@ -311,32 +313,25 @@ impl Driver {
             self.seats[client.0 as usize].core.prefetch();
             self.turn(client);
         }
+        self.transport.send(&mut self.shared);
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
         Ok(())
     }
 
     fn receive(&mut self, wait: Duration) -> io::Result<()> {
-        if !self.socket.receive(&mut self.inbox, Some(wait))? {
-            return Ok(());
-        }
-        let reading = self.arrivals.read();
-        for datagram in self.inbox.datagrams() {
-            let Some((&link, &client)) =
-                LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
-            else {
-                continue;
-            };
+        self.transport.receive(wait, |link, came, arrived| {
+            let Some(&client) = self.listeners.get(&link) else { return true };
             let seat = &mut self.seats[client.0 as usize];
             seat.core.prefetch();
-            let arrived = reading.arrival(&datagram);
-            if !seat.core.receive(link, datagram.bytes, arrived) {
-                self.outbox.decline(&datagram);
-            }
             if !std::mem::replace(&mut seat.stirred, true) {
                 self.stirred.push(client);
             }
-        }
-        Ok(())
+            match came {
+                Came::Udp(datagram) => return seat.core.receive(link, datagram, arrived),
+                Came::Tcp(heard) => seat.core.receive_by_tcp(link, heard, arrived),
+            }
+            true
+        })
     }
 
     fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut DriverState)) {
@@ -360,17 +355,24 @@ impl Driver {
             self.look_at_store();
         }
         let now = self.note_stall();
+        let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let local = source.given();
-        core.see_address(source.look(now));
+        let (local, address) = (source.given(), source.look(now));
+        if let Some(address) = address.filter(|_| source.has_ipv4_relays()) {
+            transport.nat64.follow(address, core.is_cut_off(), now);
+            core.see_nat64(transport.nat64.prefix.is_some());
+        }
+        core.see_address(address);
         core.advance(now, &mut self.shared);
-        let due = core.transmit(clock::now(), &mut self.shared, &mut |packet| {
-            self.outbox.push(packet.to, local, packet.tag, packet.bytes);
-        });
+        // The port may be serving another client.
+        self.shared.wirings.retain(|wiring| is_alone || !matches!(wiring, Wiring::NewPort));
+        transport.rewire(&mut self.shared);
+        let mut due = core.transmit(clock::now(), &mut self.shared, &mut |packet| transport.push(packet, local, now));
         // Holding packets for a batch would lengthen their RTTs, and could let payload leave after its circuit's stop.
-        if !self.outbox.is_empty() {
-            self.socket.send(&mut self.outbox);
+        transport.send(&mut self.shared);
+        if local.is_none() && core.is_timing() {
+            due = transport.radio.keep_awake(now).map_or(due, |next| next.min(due));
         }
         self.carry_out(client);
         self.timers.set(client, due.raw_ns, now.raw_ns);

@@ -19,7 +19,7 @@ use crate::routing::health::TooLate;
 use crate::routing::progress::{Activity, Scouted};
 use crate::routing::prospects::Prospects;
 use crate::routing::{dial, standby};
-use crate::turn::{Action, Turn};
+use crate::turn::Turn;
 
 /// The time that a planner gets at each ask. A busy one has turned the first away before it is repeated, and the
 /// second lets an endpoint try more than one.
@@ -103,11 +103,11 @@ impl Core {
             Step::Scout(relays) => {
                 let challenge = |&relay| {
                     let nonce = turn.shared.random.random();
-                    turn.act(Action::Listen(LinkId(nonce)));
+                    turn.open(LinkId(nonce), self.way.link(), relay);
                     Scouted { relay, nonce, sent: None, answered: false }
                 };
                 let challenges = relays.iter().cycle().take(CHALLENGES * relays.len()).map(challenge).collect();
-                Activity::Scouting { challenges, until: turn.after(SCOUT_WAIT) }
+                Activity::Scouting { challenges, until: turn.after(SCOUT_WAIT * self.way.link().first_rtts()) }
             }
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
@@ -191,6 +191,7 @@ impl Core {
         let (profile, choice, open_shards) = (&self.profile, *choice, self.leases.open_shards()?);
         let tuning = Tuning {
             timing: profile.timing,
+            link: self.way.link(),
             ipv6_only: self.is_ipv6_only(),
             tolerant: choice.is_tolerant(),
             expected_rtt: choice.predicted_rtt() + self.traffic.lateness.get(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_protocol::Up;
+use alibi_records::receipts::Link;
 
 use super::state::{Core, Phase};
 use crate::congestion::traffic::SET_UP_CELLS;
@@ -38,6 +39,8 @@ impl Core {
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
                 self.dial(&self.ranked_bureaus(turn.now), turn);
+            } else if self.way.link() == Link::Udp && self.way.doubts_udp(turn) {
+                self.dial_by(Link::Tcp, &self.ranked_bureaus(turn.now), turn);
             }
             return;
         }
@@ -56,11 +59,18 @@ impl Core {
     }
 
     fn dial(&mut self, bureaus: &[PublicKey], turn: &mut Turn) {
+        if self.way.doubts_udp(turn) {
+            self.dial_by(Link::Tcp, bureaus, turn);
+        }
+        self.dial_by(Link::Udp, bureaus, turn);
+    }
+
+    fn dial_by(&mut self, link: Link, bureaus: &[PublicKey], turn: &mut Turn) {
         if !self.traffic.may_set_up(turn) {
             return;
         }
         let racing =
-            self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| &circuit.relays[..]);
+            self.circuits.iter().filter(|it| it.role == Role::Spare && it.link() == link).map(|it| &it.relays[..]);
         let policy = &self.profile.policy;
         let (from, suspects) =
             (self.profile.hint.map(|hint| *hint), self.progress.chooser.as_ref().map(|it| &it.suspects));
@@ -69,13 +79,13 @@ impl Core {
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
-            && let Some(mut route) = self.dialer.dial(&call, racing, turn)
+            && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)
         {
             route.expected_rtt += self.traffic.lateness.get();
             route.brisk = self.expects_deaths(turn.now);
             self.traffic.allowance.spend(SET_UP_CELLS);
-            self.dialer.delay(2 * self.traffic.lateness.get());
-            self.circuits.add(Circuit::bootstrap(&route, &self.profile.identity, turn));
+            self.dialer.delay(link, 2 * self.traffic.lateness.get());
+            self.circuits.add(Circuit::bootstrap(&route, link, &self.profile.identity, turn));
         }
     }
 

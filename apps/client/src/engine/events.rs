@@ -170,7 +170,7 @@ impl Core {
         }
     }
 
-    fn closed(&mut self, id: LinkId, ending: &Ending, turn: &mut Turn) {
+    pub(super) fn closed(&mut self, id: LinkId, ending: &Ending, turn: &mut Turn) {
         let far_end = self.circuits[id].relays.len();
         if let Ending::Hop { hop, cause: Cause::Silent } = *ending {
             self.traffic.lateness.timed_out(hop == far_end, turn.now);
@@ -187,7 +187,7 @@ impl Core {
         }
         let circuit = &self.circuits[id];
         if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
-            self.dialer.failed(&circuit.relays, circuit.built, ending);
+            self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, ending);
         }
         if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);

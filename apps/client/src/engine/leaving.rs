@@ -67,6 +67,7 @@ impl Core {
             } else if barred {
                 self.leave(id, Ending::Closed, turn);
             }
+            self.reset_if_stopped(id);
         }
     }
 }

@@ -18,8 +18,9 @@ mod payload;
 mod questions;
 mod run;
 mod state;
+mod tcp;
 #[cfg(test)]
 mod tests;
 
 pub use self::state::Core;
-pub use crate::turn::{Action, DriverState};
+pub use crate::turn::{Action, DriverState, Wiring};

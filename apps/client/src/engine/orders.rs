@@ -92,8 +92,15 @@ impl Core {
         }
     }
 
+    /// Takes whether her network translates, so that she reaches IPv4 relays from an IPv6 address.
+    pub fn see_nat64(&mut self, has_nat64: bool) {
+        if std::mem::replace(&mut self.way.has_nat64, has_nat64) != has_nat64 {
+            self.dialer.start_afresh();
+        }
+    }
+
     /// What she has learned of her own link, and of who answers, may be of another place.
-    fn forget_path(&mut self) {
+    pub(super) fn forget_path(&mut self) {
         (self.traffic.own_link, self.traffic.lateness) = Default::default();
         self.dialer.start_afresh();
     }

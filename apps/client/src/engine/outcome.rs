@@ -13,7 +13,7 @@ use crate::attempt::{Flight, Left};
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::standby;
-use crate::turn::{Action, Turn};
+use crate::turn::{Action, Turn, Wiring};
 
 impl Core {
     pub(super) fn payload_sent(&mut self, id: LinkId, trip: Trip, at: Stamp, turn: &mut Turn) {
@@ -54,7 +54,8 @@ impl Core {
     pub(super) fn replied(&mut self, id: LinkId, trip: Trip, reply: &[u8], turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
         if let Some(Flight { attempt, cells, left: Some(left) }) = proving.flights.get_mut(&trip) {
-            left.owed.take_reply(turn.now);
+            left.owed.take_reply(&mut proving.course, turn.now);
+            turn.wire(Wiring::Ask(id));
             proving.reply_cells = proving.course.cells(reply);
             *cells += proving.reply_cells;
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
@@ -65,17 +66,18 @@ impl Core {
 
     /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
-        let circuit = &mut self.circuits[id];
+        let Some(settled) = self.settle(id, trip, outcome) else { return };
+        let (circuit, outcome) = (&mut self.circuits[id], settled.outcome());
         let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
         else {
             return;
         };
-        let Some(Left { owed, first_payload, last_payload }) = left else { return self.offers.wait_again(attempt) };
+        let Left { owed, first_payload, last_payload } = left.expect("only what has left is settled");
         let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
         self.learn_from(id, outcome.map(|(timings, _)| timings), cells, was_counted, turn);
 
         let Circuit { proving: Some(proving), endpoint, .. } = &mut self.circuits[id] else { return };
-        let timed = owed.finish(&proving.course, outcome, cells, &self.leases, &mut self.counts, turn.now);
+        let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
         let (verdict, timings) = (timed.verdict(), timed.timings());
         let mark = Mark { id: claim, tag, cells, counted: !verdict.is_proved() };
         self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));

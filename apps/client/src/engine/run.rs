@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::{LinkId, Outgoing};
+use alibi_records::receipts::Link;
 
 use super::state::{Core, Phase};
 use crate::turn::{DriverState, Turn};
@@ -12,10 +13,18 @@ use crate::turn::{DriverState, Turn};
 const TIDY_EVERY: Duration = Duration::from_secs(30);
 
 impl Core {
-    /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
+    /// Takes a UDP datagram, which arrived no later than `now`. Returns whether a circuit took it.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
+        if self.circuits.get_mut(id).is_some_and(|circuit| circuit.link() == Link::Tcp) {
+            return false;
+        }
+        self.way.heard(datagram);
+        self.take_datagram(id, datagram, now)
+    }
+
+    pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
-            self.progress.scout_answered(datagram, now);
+            self.progress.scout_answered(datagram, self.way.link(), now);
             self.dialer.receive(datagram, now);
             return false;
         };
@@ -39,6 +48,7 @@ impl Core {
         let mut riding = false;
         while self.phase != Phase::Closed {
             self.check_circuits(turn);
+            self.mind_connections(turn);
             self.mind_comeback(now);
             self.choose(turn);
             self.take_back(now);
@@ -59,9 +69,10 @@ impl Core {
     /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
         let turn = &mut Turn::new(now, shared);
-        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        self.circuits.iter_mut().for_each(|circuit| circuit.transmit(now, out));
         self.progress.send_challenges(now, out);
-        self.dialer.roll_call.transmit(now, out);
+        self.dialer.transmit(now, out);
+        self.way.transmit(out);
         let again = self.drain(turn);
         self.circuits.drop_gone(turn);
         self.give_back_room(now);

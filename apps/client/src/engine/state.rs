@@ -19,11 +19,12 @@ use crate::routing::dial::{self, Dialer};
 use crate::routing::listed::Listed;
 use crate::routing::memories::Memories;
 use crate::routing::pause::Pause;
-use crate::routing::progress::Progress;
+use crate::routing::progress::{Activity, Progress};
 use crate::routing::prospects::Prospects;
 use crate::routing::renewal::Renewal;
 use crate::routing::standby;
 use crate::routing::streams::OpenStreams;
+use crate::routing::way::Way;
 use crate::turn::{Action, DriverState, Turn};
 use crate::{Profile, Refusal};
 
@@ -49,6 +50,7 @@ pub struct Core {
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
+    pub(super) way: Way,
     /// Whether a circuit has found her bureau silent behind relays that answered, since one last opened there.
     pub(super) bureau_was_silent: bool,
     pub(super) renewal: Renewal,
@@ -117,6 +119,7 @@ impl Core {
             traffic: Traffic::new(&profile.identity.public(), now),
             circuits: Circuits::default(),
             dialer,
+            way: Way::default(),
             bureau_was_silent: false,
             renewal: Renewal::default(),
             listed: Listed::default(),
@@ -153,9 +156,21 @@ impl Core {
         !self.offers.waiting.is_empty() || self.circuits.have_flights()
     }
 
-    /// She reaches the network over IPv6 only for want of IPv4.
+    /// Whether no circuit answered at the last turn.
+    pub fn is_cut_off(&self) -> bool {
+        self.dialer.is_cut_off
+    }
+
+    /// Whether an answer is on its way whose time matters.
+    pub fn is_timing(&self) -> bool {
+        let mut answering = self.circuits.iter().filter(|circuit| !circuit.health.is_silent());
+        matches!(self.progress.activity, Activity::Scouting { .. } | Activity::Built)
+            || answering.any(|circuit| circuit.wire.in_flight() > 0 || circuit.has_flights())
+    }
+
+    /// She keeps to relays' IPv6 addresses only for want of any way to their others.
     pub(super) fn is_ipv6_only(&self) -> bool {
-        self.address.is_some_and(|address| address.is_ipv6())
+        self.address.is_some_and(|address| address.is_ipv6()) && !self.way.has_nat64
     }
 
     pub(super) fn control(&self) -> Option<LinkId> {

@@ -1,6 +1,9 @@
-//! All that names an operating system: its clocks, its addresses and its files.
+//! All that names an operating system: its clocks, its sockets and its files.
 
 pub mod address;
+pub mod connections;
 pub mod family;
+pub mod nat64;
+pub mod radio;
 pub mod steadiness;
 pub mod store;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
+use alibi_base::{Hash, Identity, Peer, PublicKey, Stamp, codec};
 use alibi_onion::client::{Route, Trip};
-use alibi_onion::{Binding, ClientCircuit, LinkId};
+use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Policy, Reason, Timing, Timings};
 use alibi_protocol::{Hello, Up};
-use alibi_prover::{Calendar, Course, Gate, Moment, Session, Tuning};
+use alibi_prover::{Calendar, Course, Gate, Moment, Outcome, Session, Tuning};
+use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
@@ -19,7 +20,7 @@ use crate::congestion::own_link::Service;
 use crate::congestion::slack::Slack;
 use crate::congestion::slowness::Slowness;
 use crate::routing::chooser::Choice;
-use crate::turn::{Action, Turn, time};
+use crate::turn::{Turn, time};
 
 /// The first probes of a new circuit, beside which its hops may be pinged.
 const PINGED_PROBES: u32 = 2;
@@ -60,6 +61,11 @@ pub struct Circuit {
     pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
+    /// Its entry, if that is reached by TCP, and whether the connection has failed.
+    pub tcp_entry: Option<Box<Peer>>,
+    pub is_cut: bool,
+    /// Whether it is left only for a better link, so that requests which have begun may finish.
+    pub finishes_requests: bool,
 }
 
 /// What a circuit needs in order to prove.
@@ -68,6 +74,8 @@ pub struct Proving {
     pub gate: Gate,
     pub hops: Vec<Entry>,
     pub flights: HashMap<Trip, Flight>,
+    /// Those of them that are timed, and wait for the word of both kernels.
+    pub unsettled: Vec<(Trip, Outcome)>,
     pub cells_per_s: u32,
     pub choice: Choice,
     pub memory: Memory,
@@ -97,6 +105,7 @@ impl Proving {
             gate: Gate::default(),
             hops: hops.to_vec(),
             flights: HashMap::default(),
+            unsettled: Vec::new(),
             cells_per_s: hops.iter().enumerate().map(cells_per_s).fold(u32::MAX, u32::min),
             choice,
             service: Service::default(),
@@ -162,10 +171,18 @@ fn hello(identity: &Identity, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
 
 impl Circuit {
     /// A circuit for control messages alone. `None` if a hop's key is no key.
-    pub fn bootstrap(route: &Route, identity: &Identity, turn: &mut Turn) -> Option<Self> {
+    pub fn bootstrap(route: &Route, link: Link, identity: &Identity, turn: &mut Turn) -> Option<Self> {
         let hello = hello(identity, turn.shared.sender);
         let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
-        Some(Self::new(wire, route.hops.iter().map(|hop| hop.key).collect(), None, Slack::default(), turn))
+        let entry = Peer { key: route.hops[0].key, address: route.hops[0].address };
+        Some(Self::new(
+            wire,
+            (link, entry),
+            route.hops.iter().map(|hop| hop.key).collect(),
+            None,
+            Slack::default(),
+            turn,
+        ))
     }
 
     pub fn for_payload(draw: Draw<'_>, identity: &Identity, turn: &mut Turn) -> Result<Self, Reason> {
@@ -174,25 +191,58 @@ impl Circuit {
         let (course, wire) =
             Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
         let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);
-        Ok(Self::new(wire, nodes.iter().map(|node| node.key).collect(), Some(proving), slack, turn))
+        let entry = nodes[0].as_entry(tuning.ipv6_only).ok_or(Reason::PastLimits)?;
+        Ok(Self::new(
+            wire,
+            (tuning.link, entry),
+            nodes.iter().map(|node| node.key).collect(),
+            Some(proving),
+            slack,
+            turn,
+        ))
     }
 
     fn new(
         wire: ClientCircuit,
+        (link, entry): (Link, Peer),
         mut relays: Vec<PublicKey>,
         proving: Option<Box<Proving>>,
         slack: Slack,
         turn: &mut Turn,
     ) -> Self {
-        turn.act(Action::Listen(wire.id()));
+        turn.open(wire.id(), link, entry);
         let endpoint = relays.pop().expect("a circuit has an endpoint");
         let health = Health::new(slack, relays.len(), proving.is_some(), turn.now);
         let role = if proving.is_some() { Role::Trying } else { Role::Spare };
-        Self { wire, role, relays, endpoint, proving, health, calendar: None, built: turn.now, carried: None }
+        Self {
+            wire,
+            role,
+            relays,
+            endpoint,
+            proving,
+            health,
+            calendar: None,
+            built: turn.now,
+            carried: None,
+            tcp_entry: (link == Link::Tcp).then(|| entry.into()),
+            is_cut: false,
+            finishes_requests: false,
+        }
     }
 
     pub fn id(&self) -> LinkId {
         self.wire.id()
+    }
+
+    pub fn link(&self) -> Link {
+        if self.tcp_entry.is_some() { Link::Tcp } else { Link::Udp }
+    }
+
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        match &mut self.proving {
+            Some(proving) => proving.course.transmit(&mut self.wire, now, out),
+            None => self.wire.transmit(now, out),
+        }
     }
 
     pub fn rtt(&self) -> Duration {
@@ -235,7 +285,9 @@ impl Circuit {
 
     /// Ends its payload for good, resends included.
     pub fn retire(&mut self) {
-        self.wire.stop_payload();
+        if !self.finishes_requests {
+            self.wire.stop_payload();
+        }
         self.health.excuse();
         if self.role != Role::Gone {
             self.role = Role::Spare;

@@ -7,7 +7,7 @@ use alibi_onion::LinkId;
 use smallvec::SmallVec;
 
 use super::circuit::{Circuit, Proving, Role};
-use crate::turn::{Action, Turn};
+use crate::turn::Turn;
 
 /// An id names its circuit until the next [`Self::drop_gone`].
 #[derive(Default)]
@@ -72,9 +72,8 @@ impl Circuits {
     }
 
     pub fn drop_gone(&mut self, turn: &mut Turn) {
-        for gone in self.0.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
-            turn.act(Action::Forget(gone.id()));
-        }
+        self.iter().filter(|circuit| circuit.role == Role::Gone).for_each(|gone| turn.forget(gone.id()));
+        self.0.retain(|circuit| circuit.role != Role::Gone || circuit.has_flights());
     }
 
     pub fn prefetch(&self) {

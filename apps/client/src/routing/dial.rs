@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use alibi_base::version::Mismatch;
 use alibi_base::{Peer, PublicKey, Stamp, codec};
+use alibi_onion::Outgoing;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
 use alibi_protocol::{Bureau, Contact, Contacts, Dismissal};
+use alibi_records::receipts::Link;
 use rand::Rng;
 
 use super::roll_call::RollCall;
@@ -62,6 +64,26 @@ enum Reach {
     AllRelays,
 }
 
+/// The dialling by one kind of link. A relay that is silent by one may answer by the other.
+#[derive(Default)]
+struct Lane {
+    next_at: Stamp,
+    last_dialled: Stamp,
+    /// Since a circuit was last open.
+    attempts: usize,
+    penalties: Vec<(PublicKey, f64)>,
+    roll_call: RollCall,
+}
+
+impl Lane {
+    fn penalise(&mut self, relay: PublicKey, by_m: f64) {
+        match self.penalties.iter_mut().find(|(key, _)| *key == relay) {
+            Some((_, penalty_m)) => *penalty_m += by_m,
+            None => self.penalties.push((relay, by_m)),
+        }
+    }
+}
+
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
@@ -69,14 +91,10 @@ pub struct Dialer {
     pub names: BTreeSet<String>,
     /// The wait before a second circuit races the first.
     stagger: Duration,
-    next_at: Stamp,
-    last_dialled: Stamp,
+    /// By [`Link`].
+    lanes: [Lane; 2],
     /// When she began to dial, if no circuit has opened since.
     calling_since: Option<Stamp>,
-    /// Since a circuit was last open.
-    attempts: usize,
-    penalties: Vec<(PublicKey, f64)>,
-    pub roll_call: RollCall,
     /// What a relay or an endpoint has said against her.
     trouble: Option<Refusal>,
     reach: Reach,
@@ -94,25 +112,20 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
-        let (next_at, penalties) = (Stamp::default(), Vec::new());
         let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
         Self {
             names: bureaus.map(|bureau| bureau.name.clone()).collect(),
             invited,
             cached,
             stagger,
-            next_at,
-            last_dialled: next_at,
+            lanes: Default::default(),
             calling_since: None,
-            attempts: 0,
-            penalties,
-            roll_call: RollCall::default(),
             trouble: None,
             reach: Reach::default(),
             stale: false,
             is_current: false,
             contacts_due: None,
-            sought_until: next_at,
+            sought_until: Stamp::default(),
             is_cut_off: false,
         }
     }
@@ -148,68 +161,79 @@ impl Dialer {
 
     /// Gives another circuit time to open first, unless dialling has begun.
     pub fn defer(&mut self, until: Stamp) {
-        if self.attempts == 0 {
-            (self.next_at, self.attempts) = (until, 1);
+        for lane in self.lanes.iter_mut().filter(|lane| lane.attempts == 0) {
+            (lane.next_at, lane.attempts) = (until, 1);
         }
     }
 
     /// Forgets the failures of another network, and lets the next attempt be made at once.
     pub fn start_afresh(&mut self) {
-        self.penalties.clear();
-        self.roll_call.is_outdated = true;
-        (self.next_at, self.attempts, self.trouble, self.reach) = Default::default();
+        for lane in &mut self.lanes {
+            (lane.next_at, lane.attempts, lane.penalties) = Default::default();
+            lane.roll_call.is_outdated = true;
+        }
+        (self.trouble, self.reach) = Default::default();
     }
 
     /// Puts the next attempt off.
-    pub fn delay(&mut self, by: Duration) {
-        self.next_at = self.next_at + by;
+    pub fn delay(&mut self, link: Link, by: Duration) {
+        let lane = &mut self.lanes[link as usize];
+        lane.next_at = lane.next_at + by;
     }
 
     /// Takes a datagram that is no circuit's.
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) {
-        if self.roll_call.receive(datagram, now) {
-            self.next_at = Stamp::default();
+        for lane in &mut self.lanes {
+            if lane.roll_call.receive(datagram, now) {
+                lane.next_at = Stamp::default();
+            }
         }
     }
 
-    /// The route to build now, if one is due. `racing` are the relays of those that are being built.
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.lanes.iter_mut().for_each(|lane| lane.roll_call.transmit(now, out));
+    }
+
+    /// The route to build now by this link, if one is due. `racing` are the relays of those that are being built by it.
     pub fn dial<'a>(
         &mut self,
         call: &Call,
+        link: Link,
         racing: impl Iterator<Item = &'a [PublicKey]>,
         turn: &mut Turn,
     ) -> Option<Route> {
         let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
-        let cached = &self.cached;
-        self.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), turn);
-        let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
-        let is_clear = self.roll_call.is_clear() || turn.reached(self.last_dialled + SLOW_WAIT);
-        if hopeful.count() >= RACERS || !is_clear || !turn.reached(self.next_at) {
+        let (cached, lane) = (&self.cached, &mut self.lanes[link as usize]);
+        lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
+        let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
+        let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
+        if hopeful.count() >= RACERS || !is_clear || !turn.reached(lane.next_at) {
             return None;
         }
         let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
         let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
-        let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
-        (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, LONGEST_WAIT), turn.now);
-        self.attempts += 1;
+        let stagger = (self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3)) * link.first_rtts();
+        let lane = &mut self.lanes[link as usize];
+        (lane.next_at, lane.last_dialled) = (turn.back_off(stagger, lane.attempts as u32, LONGEST_WAIT), turn.now);
+        lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
-        let bureau = &self.destination(call)?.clone();
-        let endpoint = bureau.peer;
-        let [entry, middle, exit] = self.draw(call, bureau, &mut turn.shared.random)?;
-        [entry, middle, exit].iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
+        let lane = &self.lanes[link as usize];
+        let bureau = self.destination(call, lane.attempts)?;
+        let ([entry, middle, exit], endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
+        [entry, middle, exit].iter().for_each(|relay| self.lanes[link as usize].penalise(relay.key, TRIED_M));
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
     }
 
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
-    fn destination(&self, call: &Call) -> Option<&Bureau> {
+    fn destination(&self, call: &Call, attempts: usize) -> Option<&Bureau> {
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
         let wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
         let others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
-        let (mut bureaus, turn) = match self.attempts / ELSEWHERE_EVERY {
-            _ if wanted.is_empty() => (others, self.attempts - 1),
-            _ if others.is_empty() => (wanted, self.attempts - 1),
-            round if self.attempts.is_multiple_of(ELSEWHERE_EVERY) => (others, round - 1),
-            round => (wanted, self.attempts - 1 - round),
+        let (mut bureaus, turn) = match attempts / ELSEWHERE_EVERY {
+            _ if wanted.is_empty() => (others, attempts - 1),
+            _ if others.is_empty() => (wanted, attempts - 1),
+            round if attempts.is_multiple_of(ELSEWHERE_EVERY) => (others, round - 1),
+            round => (wanted, attempts - 1 - round),
         };
         let is_listed = |key| self.cached.iter().all(|cached| cached.bureaus.iter().any(|it| it.peer.key == key));
         let mut taken = foldhash::HashMap::<&str, usize>::default();
@@ -220,12 +244,12 @@ impl Dialer {
     }
 
     /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
-    fn draw(&self, call: &Call, bureau: &Bureau, random: &mut impl Rng) -> Option<[Peer; LEAST_RELAYS]> {
+    fn draw(&self, call: &Call, lane: &Lane, bureau: &Bureau, random: &mut impl Rng) -> Option<[Peer; LEAST_RELAYS]> {
         let to = bureau.place.centre;
         let from = call.from.unwrap_or(to);
         let regions = Borders::current().regions(call.policy).ok();
         let mut cost_m = |&(peer, place): &Contact| {
-            let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
+            let penalty_m = lane.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
             let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
             let shunned = forbidden || call.suspects.is_some_and(|suspects| suspects.are_near(place));
             let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
@@ -234,12 +258,12 @@ impl Dialer {
                 as u64
         };
         let entry = entries(&self.cached, &self.invited, call.ipv6_only)
-            .filter(|(relay, _)| !self.roll_call.is_absent(&relay.key))
+            .filter(|(relay, _)| !lane.roll_call.is_absent(&relay.key))
             .min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
         // Beyond the entry, relays reach each other in the family that the cooperative uses.
         let mut relays: Vec<_> = entries(&self.cached, &self.invited, bureau.peer.address.is_ipv6()).collect();
         relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
-        relays.retain(|(relay, _)| relay.key != entry.0.key && !self.roll_call.is_absent(&relay.key));
+        relays.retain(|(relay, _)| relay.key != entry.0.key && !lane.roll_call.is_absent(&relay.key));
         relays.sort_by_cached_key(cost_m);
         relays.dedup_by_key(|(relay, _)| relay.key);
         relays.truncate(LEAST_RELAYS - 1);
@@ -247,18 +271,14 @@ impl Dialer {
         Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|(relay, _)| *relay))
     }
 
-    fn penalise(&mut self, relay: PublicKey, by_m: f64) {
-        match self.penalties.iter_mut().find(|(key, _)| *key == relay) {
-            Some((_, penalty_m)) => *penalty_m += by_m,
-            None => self.penalties.push((relay, by_m)),
-        }
-    }
-
     /// Takes word that a circuit has opened.
     pub fn connected(&mut self, turn: &mut Turn) {
-        self.roll_call.end(turn);
-        self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
-        (self.attempts, self.calling_since, self.trouble, self.reach) = (0, None, None, Reach::Unknown);
+        for lane in &mut self.lanes {
+            lane.roll_call.end(turn);
+            lane.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
+            lane.attempts = 0;
+        }
+        (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
     }
 
     /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
@@ -267,18 +287,21 @@ impl Dialer {
     }
 
     /// Takes the end of a bootstrap circuit, and when she began to build it.
-    pub fn failed(&mut self, relays: &[PublicKey], built: Stamp, ending: &Ending) {
+    pub fn failed(&mut self, link: Link, relays: &[PublicKey], built: Stamp, ending: &Ending) {
+        let lane = &mut self.lanes[link as usize];
         match *ending {
             Ending::Hop { hop, cause } => {
                 self.reach = self.reach.max(match (hop, cause) {
-                    (0, Cause::Silent) if self.roll_call.is_present(&relays[0]) => Reach::ShortPackets,
+                    (0, Cause::Silent) if link == Link::Udp && lane.roll_call.is_present(&relays[0]) => {
+                        Reach::ShortPackets
+                    }
                     (0, Cause::Silent) => Reach::Unknown,
                     _ if hop < relays.len() => Reach::SomeRelays,
                     _ => Reach::AllRelays,
                 });
                 if let Some(relay) = relays.get(hop) {
-                    self.penalise(*relay, SHUNNED_M);
-                    self.roll_call.doubt(relay);
+                    lane.penalise(*relay, SHUNNED_M);
+                    lane.roll_call.doubt(relay);
                 }
                 self.stale = true;
                 self.trouble = self.trouble.take().or(match cause {
@@ -293,7 +316,7 @@ impl Dialer {
                     let called_for = self.calling_since.map_or(Duration::ZERO, |since| built.at_least_since(since));
                     match called_for.as_millis() >= read_age_ms.into() {
                         true => told = Some(Dismissal::NotEnrolled),
-                        false => self.next_at = self.next_at.min(built + READ_WAIT),
+                        false => lane.next_at = lane.next_at.min(built + READ_WAIT),
                     }
                 }
                 self.trouble = told.map(Refusal::Dismissed).or(self.trouble.take());
@@ -313,7 +336,7 @@ impl Dialer {
 
     /// Why no circuit is open, once she can tell. One lost circuit must not pass for silence.
     pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
-        let calls = &self.roll_call;
+        let calls = &self.lanes.iter().find(|lane| lane.roll_call.is_answered()).unwrap_or(&self.lanes[0]).roll_call;
         let silence = match self.reach {
             // On such a link any hop can seem silent.
             _ if calls.is_answered() && !calls.is_clear() => Refusal::RelaysAnswerLate,
@@ -364,7 +387,12 @@ mod tests {
         dialer.calling_since = Some(start);
         let told = [(0, 100), (2_000, 2_100), (4_000, 4_100), (4_500, 2_000)].map(|(built_ms, read_age_ms)| {
             let ending = Ending::Endpoint { reason: codec::encode(&Dismissal::NotYetKnown { read_age_ms }) };
-            dialer.failed(&[PublicKey([1; 32]); LEAST_RELAYS], start + Duration::from_millis(built_ms), &ending);
+            dialer.failed(
+                Link::Udp,
+                &[PublicKey([1; 32]); LEAST_RELAYS],
+                start + Duration::from_millis(built_ms),
+                &ending,
+            );
             dialer.is_turned_away()
         });
         assert_eq!(told, [false, false, false, true]);

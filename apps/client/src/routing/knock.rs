@@ -8,9 +8,11 @@ use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
+use alibi_records::receipts::Link;
 
 use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer};
+use super::way::UDP_PATIENCE;
 use crate::Refusal;
 use crate::turn::{DriverState, Turn};
 
@@ -24,6 +26,8 @@ pub struct Knock {
     ipv6_only: bool,
     circuits: Vec<Circuit>,
     ask_at: Stamp,
+    /// When it also dials by TCP.
+    tcp_at: Option<Stamp>,
     until: Stamp,
     pub outcome: Option<Result<(), Refusal>>,
 }
@@ -43,6 +47,7 @@ impl Knock {
             ipv6_only,
             circuits,
             ask_at: Stamp::default(),
+            tcp_at: None,
             until,
             outcome: dialer.out_of_reach(ipv6_only).map(Err),
             dialer,
@@ -57,8 +62,8 @@ impl Knock {
         }
     }
 
-    /// Hands out the packets to send, and returns when to call it again.
-    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+    /// Returns when to call it again. No packet leaves.
+    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) -> Stamp {
         let (turn, not_enrolled) = (&mut Turn::new(now, shared), Refusal::Dismissed(Dismissal::NotEnrolled));
         for circuit in &mut self.circuits {
             circuit.wire.tick(now);
@@ -71,14 +76,14 @@ impl Knock {
                         }
                     }
                     Event::Closed(ending) => {
-                        self.dialer.failed(&circuit.relays, circuit.built, &ending);
+                        self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, &ending);
                         circuit.role = Role::Gone;
                     }
                     _ => {}
                 }
             }
         }
-        let (racing, open) = (self.circuits.len(), self.circuits.iter_mut().find(|circuit| circuit.is_open()));
+        let open = self.circuits.iter_mut().find(|circuit| circuit.is_open());
         if self.dialer.is_turned_away() {
             self.outcome.get_or_insert(Err(not_enrolled));
         } else if turn.reached(self.until) {
@@ -100,17 +105,28 @@ impl Knock {
                 ipv6_only: self.ipv6_only,
                 suspects: None,
             };
-            let under_way = self.circuits.iter().map(|circuit| &circuit.relays[..]);
-            let route = self.dialer.dial(&call, under_way, turn);
-            self.circuits.extend(route.and_then(|route| Circuit::bootstrap(&route, &self.identity, turn)));
+            let by_tcp = turn.shared.has_tcp && turn.reached(*self.tcp_at.get_or_insert(now + UDP_PATIENCE));
+            for link in [Link::Udp].into_iter().chain(by_tcp.then_some(Link::Tcp)) {
+                let under_way = self.circuits.iter().filter(|it| it.link() == link).map(|it| &it.relays[..]);
+                let route = self.dialer.dial(&call, link, under_way, turn);
+                self.circuits.extend(route.and_then(|route| Circuit::bootstrap(&route, link, &self.identity, turn)));
+            }
         }
         if self.outcome.is_some() {
             self.circuits.iter_mut().for_each(Circuit::close);
         }
-        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
-        self.dialer.roll_call.transmit(now, out);
-        self.circuits.retain(|circuit| circuit.role != Role::Gone);
-        let wake = if self.circuits.len() < racing { now } else { turn.wake };
-        self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(wake, Stamp::min)
+        turn.wake
+    }
+
+    /// Hands out the packets to send, and returns when its circuits next need it to advance.
+    pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+        let turn = &mut Turn::new(now, shared);
+        self.circuits.iter_mut().for_each(|circuit| circuit.transmit(now, out));
+        self.dialer.transmit(now, out);
+        for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone) {
+            turn.forget(gone.id());
+            turn.wake = now;
+        }
+        self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(turn.wake, Stamp::min)
     }
 }

@@ -15,3 +15,4 @@ pub mod renewal;
 mod roll_call;
 pub mod standby;
 pub mod streams;
+pub mod way;

@@ -4,6 +4,7 @@ use alibi_base::{Hash, Peer, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
 use alibi_protocol::advice::{Goal, Request};
+use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
 use rand::CryptoRng;
 
@@ -73,7 +74,7 @@ impl Progress {
 
     /// Tells the driver of the challenges whose answers it need no longer pass on.
     pub fn release_challenges(&mut self, turn: &mut Turn) {
-        self.spent.drain(..).for_each(|nonce| turn.act(Action::Forget(LinkId(nonce))));
+        self.spent.drain(..).for_each(|nonce| turn.forget(LinkId(nonce)));
     }
 
     /// Drops the goal. The caller has stopped its circuit.
@@ -124,14 +125,14 @@ impl Progress {
         }
     }
 
-    pub fn scout_answered(&mut self, datagram: &[u8], now: Stamp) {
+    pub fn scout_answered(&mut self, datagram: &[u8], link: Link, now: Stamp) {
         if let (Activity::Scouting { challenges, .. }, Some(chooser)) = (&mut self.activity, &mut self.chooser)
             && let Some(answer) = Answer::decode(datagram)
             && let Some(challenge) = challenges.iter_mut().find(|challenge| challenge.nonce == answer.nonce)
             && let Some(sent) = challenge.sent
         {
             challenge.answered = true;
-            chooser.scouted(challenge.relay.address, micros(now.at_most_since(sent)));
+            chooser.scouted(challenge.relay.address, micros(now.at_most_since(sent) / link.first_rtts()));
         }
     }
 

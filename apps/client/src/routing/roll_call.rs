@@ -9,9 +9,10 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
+use alibi_records::receipts::Link;
 use rand::Rng;
 
-use crate::turn::{Action, Turn};
+use crate::turn::Turn;
 
 /// How long circuits may try before the first call. The wait between calls doubles from it.
 const FIRST_WAIT: Duration = Duration::from_millis(900);
@@ -34,6 +35,8 @@ pub struct RollCall {
     prompt: [bool; 2],
     /// Whether a relay answered its first challenge promptly. A later answer may be a late one to an earlier challenge.
     pub was_quick: bool,
+    /// How soon an answer is prompt, on its link.
+    prompt_within: Duration,
     /// It was called from another network, and begins anew.
     pub is_outdated: bool,
 }
@@ -51,7 +54,7 @@ struct Called {
 
 impl RollCall {
     /// Call it while no circuit is open. Each volunteer comes with whether it is a last resort.
-    pub fn advance(&mut self, volunteers: impl Iterator<Item = (Peer, bool)>, turn: &mut Turn) {
+    pub fn advance(&mut self, volunteers: impl Iterator<Item = (Peer, bool)>, link: Link, turn: &mut Turn) {
         if self.is_outdated {
             self.end(turn);
         }
@@ -60,7 +63,7 @@ impl RollCall {
             return;
         }
         if self.calls == 0 {
-            self.first_at = Some(turn.now);
+            (self.first_at, self.prompt_within) = (Some(turn.now), PROMPT * link.first_rtts());
             self.roll = volunteers.map(|(relay, is_last_resort)| Called::new(relay, is_last_resort, turn)).collect();
         }
         let strangers = match self.calls {
@@ -74,6 +77,7 @@ impl RollCall {
                 |it: &&mut Called| it.answered == answered && (answered || is_desperate || !it.is_last_resort);
             self.roll.iter_mut().filter(is_wanted).take(count).for_each(|it| it.due = true);
         }
+        self.roll.iter().filter(|it| it.due).for_each(|it| turn.open(LinkId(it.nonce), link, it.relay));
         self.roll.sort_by_key(|called| called.due);
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
         (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
@@ -81,7 +85,7 @@ impl RollCall {
 
     /// Forgets who has answered.
     pub fn end(&mut self, turn: &mut Turn) {
-        std::mem::take(self).roll.iter().for_each(|called| turn.act(Action::Forget(LinkId(called.nonce))));
+        std::mem::take(self).roll.iter().for_each(|called| turn.forget(LinkId(called.nonce)));
     }
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
@@ -97,8 +101,8 @@ impl RollCall {
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
         if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
-            self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + PROMPT);
-            self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + PROMPT);
+            self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);
+            self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + self.prompt_within);
             called.answered = true;
         }
         was_silent && self.is_answered()
@@ -136,7 +140,6 @@ impl RollCall {
 impl Called {
     fn new(relay: Peer, is_last_resort: bool, turn: &mut Turn) -> Self {
         let nonce = turn.shared.random.random();
-        turn.act(Action::Listen(LinkId(nonce)));
         Self { relay, is_last_resort, nonce, due: false, sent: None, first_sent: None, answered: false }
     }
 }

@@ -30,7 +30,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 pub trait Host {
     fn send(&mut self, packet: Outgoing<'_>);
 
-    /// Whether it cannot say yet if a circuit may go on to this address. The create is dropped, and will come again.
+    /// Whether it cannot say yet if a circuit may go on to this address. It may hand the create in again later.
     fn must_wait(&mut self, _now: Stamp, _next: SocketAddr) -> bool {
         false
     }

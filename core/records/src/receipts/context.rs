@@ -42,6 +42,13 @@ pub enum Link {
     Tcp,
 }
 
+impl Link {
+    /// How many RTTs a relay's first answer takes. TCP and TLS each begin with one.
+    pub fn first_rtts(self) -> u32 {
+        if self == Self::Tcp { 3 } else { 1 }
+    }
+}
+
 /// A stretch of one client's work, whose claims are numbered from 0 with no gap. It may span many circuits.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Session {

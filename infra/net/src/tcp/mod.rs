@@ -52,15 +52,13 @@ pub struct Pool {
     /// The latest token. Listeners have 0.
     issued: u64,
     unflushed: Vec<Token>,
-    ready: Vec<epoll::Event>,
     bytes: u64,
 }
 
 impl Pool {
     pub fn new() -> io::Result<Self> {
-        let (poller, (connections, unflushed, ready)) =
-            (epoll::create(epoll::CreateFlags::CLOEXEC)?, Default::default());
-        Ok(Self { poller, connections, issued: 0, unflushed, ready, bytes: 0 })
+        let (poller, (connections, unflushed)) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Default::default());
+        Ok(Self { poller, connections, issued: 0, unflushed, bytes: 0 })
     }
 
     /// Makes the descriptor readable while a caller waits there, too.
@@ -119,12 +117,12 @@ impl Pool {
 
     /// Reads a batch without waiting. Flush afterwards, since a handshake or a report may be due.
     pub fn receive(&mut self, mut hear: impl FnMut(Token, Heard<'_>)) -> io::Result<()> {
-        self.ready.reserve_exact(BATCH);
-        match epoll::wait(&self.poller, spare_capacity(&mut self.ready), Some(&Timespec::default())) {
+        let mut ready = Vec::with_capacity(BATCH);
+        match epoll::wait(&self.poller, spare_capacity(&mut ready), Some(&Timespec::default())) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        for token in self.ready.drain(..).map(|event| Token({ event.data }.u64())) {
+        for token in ready.into_iter().map(|event| Token({ event.data }.u64())) {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
             let outcome = connection.receive(&mut |heard| hear(token, heard));
             self.bytes += std::mem::take(&mut connection.bytes);

@@ -129,7 +129,12 @@ impl Socket {
     }
 
     /// The same, but the wait also ends once `other` is readable.
-    pub fn receive_beside(&self, other: Option<BorrowedFd<'_>>, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
+    pub fn receive_beside(
+        &self,
+        other: Option<BorrowedFd<'_>>,
+        inbox: &mut Inbox,
+        timeout: Option<Duration>,
+    ) -> io::Result<bool> {
         inbox.clear();
         self.block_for_ms(0)?;
         if timeout != Some(Duration::ZERO) && !self.wait(other, timeout)? {
@@ -186,6 +191,16 @@ impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// A socket whose packets expire after so many routers. The lab's Earth has none, and nothing may go around it.
+pub fn short_lived(like: SocketAddr, hops: u8) -> io::Result<UdpSocket> {
+    if Seam::current().is_some() {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let socket = socket2::Socket::new(socket2::Domain::for_address(like), socket2::Type::DGRAM.nonblocking(), None)?;
+    if like.is_ipv4() { socket.set_ttl_v4(hops.into()) } else { socket.set_unicast_hops_v6(hops.into()) }?;
+    Ok(socket.into())
 }
 
 /// The address that stands for all of this machine's, in one family.

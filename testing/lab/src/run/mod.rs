@@ -48,6 +48,8 @@ pub struct Options {
 
 /// Returns whether every promise held.
 pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
+    let needs_tcp = world.settings.network.udp_blocked > 0.0;
+    anyhow::ensure!(!needs_tcp, alibi_base::BadInput::new("only `lab sim` runs a world with udp_blocked"));
     let (start_ns, split) = (clock::raw_ns(), options.split.as_ref());
     let since_start_s = |raw_ns: u64| (raw_ns - start_ns) as f64 / 1e9;
     split.map(Split::check).transpose()?;

@@ -156,6 +156,7 @@ pub(super) fn rewind(builder: &mut Builder) {
 
 pub(super) fn seeded(builder: &mut Builder) {
     builder.world.settings.network = Network {
+        udp_blocked: 0.0,
         stretch: builder.one_of(&[[1.0, 1.0], [1.0, 1.05], [1.0, 1.15], [1.0, 1.15], [1.1, 1.5]]),
         hop_ms: builder.one_of(&[0.0, 0.1, 0.3]),
         jitter_ms: builder.one_of(&[0.0, 0.2, 0.5]),

@@ -4,6 +4,7 @@ mod bureau;
 mod causes;
 mod clock;
 mod clocks;
+mod connections;
 mod entries;
 mod history;
 mod home;
@@ -15,6 +16,7 @@ mod sim;
 mod storms;
 mod trouble;
 mod uploads;
+mod ways;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 
 use super::bureau::{Bureau, snapshot_key};
 use super::clock::Clock;
+use super::connections::Connections;
 use crate::engine::{Action, Core, DriverState};
 use crate::platform::store::{Kept, Slot};
 use crate::{Event, Offer, Profile};
@@ -107,8 +108,10 @@ pub struct Sim {
     /// Whether somebody drops every payload cell, and nothing else.
     pub drops_payload: bool,
     pub loss: f64,
-    /// Her link drops longer packets.
+    /// Her link drops longer UDP packets.
     pub mtu: usize,
+    /// She makes none unless `shared.has_tcp`.
+    pub tcp: Connections,
     /// Added to every packet.
     pub queue: Duration,
     /// The share of packets that her own link loses, and the mean of its jitter, each way.
@@ -214,6 +217,7 @@ impl Sim {
             drops_payload: false,
             loss: 0.0,
             mtu: usize::MAX,
+            tcp: Connections::default(),
             queue: Duration::ZERO,
             last_mile: Default::default(),
             diversion: Duration::ZERO,
@@ -352,7 +356,10 @@ impl Sim {
                     self.packet_count += 1;
                     self.in_flight.insert((goes_on.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
                 }
-                CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
+                CLIENT => match self.tcp.hear(packet.bytes) {
+                    Some((link, heard)) => self.core.receive_by_tcp(link, heard, self.own_now()),
+                    None => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
+                },
                 ENDPOINT | SIBLING if to != self.instance => {}
                 ENDPOINT | SIBLING => {
                     let welcome = Welcome {
@@ -397,6 +404,11 @@ impl Sim {
         let now = self.own_now();
         self.core.advance(now, &mut self.shared);
         self.wake = self.core.transmit(now, &mut self.shared, &mut |packet| sent.send(packet));
+        for bytes in self.shared.wirings.drain(..).filter_map(|wiring| self.tcp.rewire(wiring)) {
+            self.packet_count += 1;
+            let report = Packet { from: CLIENT, to: CLIENT, bytes, tag: 0 };
+            self.in_flight.insert(((self.now + 2 * LINK).raw_ns, self.packet_count), report);
+        }
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => {
@@ -436,7 +448,8 @@ impl Sim {
             let mut draw = || self.random.random_range(f64::EPSILON..1.0);
             let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
             let lost = loss > 0.0 && draw() < loss || self.drops_payload && tag != 0 && from != CLIENT;
-            let lost = lost || from.max(to) == CLIENT && bytes.len() > self.mtu;
+            let by_tcp = self.tcp.carry(&bytes, from == CLIENT, tag != 0);
+            let lost = lost || from.max(to) == CLIENT && !by_tcp.unwrap_or(bytes.len() <= self.mtu);
             if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
                 self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }
