@@ -86,6 +86,22 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Whether it comes of silence, which may end at any time with no change of hers.
+    pub fn is_silence(&self) -> bool {
+        use Refusal::*;
+        matches!(
+            self,
+            NoRelayAnswers
+                | RelaysAnswerLate
+                | OnlyShortPackets
+                | NoIpv6Relay
+                | NoIpv6Route
+                | BureauSilent
+                | NoLease
+                | NoCircuit
+        )
+    }
+
     /// Whether the relays that could prove are full.
     pub(crate) fn is_busy(&self) -> bool {
         matches!(self, Self::Plan(refusal) if refusal.cause == alibi_protocol::advice::Cause::Busy)

@@ -49,6 +49,13 @@ impl Courier {
         }
     }
 
+    /// Notes that a frame is a TCP segment.
+    pub fn mark_segment(&self, tag: u64, now_ns: u64) {
+        if let Some(cell) = Mark::read(tag).payload() {
+            self.shared.logbook.page(cell.trip, now_ns).is_by_tcp = true;
+        }
+    }
+
     /// A link's delay with no jitter or queue, unless it is cut.
     pub fn delay(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
         let (sender, receiver) = (self.shared.node(from), self.shared.node(to));

@@ -60,6 +60,8 @@ struct Arrival {
 pub(crate) struct Page {
     steps: Vec<Step>,
     arrivals: Vec<Arrival>,
+    /// Whether the entry sends to the client by TCP. Its kernel's copies are then judged too, since it must report them.
+    pub is_by_tcp: bool,
 }
 
 impl Page {
@@ -165,6 +167,9 @@ impl Page {
         for arrival in self.arrivals.iter().filter(|arrival| self.is_belied(arrival)) {
             self.way_to(arrival.step).for_each(|step| taken[step] = true);
         }
+        for (step, taken) in self.steps.iter().zip(&mut taken).filter(|_| self.is_by_tcp) {
+            *taken |= step.originals != 0 && Some(step.hop.to.0) == self.asker();
+        }
         self.arrivals.retain(|arrival| !arrival.declined);
         self.arrivals.sort_by_key(|arrival| arrival.at_ns);
         for &Arrival { cell, step, .. } in &self.arrivals {
@@ -197,7 +202,7 @@ impl Logbook {
     }
 
     pub fn page(&self, trip: u64, now_ns: u64) -> MappedMutexGuard<'_, Page> {
-        let blank = || (now_ns, Page { steps: Vec::with_capacity(USUAL_STEPS), arrivals: Vec::new() });
+        let blank = || (now_ns, Page { steps: Vec::with_capacity(USUAL_STEPS), ..Page::default() });
         MutexGuard::map(self.shard(trip), |shard| &mut shard.entry(trip).or_insert_with(blank).1)
     }
 

@@ -186,6 +186,7 @@ impl End {
     }
 
     fn post(&self, packet: Packet, tag: u64, network: &mut Network) {
+        network.courier.mark_segment(tag, network.queue.now_ns);
         network.send_bytes(self.own, self.peer.into(), tag, &codec::encode(&(self.link, packet)));
     }
 }

@@ -176,7 +176,7 @@ impl Core {
     /// Builds the drawn circuit, once a snapshot has given the endpoint's entry.
     fn build(&mut self, turn: &mut Turn) -> Option<Activity> {
         let endpoint = match self.leases.listing(&self.progress.goal()?.endpoint) {
-            _ if self.renewal.is_doubted => return None,
+            _ if self.renewal.is_doubted || self.way.is_deciding => return None,
             Listing::NotAsked => return None,
             Listing::Listed(entry) if entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name)) => {
                 entry.clone()

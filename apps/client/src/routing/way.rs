@@ -35,6 +35,8 @@ pub struct Way {
     new_port_at: Stamp,
     /// The latest, unless it has made her change.
     trial: Option<Box<Trial>>,
+    /// Whether it is about to decide that she takes TCP, so that a new circuit by UDP would be wasted.
+    pub is_deciding: bool,
     trials: u32,
     next_trial_at: Stamp,
     /// Whether her network takes IPv6 packets to IPv4 addresses.
@@ -67,6 +69,7 @@ impl Way {
     /// Returns the link to which she has just changed, if any.
     pub fn mind(&mut self, circuits: &Circuits, turn: &mut Turn) -> Option<Link> {
         let by_udp = || circuits.iter().filter(|it| it.link() == Link::Udp && it.role != Role::Gone);
+        self.is_deciding = false;
         if self.quiet_since.is_none() {
             if self.is_tcp {
                 return self.change(turn);
@@ -82,18 +85,21 @@ impl Way {
         let answering = circuits.iter().filter(|it| it.is_open() && !it.health.is_silent());
         let (circuit, entry) =
             answering.filter_map(|it| Some((it, **it.tcp_entry.as_ref()?))).min_by_key(|(it, _)| it.role)?;
+        let wait = circuit.wire.timeout().min(UDP_PATIENCE / 2);
         let latest = self.trial.as_ref().map(|trial| (trial.entry, trial.began));
+        self.is_deciding = !self.is_tcp && self.doubts_udp(turn);
         match latest {
             // A client with nothing to send stays silent.
             _ if self.is_tcp && circuit.health.last_heard < self.next_trial_at => {}
             _ if self.is_tcp => self.begin_trial(entry, turn),
-            _ if !self.doubts_udp(turn) => {}
+            _ if !self.is_deciding => {}
             Some((tried, began)) if tried == entry => {
-                return turn
-                    .reached(began + circuit.wire.timeout().min(UDP_PATIENCE / 2))
-                    .then(|| self.change(turn))?;
+                return turn.reached(began + wait).then(|| self.change(turn))?;
             }
-            _ => self.begin_trial(entry, turn),
+            _ => {
+                self.begin_trial(entry, turn);
+                turn.after(wait);
+            }
         }
         None
     }
@@ -102,7 +108,7 @@ impl Way {
         if !self.is_tcp && self.changed + LASTING <= turn.now {
             self.trials = 0;
         }
-        (self.is_tcp, self.changed) = (!self.is_tcp, turn.now);
+        (self.is_tcp, self.is_deciding, self.changed) = (!self.is_tcp, false, turn.now);
         self.next_trial_at = turn.back_off(FIRST_WAIT, self.trials, LONGEST_WAIT);
         self.end_trial(turn);
         Some(self.link())

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_client::transfer::{Line, proxy};
-use alibi_client::{Driver, Status};
+use alibi_client::{Driver, Refusal, Status};
 
 use super::{SessionArgs, doctor, running};
 
@@ -29,16 +29,23 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     Driver::return_freed_memory();
     let (reporter, profile) = asked.session.profile()?;
     let listener = proxy::listen(asked.listen).await?;
-    let (line, outlook) = asked.session.way_in.enter(reporter, profile, running::connect).await?;
+    let timing = profile.timing;
+    let (line, first) = match asked.session.way_in.enter(reporter.clone(), profile.clone(), running::connect).await {
+        Ok((line, outlook)) => (line, Status::Ready(outlook)),
+        Err(error) => match error.downcast_ref::<Refusal>().filter(|cause| cause.is_silence()) {
+            Some(cause) => (running::start(&reporter, profile)?, Status::Blocked(cause.clone())),
+            None => return Err(error),
+        },
+    };
     let stop = crate::signals::stop_signal()?;
-    eprintln!("Circuit: {}", doctor::in_words(&outlook));
-    eprintln!("Timing:  {}", doctor::timing_in_words(outlook.timing));
+    tell(&first);
+    eprintln!("Timing:  {}", doctor::timing_in_words(timing));
     eprintln!("Listening at socks5h://{}; Ctrl-C closes the session", listener.local_addr()?);
     let warning = tokio::spawn(warn_of_unproved(line.clone()));
     let until = async {
         tokio::select! {
             () = stop => {}
-            () = tell_of_circuits(&line) => {}
+            () = tell_of_circuits(&line, &reporter, first) => {}
         }
     };
     proxy::serve(listener, asked.allow_user, &line, until, |complaint| eprintln!("alibi: {complaint}")).await;
@@ -49,22 +56,31 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
 }
 
 /// Ends if the client does.
-async fn tell_of_circuits(line: &Line) {
+async fn tell_of_circuits(line: &Line, reporter: &Reporter, mut told: Status) {
     let mut status = line.client().status();
-    status.mark_unchanged();
-    let mut told = line.client().ready().await.map(|outlook| outlook.relays).unwrap_or_default();
+    status.mark_changed();
     while status.changed().await.is_ok() {
-        match &*status.borrow() {
-            Status::Ready(outlook) if outlook.relays != told => {
-                told.clone_from(&outlook.relays);
-                eprintln!("Circuit: {}", doctor::in_words(outlook));
-            }
-            Status::Blocked(cause) => {
-                told.clear();
-                eprintln!("alibi: nothing can be sent: {cause}");
-            }
-            Status::Ready(_) | Status::Starting | Status::Stopped(_) => {}
+        let latest = status.borrow_and_update().clone();
+        match (&latest, &told) {
+            (Status::Ready(new), Status::Ready(old)) if new.relays == old.relays => continue,
+            (Status::Starting | Status::Stopped(_), _) => continue,
+            _ if latest == told => continue,
+            (Status::Ready(_), Status::Blocked(_)) => reporter.note_contact(),
+            _ => {}
         }
+        told = latest;
+        tell(&told);
+    }
+}
+
+fn tell(status: &Status) {
+    match status {
+        Status::Ready(outlook) => eprintln!("Circuit: {}", doctor::in_words(outlook)),
+        Status::Blocked(cause) if cause.is_silence() => {
+            eprintln!("alibi: nothing can be sent: {cause}. The proxy keeps trying")
+        }
+        Status::Blocked(cause) => eprintln!("alibi: nothing can be sent: {cause}"),
+        Status::Starting | Status::Stopped(_) => {}
     }
 }
 

@@ -11,10 +11,15 @@ use indicatif::{DecimalBytes, HumanCount};
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
 const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Starts a client, and fails unless payload can leave.
-pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
     let line = Line::new(Client::start(reporter, profile)?);
     line.client().hush_when(crate::signals::has_come());
+    Ok(line)
+}
+
+/// Starts a client, and fails unless payload can leave.
+pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+    let line = start(reporter, profile)?;
     let cause = match line.client().ready().await {
         Ok(outlook) => return Ok((line, outlook)),
         Err(cause) => cause,
