@@ -92,12 +92,8 @@ impl Source {
         if let Self::Given(address) = self { Some(*address) } else { None }
     }
 
-    fn has_ipv4_relays(&self) -> bool {
-        matches!(self, Self::Machine { relay: Some(SocketAddr::V4(_)), .. })
-    }
-
-    /// The machine's address, if it is time to look and it has one.
-    fn look(&mut self, now: Stamp) -> Option<IpAddr> {
+    /// The machine's address, if it is time to look and it has one. It also follows her network's way to IPv4 relays.
+    fn look(&mut self, now: Stamp, nat64: &mut Nat64, is_cut_off: bool) -> Option<IpAddr> {
         let Self::Machine { relay, toward: Some(toward), looked, stranded } = self else { return None };
         if now.at_most_since(*looked) < ADDRESS_LOOK_EVERY {
             return None;
@@ -106,6 +102,9 @@ impl Source {
         let other = relay.filter(|_| source.is_none()).map(address::toward).filter(|&it| address::source(it).is_some());
         if stranded.has_lasted(other.is_some(), now) {
             *toward = other.unwrap_or(*toward);
+        }
+        if let (Some(source), Some(SocketAddr::V4(_))) = (source, relay) {
+            nat64.follow(source, is_cut_off, now);
         }
         *looked = now;
         source
@@ -154,7 +153,9 @@ impl Driver {
             None => Source::machine(profile.contacts.an_address()),
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
-        let core = Core::new(profile, &kept, source.given().or_else(|| source.look(now)), now, &mut self.shared);
+        let address = source.given().or_else(|| source.look(now, &mut self.transport.nat64, true));
+        let mut core = Core::new(profile, &kept, address, now, &mut self.shared);
+        core.see_nat64(self.transport.nat64.prefix.is_some());
         self.seats.push(Seat { core, source, stirred: false, tells_of_kept: false });
         self.carry_out(id);
         self.timers.set(id, now.raw_ns, now.raw_ns);
@@ -358,12 +359,9 @@ impl Driver {
         let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let (local, address) = (source.given(), source.look(now));
-        if let Some(address) = address.filter(|_| source.has_ipv4_relays()) {
-            transport.nat64.follow(address, core.is_cut_off(), now);
-            core.see_nat64(transport.nat64.prefix.is_some());
-        }
-        core.see_address(address);
+        let local = source.given();
+        core.see_address(source.look(now, &mut transport.nat64, core.is_cut_off()));
+        core.see_nat64(transport.nat64.prefix.is_some());
         core.advance(now, &mut self.shared);
         // The port may be serving another client.
         self.shared.wirings.retain(|wiring| is_alone || !matches!(wiring, Wiring::NewPort));

@@ -94,7 +94,9 @@ impl Core {
 
     /// Takes whether her network translates, so that she reaches IPv4 relays from an IPv6 address.
     pub fn see_nat64(&mut self, has_nat64: bool) {
-        if std::mem::replace(&mut self.way.has_nat64, has_nat64) != has_nat64 {
+        if std::mem::replace(&mut self.way.has_nat64, has_nat64) != has_nat64 && self.circuits.chosen().next().is_none()
+        {
+            self.progress.restart();
             self.dialer.start_afresh();
         }
     }

@@ -13,7 +13,7 @@ const WELL_KNOWN: [Ipv4Addr; 2] = [Ipv4Addr::new(192, 0, 0, 170), Ipv4Addr::new(
 const PREFIX_BYTES: [usize; 6] = [12, 8, 7, 6, 5, 4];
 const RESERVED: usize = 8;
 /// On a new network she has no circuit to attend to, so she can wait this long for the resolver.
-const FIRST_WAIT: Duration = Duration::from_millis(300);
+const FIRST_WAIT: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_client::transfer::{Line, proxy};
-use alibi_client::{Driver, Refusal, Status};
+use alibi_client::{Driver, Refusal, Reporter, Status};
 
 use super::{SessionArgs, doctor, running};
 
