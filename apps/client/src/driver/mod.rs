@@ -27,6 +27,7 @@ use self::transport::{Came, Transport};
 use crate::engine::{Action, Core, DriverState, Wiring};
 use crate::platform::address;
 use crate::platform::family::Stranded;
+use crate::platform::nat64::Nat64;
 use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 
