@@ -106,6 +106,12 @@ impl Socket {
         Ok(nix::sys::socket::setsockopt(&self.socket, nix::sys::socket::sockopt::AttachReusePortCbpf, &program)?)
     }
 
+    /// Moves to another port, which the kernel picks. Its waker stays good.
+    pub fn rebind(&mut self) -> io::Result<()> {
+        *self = Self { waker: self.waker.clone(), ..Self::bind(SocketAddr::new(self.address.ip(), 0))? };
+        Ok(())
+    }
+
     pub fn local_addr(&self) -> SocketAddr {
         self.address
     }
@@ -119,9 +125,19 @@ impl Socket {
     /// Waits for packets, a wake or the timeout (`None` is for ever, and zero doesn't wait), then fills `inbox`
     /// with one batch. Returns whether the socket had anything: it is drained once this is false.
     pub fn receive(&self, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
+        self.receive_beside(None, inbox, timeout)
+    }
+
+    /// The same, but the wait also ends once `other` is readable.
+    pub fn receive_beside(
+        &self,
+        other: Option<BorrowedFd<'_>>,
+        inbox: &mut Inbox,
+        timeout: Option<Duration>,
+    ) -> io::Result<bool> {
         inbox.clear();
         self.block_for_ms(0)?;
-        if timeout != Some(Duration::ZERO) && !self.wait(timeout)? {
+        if timeout != Some(Duration::ZERO) && !self.wait(other, timeout)? {
             return Ok(false);
         }
         inbox.fill::<{ inbox::SLOTS }>(self)
@@ -149,12 +165,13 @@ impl Socket {
         Ok(())
     }
 
-    fn wait(&self, timeout: Option<Duration>) -> io::Result<bool> {
+    fn wait(&self, other: Option<BorrowedFd<'_>>, timeout: Option<Duration>) -> io::Result<bool> {
         let waker = self.waker.get();
-        let mut waited = [self.as_fd(), waker.map_or(self.as_fd(), Waker::as_fd)]
-            .map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
+        let mut waited = [None, waker.map(Waker::as_fd).or(other), other]
+            .map(|descriptor| PollFd::new(descriptor.unwrap_or(self.as_fd()), PollFlags::POLLIN));
+        let count = 1 + usize::from(waker.is_some()) + usize::from(other.is_some());
         let timeout = timeout.filter(|timeout| libc::time_t::try_from(timeout.as_secs()).is_ok());
-        match ppoll(&mut waited[..1 + usize::from(waker.is_some())], timeout.map(Into::into), None) {
+        match ppoll(&mut waited[..count], timeout.map(Into::into), None) {
             Ok(_) | Err(nix::Error::EINTR) => {}
             Err(error) => return Err(error.into()),
         }
@@ -174,6 +191,16 @@ impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// A socket whose packets expire after so many routers. The lab's Earth has none, and nothing may go around it.
+pub fn short_lived(like: SocketAddr, hops: u8) -> io::Result<UdpSocket> {
+    if Seam::current().is_some() {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let socket = socket2::Socket::new(socket2::Domain::for_address(like), socket2::Type::DGRAM.nonblocking(), None)?;
+    if like.is_ipv4() { socket.set_ttl_v4(hops.into()) } else { socket.set_unicast_hops_v6(hops.into()) }?;
+    Ok(socket.into())
 }
 
 /// The address that stands for all of this machine's, in one family.
