@@ -1,5 +1,6 @@
 //! The operator, who uses only the real commands, and copies homes to hosts as the manual says.
 
+use std::cell::Cell;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::rc::Rc;
@@ -24,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Operator {
     pub hosts: Hosts,
     node: Node,
+    /// Whether the directory may be closed, since a restore may have given up an order.
+    must_reopen: Cell<bool>,
 }
 
 /// A change of members. Hosts go by their numbers.
@@ -40,12 +43,13 @@ pub fn session() -> Session {
 }
 
 impl Operator {
-    /// Founds a network with groups of three or five and four or six witnesses, and starts those.
+    /// Founds a network with groups of three or five and four to six witnesses, and starts those.
     pub fn found() -> anyhow::Result<Self> {
-        let list = |role: Role, least: u8| {
-            Vec::from_iter((1..=least + 2 * random_range(0..2)).map(|number| role.address(number).to_string()))
+        let list = |role: Role, sizes: &[u8]| {
+            Vec::from_iter((1..=sizes[random_range(0..sizes.len())]).map(|number| role.address(number).to_string()))
         };
-        let (directory, log, witnesses) = (list(Role::Directory, 3), list(Role::Log, 3), list(Role::Witness, 4));
+        let ([directory, log], witnesses) =
+            (Role::GROUPS.map(|role| list(role, &[3, 5])), list(Role::Witness, &[4, 5, 6]));
         let [endpoint, planner] = [1, 2].map(|number| Role::Endpoint.address(number));
         let layout = format!(
             "name = 'search'
@@ -63,7 +67,7 @@ impl Operator {
         alibi_operator::init(&Layout::read(Path::new("layout.toml"))?, Path::new(OPERATOR_FOLDER))?;
         let (hosts, node) = (Hosts::default(), Node::caller(&Home::new(OPERATOR_FOLDER).identity()?, endpoint)?);
         hosts.hand_out();
-        Ok(Self { hosts, node })
+        Ok(Self { hosts, node, must_reopen: false.into() })
     }
 
     /// What each of a group's members is doing. `None` for one that is silent, or leads or follows with no majority.
@@ -123,7 +127,17 @@ impl Operator {
         tracing::info!(?role, %host.ip, age, "the operator restores");
         host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new("copy"))?;
         let asked = Restore { source: "copy".into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
+        self.must_reopen.update(|must| must || role == Role::Directory);
         session().restore(&asked, |told| tracing::info!(told)).await.map(drop)
+    }
+
+    pub async fn reopen(&self) -> anyhow::Result<()> {
+        if self.must_reopen.get() {
+            session().confirm_members().await?;
+            session().set_stories(EDITOR, None).await?;
+            self.must_reopen.set(false);
+        }
+        Ok(())
     }
 }
 
