@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use alibi_replica::Phase;
+use alibi_replica::{Phase, Tuning};
 use rand::prelude::*;
 use rand::{random_bool, random_range, rng};
 
@@ -27,13 +27,15 @@ enum Fault {
     OldDisk,
     EmptyDisk,
     Destruction,
+    /// Every host loses power, and one returns about when the others would go on without it.
+    Blackout,
     Partition,
     OneWayCut,
     PacketLoss,
     Mending,
 }
 
-const WEIGHTS: [(Fault, u32); 10] = {
+const WEIGHTS: [(Fault, u32); 11] = {
     use Fault::*;
     [
         (Crash, 6),
@@ -41,7 +43,8 @@ const WEIGHTS: [(Fault, u32); 10] = {
         (Pause, 4),
         (OldDisk, 16),
         (EmptyDisk, 3),
-        (Destruction, 1),
+        (Destruction, 3),
+        (Blackout, 2),
         (Partition, 10),
         (OneWayCut, 5),
         (PacketLoss, 2),
@@ -53,6 +56,8 @@ pub struct Round<'a> {
     operator: &'a Operator,
     /// How many disks each group may lose. `None` is any number.
     bearable: Option<[usize; 2]>,
+    /// Whether the operator is changing members. She could not replace a lost host at the same time.
+    is_busy: bool,
     lost: BTreeSet<(Role, u8)>,
 }
 
@@ -76,21 +81,21 @@ pub fn mend(hosts: &[Rc<Host>]) {
 }
 
 impl<'a> Round<'a> {
-    pub fn new(operator: &'a Operator, bearable: Option<[usize; 2]>) -> Self {
-        Self { operator, bearable, lost: BTreeSet::new() }
+    pub fn new(operator: &'a Operator, bearable: Option<[usize; 2]>, is_busy: bool) -> Self {
+        Self { operator, bearable, is_busy, lost: BTreeSet::new() }
     }
 
     /// `users` are the hosts that have no node.
-    pub async fn strike(mut self, users: &[Ipv4Addr], may_destroy: bool) {
+    pub async fn strike(mut self, users: &[Ipv4Addr]) {
         let hosts = &self.operator.hosts;
         for _ in 0..random_range(1..=MOST_FAULTS) {
             hosts.all().iter().for_each(|host| host.take_image());
             gap().await;
             let (fault, _) = *WEIGHTS.choose_weighted(&mut rng(), |(_, weight)| *weight).expect("there are faults");
             let mut victims = self.victims().await;
-            victims.retain(|host| (may_destroy || fault != Fault::Destruction) && self.allows(fault, host));
+            victims.retain(|host| self.allows(fault, host));
             if !victims.is_empty() {
-                self.apply(fault, &victims, users);
+                self.apply(fault, &victims, users).await;
             }
         }
         gap().await;
@@ -119,7 +124,7 @@ impl<'a> Round<'a> {
 
     /// If so, it counts the disk that the fault loses.
     fn allows(&mut self, fault: Fault, host: &Host) -> bool {
-        if ![Fault::OldDisk, Fault::EmptyDisk, Fault::Destruction].contains(&fault) {
+        if ![Fault::OldDisk, Fault::EmptyDisk, Fault::Destruction, Fault::Blackout].contains(&fault) {
             return true;
         }
         let Some(group) = Role::GROUPS.iter().position(|role| *role == host.role) else {
@@ -127,8 +132,7 @@ impl<'a> Round<'a> {
         };
         let others = self.lost.iter().filter(|(role, number)| *role == host.role && *number != host.number).count();
         let allows = match (fault, self.bearable) {
-            (Fault::Destruction, None) => false,
-            (Fault::Destruction, Some(_)) => others == 0,
+            (Fault::Destruction | Fault::Blackout, bearable) => bearable.is_some() && !self.is_busy && others == 0,
             (_, None) => true,
             (_, Some(bearable)) => others < bearable[group] || !host.is_member(),
         };
@@ -138,7 +142,7 @@ impl<'a> Round<'a> {
         allows
     }
 
-    fn apply(&self, fault: Fault, victims: &[Rc<Host>], users: &[Ipv4Addr]) {
+    async fn apply(&self, fault: Fault, victims: &[Rc<Host>], users: &[Ipv4Addr]) {
         let (all, ips) = (self.operator.hosts.all(), Vec::from_iter(victims.iter().map(|host| host.ip)));
         let (stays_down, share_cut) = (random_bool(0.3), if rand::random() { 1.0 } else { 0.5 });
         let others = all.iter().map(|host| host.ip).chain(users.iter().copied().filter(|_| rand::random()));
@@ -165,6 +169,12 @@ impl<'a> Round<'a> {
                 host.is_destroyed.set(true);
                 host.kill();
             }),
+            Fault::Blackout => {
+                all.iter().for_each(|host| host.lose_power());
+                mend(&Vec::from_iter(all.iter().filter(|host| !ips.contains(&host.ip)).cloned()));
+                tokio::time::sleep(Tuning::default().bar_after + Duration::from_secs(3).mul_f64(rand::random())).await;
+                mend(victims);
+            }
             Fault::Pause => victims.iter().for_each(|host| host.pause()),
             Fault::Partition => [(&ips, &others), (&others, &ips)].into_iter().for_each(|(from, to)| cut(from, to)),
             Fault::OneWayCut if rand::random() => cut(&ips, &others),

@@ -76,8 +76,8 @@ async fn round(operator: &Operator, users: &[Ipv4Addr]) {
         }
         attempt(operator, change).await
     };
-    let faults = Round::new(operator, (!loses_any).then(|| Role::GROUPS.map(minority)));
-    let ((), unfinished) = tokio::join!(faults.strike(users, change.is_none()), command);
+    let faults = Round::new(operator, (!loses_any).then(|| Role::GROUPS.map(minority)), change.is_some());
+    let ((), unfinished) = tokio::join!(faults.strike(users), command);
     recover(operator, unfinished, loses_any).await;
     let record = &mut *RECORD.lock();
     for excused in [&mut record.before_loss, &mut record.before_restore] {
@@ -157,10 +157,8 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
         change = attempt(operator, change).await;
         if !ailing.is_empty() {
             whole_since = kernel::now();
-        } else if may_restore {
-            // A restore that gives up an order closes the directory, and takes every editor's stories.
-            drop(session().set_stories(EDITOR, None).await);
-            drop(session().confirm_members().await);
+        } else if let Err(why) = operator.reopen().await {
+            ailing.push(format!("the directory may be closed: {why:#}"));
         }
         let served = RECORD.lock().served.clone();
         ailing.extend(served.iter().filter(|(_, at)| **at < whole_since).map(|(user, _)| format!("{user} waits")));
