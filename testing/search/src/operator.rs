@@ -121,11 +121,16 @@ impl Operator {
 
     /// Restores a group's homes from some image of one member's disk, which is often its latest. No host gets its home yet.
     pub async fn restore(&self, role: Role) -> anyhow::Result<()> {
-        let host = self.hosts.members(role).choose(&mut rng()).expect("a group has members").clone();
-        host.take_image();
-        let age = if rand::random() { 0 } else { random_range(0..host.images.borrow().len()) };
-        tracing::info!(?role, %host.ip, age, "the operator restores");
-        host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new("copy"))?;
+        loop {
+            let host = self.hosts.members(role).choose(&mut rng()).expect("a group has members").clone();
+            let age = if rand::random() { 0 } else { random_range(0..=host.images.borrow().len()) };
+            host.take_image();
+            host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new("copy"))?;
+            if alibi_replica::examine(&Home::new("copy").data()).is_ok() {
+                tracing::info!(?role, %host.ip, age, "the operator restores");
+                break;
+            }
+        }
         let asked = Restore { source: "copy".into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
         self.must_reopen.update(|must| must || role == Role::Directory);
         session().restore(&asked, |told| tracing::info!(told)).await.map(drop)
