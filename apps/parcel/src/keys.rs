@@ -1,0 +1,31 @@
+//! Sealing to an Alibi key with age, by the key's X25519 form.
+//!
+//! So every enrolled key can be sealed to as it is. age would rather have post-quantum keys, which no public key
+//! yields. See `journal/sealed-items.md`.
+#![expect(deprecated)]
+
+use std::io::{self, BufRead, Read, Write};
+
+use age::stream::StreamWriter;
+use age::{DecryptError, Decryptor, Encryptor, x25519};
+use alibi_base::{Identity, PublicKey};
+use bech32::{Bech32, Hrp};
+
+const RECIPIENT: Hrp = Hrp::parse_unchecked("age");
+const SECRET: Hrp = Hrp::parse_unchecked("age-secret-key-");
+
+pub fn sealing<W: Write>(recipients: &[PublicKey], out: W) -> io::Result<StreamWriter<W>> {
+    let recipient = |key: &PublicKey| {
+        let key = key.point().filter(|point| !point.is_weak()).and(key.x25519())?;
+        bech32::encode::<Bech32>(RECIPIENT, &key).ok()?.parse::<x25519::Recipient>().ok()
+    };
+    let recipients: Option<Vec<_>> = recipients.iter().map(recipient).collect();
+    let recipients = recipients.ok_or_else(|| io::Error::other("nothing can be sealed to a recipient's key"))?;
+    Encryptor::with_recipients(recipients.iter().map(|it| it as _)).map_err(io::Error::other)?.wrap_output(out)
+}
+
+pub fn opening<R: BufRead>(identity: &Identity, sealed: R) -> Result<impl Read + use<R>, DecryptError> {
+    let secret = bech32::encode_upper::<Bech32>(SECRET, &identity.x25519()).expect("a key is short");
+    let secret: x25519::Identity = secret.parse().expect("any 32 bytes are a key");
+    Decryptor::new_buffered(sealed)?.decrypt([&secret as _].into_iter())
+}

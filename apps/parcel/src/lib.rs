@@ -1,0 +1,40 @@
+//! A *parcel*: an item or a reply, sealed for its recipients and signed inside the seal.
+//!
+//! ```text
+//! body     an age file, sealed to a key of this parcel's own: the files' bytes, one after another
+//! cover    an age file, sealed to the recipients: the message, the list of files, the body's key, and a signature
+//! trailer  the cover's length, and a mark
+//! ```
+//!
+//! The cover comes last, so that a parcel is written in one pass, before its recipients are known, and is addressed by
+//! appending to it. The signed list has each file's hash, so knowing the body's key lets nobody change the body.
+//!
+//! It opens no socket, and leaves to its callers who the recipients should be.
+
+mod cover;
+mod folder;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzz;
+mod keys;
+mod names;
+mod open;
+mod pack;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
+pub use folder::{Draft, make_folder};
+pub use names::{FILES, MESSAGE};
+pub use open::{Parcel, Unopened};
+pub use pack::pack;
+pub use sources::Sources;
+
+pub const MAX_MESSAGE_BYTES: usize = 1_000_000;
+/// Files and folders together.
+pub const MOST_ENTRIES: usize = 100_000;
+/// With the largest cover and age's own bytes, such a parcel is still a file that an inbox takes.
+pub const MAX_FILES_BYTES: u64 = 7_950_000_000;
+/// All the files' paths together.
+const MAX_PATHS_BYTES: usize = 16 << 20;
+const MAX_COVER_BYTES: u64 = 24 << 20;

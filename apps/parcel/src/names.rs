@@ -1,0 +1,49 @@
+//! The names that a parcel's files may have. The sender makes hers fit, and the recipient refuses any that does not.
+
+use std::collections::HashSet;
+
+use crate::{MAX_PATHS_BYTES, MOST_ENTRIES};
+
+/// The first file on every list.
+pub const MESSAGE: &str = "message.txt";
+/// The folder of all the others.
+pub const FILES: &str = "files";
+const MAX_NAME_BYTES: usize = 255;
+pub const MAX_PATH_BYTES: usize = 2048;
+
+/// It parts a path on some system, works a terminal, or can make `gpj.exe` read as `exe.jpg`.
+fn is_unsafe(letter: char) -> bool {
+    letter.is_control() || matches!(letter, '/' | '\\' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+fn is_plain(name: &str) -> bool {
+    !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME_BYTES && !name.contains(is_unsafe)
+}
+
+/// The plain name that is nearest to this one and not yet `taken`, as `photo (2).jpg` is to `photo.jpg`.
+pub fn take(name: &str, taken: &mut HashSet<String>) -> String {
+    let name = name.replace(is_unsafe, "_");
+    let (stem, ending) = name.split_at(name.rfind('.').filter(|at| *at > 0 && name.len() - at < 16).unwrap_or(name.len()));
+    let numbered = |number| {
+        let ending = if number == 1 { ending.to_owned() } else { format!(" ({number}){ending}") };
+        stem[..stem.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending
+    };
+    (1..).map(numbered).find(|name| is_plain(name) && taken.insert(name.clone())).expect("the numbers are endless")
+}
+
+/// The folders that these files need, each after its parent.
+///
+/// `None` unless they are within the limits, and each is a path of plain names under [`FILES`] that no other entry has.
+pub fn folders_for<'a>(paths: impl Iterator<Item = &'a str>) -> Option<Vec<&'a str>> {
+    let (mut files, mut known, mut folders, mut bytes) = (HashSet::new(), HashSet::from([FILES]), vec![FILES], 0);
+    for path in paths {
+        bytes += path.len();
+        let is_safe = path.len() <= MAX_PATH_BYTES && path.strip_prefix(FILES)?.strip_prefix('/')?.split('/').all(is_plain);
+        (is_safe && bytes <= MAX_PATHS_BYTES && files.insert(path)).then_some(())?;
+        let above = path.rmatch_indices('/').map(|(end, _)| &path[..end]);
+        let new = Vec::from_iter(above.take_while(|folder| known.insert(folder)));
+        folders.extend(new.into_iter().rev());
+        (files.len() + folders.len() - 1 <= MOST_ENTRIES).then_some(())?;
+    }
+    files.is_disjoint(&known).then_some(folders)
+}

@@ -1,0 +1,106 @@
+//! Opening a parcel, which may be anybody's work.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use age::DecryptError;
+use alibi_base::Identity;
+
+use crate::cover::MARK;
+use crate::pack::{BUFFER_BYTES, copy};
+use crate::{Cover, Draft, MAX_COVER_BYTES, MESSAGE, keys};
+
+const TRAILER_BYTES: usize = size_of::<u32>() + MARK.len();
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unopened {
+    #[error("it was not sealed to this key")]
+    NotYours,
+    #[error("it is damaged, or is not a sealed item")]
+    Damaged,
+    #[error("its signatures do not show that it is what it says")]
+    Forged,
+    #[error("it has a file name that is not safe, is past a limit, or does not hold what it lists")]
+    Malformed,
+    /// Its source failed, or the folder that it is unpacked into.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A parcel whose cover is signed by its sender, is addressed to the one who opened it, and has only safe names.
+pub struct Parcel<R> {
+    cover: Cover,
+    source: R,
+    body_bytes: u64,
+}
+
+impl<R: Read + Seek> Parcel<R> {
+    /// Reads only the cover. The source's own errors must not be `InvalidData` or `UnexpectedEof`, which age gives for damage.
+    pub fn open(mut source: R, recipient: &Identity) -> Result<Self, Unopened> {
+        let end = source.seek(SeekFrom::End(0))?.checked_sub(TRAILER_BYTES as u64).ok_or(Unopened::Damaged)?;
+        let mut trailer = [0; TRAILER_BYTES];
+        source.seek(SeekFrom::Start(end))?;
+        source.read_exact(&mut trailer).map_err(unread)?;
+        let length = trailer.strip_suffix(MARK).and_then(|it| it.first_chunk()).map(|it| u32::from_be_bytes(*it).into());
+        let length: u64 = length.filter(|length| *length <= end.min(MAX_COVER_BYTES)).ok_or(Unopened::Damaged)?;
+        let (body_bytes, mut opened) = (source.seek(SeekFrom::Start(end - length))?, Vec::new());
+        keys::opening(recipient, BufReader::new((&mut source).take(length)))?.read_to_end(&mut opened).map_err(unread)?;
+        Ok(Self { cover: Cover::check(&opened, &recipient.public())?, source, body_bytes })
+    }
+
+    pub fn cover(&self) -> &Cover {
+        &self.cover
+    }
+
+    pub fn into_cover(self) -> Cover {
+        self.cover
+    }
+
+    /// Writes `message.txt` and `files/`, and checks each file's hash. After an error the draft must be dropped.
+    ///
+    /// Every entry is made anew and none is a link, so nothing can be written outside the draft.
+    pub fn unpack(&mut self, draft: &Draft) -> Result<(), Unopened> {
+        let contents = &self.cover.contents;
+        create(&draft.path().join(MESSAGE))?.write_all(contents.message.as_bytes())?;
+        for folder in contents.folders().ok_or(Unopened::Malformed)? {
+            DirBuilder::new().mode(0o700).create(draft.path().join(folder))?;
+        }
+        self.source.rewind()?;
+        let sealed = BufReader::with_capacity(BUFFER_BYTES, (&mut self.source).take(self.body_bytes));
+        let mut body = match keys::opening(&Identity::from_seed(contents.body_key), sealed) {
+            Err(DecryptError::NoMatchingKeys) => return Err(Unopened::Damaged),
+            opened => opened?,
+        };
+        let mut buffer = vec![0; BUFFER_BYTES];
+        for file in contents.files() {
+            let (mut bytes, mut out) = ((&mut body).take(file.size), create(&draft.path().join(&file.path))?);
+            if copy(|buffer| bytes.read(buffer).map_err(unread), &mut out, &mut buffer)? != (file.size, file.sha256) {
+                return Err(Unopened::Malformed);
+            }
+        }
+        if body.read(&mut buffer).map_err(unread)? == 0 { Ok(()) } else { Err(Unopened::Malformed) }
+    }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+fn unread(error: io::Error) -> Unopened {
+    match error.kind() {
+        ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Unopened::Damaged,
+        _ => error.into(),
+    }
+}
+
+impl From<DecryptError> for Unopened {
+    fn from(error: DecryptError) -> Self {
+        match error {
+            DecryptError::NoMatchingKeys => Self::NotYours,
+            DecryptError::Io(error) => unread(error),
+            _ => Self::Damaged,
+        }
+    }
+}

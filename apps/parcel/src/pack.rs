@@ -1,0 +1,58 @@
+//! Writing a parcel's body.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::time::SystemTime;
+
+use alibi_base::{Hash, Identity, files};
+use alibi_records::item::{Listed, Statement};
+use alibi_records::receipts::ItemTag;
+use sha2::{Digest, Sha256};
+
+use crate::sources::too_large;
+use crate::{Contents, MAX_FILES_BYTES, Sources, keys};
+
+/// Reads each file once, so what is listed is what was sealed, even of a file that is changing.
+///
+/// An error that is the files' fault has a [`BadInput`](alibi_base::BadInput) inside it.
+pub fn pack(sources: Sources, story: &str, sender: &Identity, out: impl Write) -> io::Result<Contents> {
+    let (body_key, mut room) = (Identity::generate(), MAX_FILES_BYTES);
+    let (mut body, mut buffer) = (keys::sealing(&[body_key.public()], out)?, vec![0; BUFFER_BYTES]);
+    let mut listed = vec![Contents::list_message(&sources.message)];
+    for (path, source) in sources.files {
+        let blame = |why| io::Error::other(files::blame(&source, why));
+        let mut file = File::open(&source).map_err(blame)?.take(room + 1);
+        let (size, sha256) = copy(|buffer| file.read(buffer).map_err(blame), &mut body, &mut buffer)?;
+        room = room.checked_sub(size).ok_or_else(|| io::Error::new(ErrorKind::InvalidInput, too_large()))?;
+        listed.push(Listed { path, size, sha256 });
+    }
+    body.finish()?.flush()?;
+    Ok(Contents {
+        statement: Statement::new(sender, story.into(), ItemTag(rand::random()), &listed),
+        listed,
+        message: sources.message,
+        written_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        body_key: body_key.seed(),
+    })
+}
+
+/// One of age's chunks.
+pub(crate) const BUFFER_BYTES: usize = 1 << 16;
+
+/// Returns the length and SHA-256 of what it copied.
+pub(crate) fn copy<E: From<io::Error>>(
+    mut read: impl FnMut(&mut [u8]) -> Result<usize, E>,
+    out: &mut impl Write,
+    buffer: &mut [u8],
+) -> Result<(u64, Hash), E> {
+    let (mut size, mut digest) = (0, Sha256::new());
+    loop {
+        let count = read(buffer)?;
+        if count == 0 {
+            return Ok((size, Hash(digest.finalize().into())));
+        }
+        digest.update(&buffer[..count]);
+        out.write_all(&buffer[..count])?;
+        size += count as u64;
+    }
+}

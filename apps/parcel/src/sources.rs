@@ -1,0 +1,93 @@
+//! Finding the files that a sender means.
+
+use std::collections::HashSet;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use alibi_base::{BadInput, Home, files};
+
+use crate::names::{self, FILES, MAX_PATH_BYTES};
+use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MAX_PATHS_BYTES, MOST_ENTRIES};
+
+/// A message and files that fit one parcel, as far as their sizes show.
+pub struct Sources {
+    pub(crate) message: String,
+    /// Each one's path in the parcel, and on this machine.
+    pub(crate) files: Vec<(String, PathBuf)>,
+}
+
+struct Walk {
+    files: Vec<(String, PathBuf)>,
+    own_key: Option<(u64, u64)>,
+    entries: usize,
+    bytes: u64,
+    paths_bytes: usize,
+}
+
+pub(crate) fn too_large() -> BadInput {
+    BadInput(format!("the files of one item hold at most {MAX_FILES_BYTES} bytes; send them as several"))
+}
+
+impl Sources {
+    /// Takes files, pipes, and folders with all that is in them. No file is read yet.
+    pub fn gather(message: String, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
+        if message.len() > MAX_MESSAGE_BYTES {
+            return Err(BadInput(format!("a message holds at most {MAX_MESSAGE_BYTES} bytes; send a longer one as a file")));
+        }
+        let own_key = home.identity_path().metadata().ok().map(|key| (key.dev(), key.ino()));
+        let (mut walk, mut taken) = (Walk { files: Vec::new(), own_key, entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+        for path in paths {
+            let blame = |why| files::blame(path, why);
+            let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
+            let name = names::take(&named.file_name().unwrap_or_default().to_string_lossy(), &mut taken);
+            let (about, before) = (path.metadata().map_err(blame)?, walk.files.len());
+            walk.add(format!("{FILES}/{name}"), path, &about, about.file_type().is_fifo())?;
+            if walk.files.len() == before {
+                return Err(files::blame(path, "there is no file in it"));
+            }
+        }
+        if message.is_empty() && walk.files.is_empty() {
+            return Err(BadInput::new("there is neither a message nor a file"));
+        }
+        Ok(Self { message, files: walk.files })
+    }
+}
+
+impl Walk {
+    fn add(&mut self, inside: String, path: &Path, about: &Metadata, is_named_pipe: bool) -> Result<(), BadInput> {
+        self.entries += 1;
+        if self.entries > MOST_ENTRIES {
+            return Err(BadInput(format!("an item holds at most {MOST_ENTRIES} files and folders; send them as several")));
+        }
+        let objection = if inside.len() > MAX_PATH_BYTES {
+            "its path is too long; pack its folder into an archive"
+        } else if about.is_dir() {
+            return self.add_all_in(&inside, path);
+        } else if about.is_symlink() {
+            "it is a link, which may lead to something that you do not mean to send; remove it, or put a copy in its place"
+        } else if !about.is_file() && !is_named_pipe {
+            "it is neither a plain file nor a folder"
+        } else if self.own_key == Some((about.dev(), about.ino())) {
+            "it is your secret key, which must never leave this machine"
+        } else if self.paths_bytes + inside.len() > MAX_PATHS_BYTES {
+            "the files' paths are too long together; send them as several items"
+        } else {
+            (self.bytes, self.paths_bytes) = (self.bytes.saturating_add(about.len()), self.paths_bytes + inside.len());
+            self.files.push((inside, path.into()));
+            return if self.bytes > MAX_FILES_BYTES { Err(too_large()) } else { Ok(()) };
+        };
+        Err(files::blame(path, objection))
+    }
+
+    fn add_all_in(&mut self, inside: &str, folder: &Path) -> Result<(), BadInput> {
+        let entries = fs::read_dir(folder).and_then(|entries| entries.take(MOST_ENTRIES).collect::<Result<Vec<_>, _>>());
+        let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
+        entries.sort_by_cached_key(fs::DirEntry::file_name);
+        entries.iter().try_for_each(|entry| {
+            let (path, name) = (entry.path(), names::take(&entry.file_name().to_string_lossy(), &mut taken));
+            let about = entry.metadata().map_err(|why| files::blame(&path, why))?;
+            self.add(format!("{inside}/{name}"), &path, &about, false)
+        })
+    }
+}
