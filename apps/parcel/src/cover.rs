@@ -23,8 +23,8 @@ pub struct Contents {
     /// The message, and then the files in the body's order.
     pub listed: Vec<Listed>,
     pub message: String,
-    /// By the sender's clock, in seconds since 1970.
-    pub written_s: u64,
+    /// By the sender's clock, in milliseconds since 1970.
+    pub written_ms: u64,
     pub(crate) body_key: [u8; 32],
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::files;
+use alibi_protocol::mail::ItemId;
 use tempfile::TempDir;
 
 const PREFIX: &str = ".alibi-draft-";
@@ -72,6 +73,12 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     sync(parent)
+}
+
+/// The ids that the entries of a folder are named by, before this ending.
+pub fn ids_in(folder: &Path, ending: &str) -> io::Result<Vec<ItemId>> {
+    let entries = if folder.try_exists()? { folder.read_dir()?.collect::<Result<_, _>>()? } else { Vec::new() };
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.strip_suffix(ending)?.parse().ok()).collect())
 }
 
 fn sync(path: &Path) -> io::Result<()> {

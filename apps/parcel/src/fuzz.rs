@@ -25,7 +25,7 @@ pub fn parcel_of(files: &Files) -> Vec<u8> {
         body.write_all(bytes).unwrap();
     }
     let statement = Statement::new(&person(1), "story".into(), ItemTag([0; 16]), &listed);
-    let contents = Contents { statement, listed, message: String::new(), written_s: 0, body_key: person(3).seed() };
+    let contents = Contents { statement, listed, message: String::new(), written_ms: 0, body_key: person(3).seed() };
     let cover = Cover { contents, recipients: vec![person(2).public()], heading: Heading::Unaddressed };
     [body.finish().unwrap(), cover.seal(&person(1)).unwrap()].concat()
 }

@@ -24,7 +24,7 @@ mod sources;
 mod tests;
 
 pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
-pub use folder::{Draft, make_folder};
+pub use folder::{Draft, ids_in, make_folder};
 pub use names::{FILES, MESSAGE};
 pub use open::{Parcel, Unopened};
 pub use pack::pack;

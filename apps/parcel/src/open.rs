@@ -67,6 +67,16 @@ impl<R: Read + Seek> Parcel<R> {
         for folder in contents.folders().ok_or(Unopened::Malformed)? {
             DirBuilder::new().mode(0o700).create(draft.path().join(folder))?;
         }
+        self.read_body(|path| create(&draft.path().join(path)))
+    }
+
+    /// The same checks, with nothing written.
+    pub fn check(&mut self) -> Result<(), Unopened> {
+        self.read_body(|_| Ok(io::sink()))
+    }
+
+    fn read_body<W: Write>(&mut self, create: impl Fn(&str) -> io::Result<W>) -> Result<(), Unopened> {
+        let contents = &self.cover.contents;
         self.source.rewind()?;
         let sealed = BufReader::with_capacity(BUFFER_BYTES, (&mut self.source).take(self.body_bytes));
         let mut body = match keys::opening(&Identity::from_seed(contents.body_key), sealed) {
@@ -75,7 +85,7 @@ impl<R: Read + Seek> Parcel<R> {
         };
         let mut buffer = vec![0; BUFFER_BYTES];
         for file in contents.files() {
-            let (mut bytes, mut out) = ((&mut body).take(file.size), create(&draft.path().join(&file.path))?);
+            let (mut bytes, mut out) = ((&mut body).take(file.size), create(&file.path)?);
             if copy(|buffer| bytes.read(buffer).map_err(unread), &mut out, &mut buffer)? != (file.size, file.sha256) {
                 return Err(Unopened::Malformed);
             }

@@ -1,7 +1,7 @@
 //! Writing a parcel's body.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::time::SystemTime;
 
 use alibi_base::{Hash, Identity, files};
@@ -13,17 +13,15 @@ use crate::sources::too_large;
 use crate::{Contents, MAX_FILES_BYTES, Sources, keys};
 
 /// Reads each file once, so what is listed is what was sealed, even of a file that is changing.
-///
-/// An error that is the files' fault has a [`BadInput`](alibi_base::BadInput) inside it.
-pub fn pack(sources: Sources, story: &str, sender: &Identity, out: impl Write) -> io::Result<Contents> {
+pub fn pack(sources: Sources, story: &str, sender: &Identity, out: impl Write) -> anyhow::Result<Contents> {
     let (body_key, mut room) = (Identity::generate(), MAX_FILES_BYTES);
     let (mut body, mut buffer) = (keys::sealing(&[body_key.public()], out)?, vec![0; BUFFER_BYTES]);
     let mut listed = vec![Contents::list_message(&sources.message)];
     for (path, source) in sources.files {
-        let blame = |why| io::Error::other(files::blame(&source, why));
+        let blame = |why| anyhow::Error::from(files::blame(&source, why));
         let mut file = File::open(&source).map_err(blame)?.take(room + 1);
         let (size, sha256) = copy(|buffer| file.read(buffer).map_err(blame), &mut body, &mut buffer)?;
-        room = room.checked_sub(size).ok_or_else(|| io::Error::new(ErrorKind::InvalidInput, too_large()))?;
+        room = room.checked_sub(size).ok_or_else(too_large)?;
         listed.push(Listed { path, size, sha256 });
     }
     body.finish()?.flush()?;
@@ -31,7 +29,7 @@ pub fn pack(sources: Sources, story: &str, sender: &Identity, out: impl Write) -
         statement: Statement::new(sender, story.into(), ItemTag(rand::random()), &listed),
         listed,
         message: sources.message,
-        written_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        written_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         body_key: body_key.seed(),
     })
 }

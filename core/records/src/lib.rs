@@ -4,6 +4,7 @@
 
 mod confirmation;
 pub mod inquiry;
+pub mod item;
 pub mod masthead;
 pub mod merkle;
 mod network;

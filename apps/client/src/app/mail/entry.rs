@@ -1,0 +1,198 @@
+//! One item's folder in the outbox.
+//!
+//! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
+//! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use alibi_base::{BadInput, PublicKey, files};
+use alibi_parcel::{Cover, Draft, Heading, ItemHeading, Parcel, Sources, pack};
+use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
+use alibi_records::masthead::SignedMasthead;
+use alibi_records::receipts::ItemTag;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::app::reporter::{read, write};
+use crate::{Bureaus, Profile, Reporter, Settings};
+
+const ENTRY: &str = "entry.toml";
+/// A cover for her own key, from which the editors' is made.
+const OWN_COVER: &str = "own.sealed";
+
+/// What the outbox shows of an item. The message and the files' names are only inside the seal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Item {
+    pub id: ItemId,
+    pub story: String,
+    /// In milliseconds since 1970.
+    pub posted_ms: u64,
+    pub files: usize,
+    pub files_bytes: u64,
+    /// The editors to whom it is sealed. There are none until it first leaves.
+    pub sealed_to: Vec<PublicKey>,
+    pub state: State,
+    pub(super) tag: ItemTag,
+    body_bytes: u64,
+    /// Where some of it may be, so that the next attempt can resume.
+    pub(super) begun_at: Option<String>,
+    /// As they were when she posted it.
+    pub(super) terms: Settings,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "is", rename_all = "snake_case")]
+pub enum State {
+    /// With what kept it back at the last attempt.
+    Waiting { trouble: Option<String> },
+    /// Its session reached her `--stop-after`, so it does not go by itself.
+    Stopped,
+    /// No editor was known to have it, when its bureau was last asked.
+    Stored { bureau: String, facts: Facts },
+}
+
+/// Over all attempts at an item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// Every round trip was Proved and saved.
+    pub all_proved: bool,
+    /// All of its content came by Proved round trips.
+    pub content_proved: bool,
+    pub unproved_trips: u64,
+}
+
+impl Item {
+    pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
+        read(&folder.join(ENTRY))
+    }
+
+    pub(super) fn label(&self) -> Label {
+        Label { kind: Kind::Item, id: self.id, shelf: Shelf::of_story(&self.story) }
+    }
+
+    /// That of an editor's word that she has it.
+    pub(super) fn fetched_label(&self, reporter: &Reporter) -> Label {
+        let shelf = ShelfKey::derive("alibi fetched 1", &(reporter.identity.seed(), self.id)).shelf();
+        Label { kind: Kind::Fetched, id: self.id, shelf }
+    }
+
+    /// Under the terms of its posting, whatever she has saved since. It names neither the item nor its story.
+    pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
+        let settings = Settings { steady: reporter.settings.steady, ..self.terms.clone() };
+        let profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
+        Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
+    }
+}
+
+/// An item that no other command can change meanwhile.
+pub struct Entry {
+    folder: PathBuf,
+    item: Item,
+    _lock: File,
+}
+
+impl Entry {
+    /// It blocks until all is sealed and on disk.
+    pub fn create(outbox: &Path, reporter: &Reporter, profile: &Profile, sources: Sources) -> anyhow::Result<Item> {
+        let story = profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
+        let draft = Draft::begin_in(outbox)?;
+        let (body, identity) = (draft.path().join("body"), &reporter.identity);
+        let contents = pack(sources, &story, identity, create(&body)?)?;
+        let item = Item {
+            id: contents.id(),
+            story,
+            posted_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            files: contents.files().len(),
+            files_bytes: contents.files_bytes(),
+            sealed_to: Vec::new(),
+            state: State::Waiting { trouble: None },
+            tag: contents.statement.item,
+            body_bytes: body.metadata()?.len(),
+            begun_at: None,
+            terms: Settings {
+                bureau: Some(profile.bureaus.to_string()),
+                max_unproved: profile.max_unproved,
+                stop_after: profile.stop_after,
+                policy: Some(profile.policy.clone()),
+                ..Settings::default()
+            },
+        };
+        let own = Cover { contents, recipients: vec![identity.public()], heading: Heading::Unaddressed };
+        create(&draft.path().join(OWN_COVER))?.write_all(&own.seal(identity)?)?;
+        fs::rename(body, draft.path().join(item.label().to_string()))?;
+        write(&draft.path().join(ENTRY), &item)?;
+        draft.finish(&item.id.to_string())?;
+        Ok(item)
+    }
+
+    /// `None` if another command has it, or it has left the outbox.
+    pub fn take(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
+        let folder = outbox.join(id.to_string());
+        let Some(lock) = lock(&folder)? else { return Ok(None) };
+        Ok(Some(Self { item: Item::read(&folder)?, folder, _lock: lock }))
+    }
+
+    pub fn item(&self) -> &Item {
+        &self.item
+    }
+
+    pub fn parcel(&self) -> PathBuf {
+        self.folder.join(self.item.label().to_string())
+    }
+
+    pub fn change(&mut self, change: impl FnOnce(&mut Item)) -> anyhow::Result<()> {
+        let mut changed = self.item.clone();
+        change(&mut changed);
+        if changed != self.item {
+            write(&self.folder.join(ENTRY), &changed)?;
+        }
+        self.item = changed;
+        Ok(())
+    }
+
+    /// Seals it to these editors, unless it is sealed to some of them and nobody else. A new cover makes a new upload.
+    pub fn address(&mut self, reporter: &Reporter, masthead: SignedMasthead, editors: Vec<PublicKey>, mailbox: Shelf) -> anyhow::Result<()> {
+        if !self.item.sealed_to.is_empty() && self.item.sealed_to.iter().all(|key| editors.contains(key)) {
+            return Ok(());
+        }
+        let own = self.folder.join(OWN_COVER);
+        let opened = File::open(&own).map_err(Into::into).and_then(|file| Parcel::open(file, &reporter.identity));
+        let contents = opened.with_context(|| own.display().to_string())?.into_cover().contents;
+        let heading = Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
+        let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
+        self.change(|item| item.sealed_to.clear())?;
+        let replace = |parcel: File| {
+            parcel.set_len(self.item.body_bytes)?;
+            parcel.write_all_at(&cover, self.item.body_bytes)?;
+            parcel.sync_all()
+        };
+        File::options().write(true).open(self.parcel()).and_then(replace).with_context(|| self.parcel().display().to_string())?;
+        self.change(|item| item.sealed_to = editors)
+    }
+
+    pub fn remove(self) -> io::Result<()> {
+        discard(&self.folder)
+    }
+}
+
+/// `None` if another command has the folder, or it is gone.
+pub fn lock(folder: &Path) -> io::Result<Option<File>> {
+    let locked = File::open(folder).and_then(|file| Ok(file.try_lock().map(|()| file)?));
+    match locked {
+        Err(why) if matches!(why.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => Ok(None),
+        locked => Ok(Some(locked?).filter(|_| folder.exists())),
+    }
+}
+
+pub fn discard(folder: &Path) -> io::Result<()> {
+    fs::rename(folder, Draft::begin_in(files::folder_of(folder))?.path().join("discarded"))
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}

@@ -1,0 +1,215 @@
+//! The mailbox: editors' replies, which she fetches from the bureaus that she has posted to. They stay sealed in her home.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use alibi_base::{BadInput, files};
+use alibi_parcel::{Draft, Parcel, Unopened, ids_in, make_folder};
+use alibi_proof::Policy;
+use alibi_protocol::mail::{Answer, Ask, Held, ItemId, SPAN_BYTES, Search, ShelfKey};
+use alibi_records::item::Listed;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
+use super::{Host, is_gone, unless_stopped};
+use crate::app::reporter::{read, write};
+use crate::{Bureaus, Profile, Reporter, Settings};
+
+const SEALED: &str = ".sealed";
+const BUREAUS: &str = "bureaus.toml";
+/// Spans that are asked for before the one in hand has come.
+const SPANS_AHEAD: usize = 3;
+
+pub struct Mailbox<'a> {
+    reporter: &'a Reporter,
+    folder: PathBuf,
+}
+
+/// Its editor signed it, and the operator signed that she edits its story. Its words are hers, and are only text.
+#[derive(Debug, Clone, Serialize)]
+pub struct Reply {
+    pub id: ItemId,
+    /// The item that it answers.
+    pub item: ItemId,
+    pub story: String,
+    pub editor: String,
+    /// By the editor's clock, in milliseconds since 1970.
+    pub written_ms: u64,
+    pub message: String,
+    pub files: Vec<Listed>,
+}
+
+#[derive(Debug, Default)]
+pub struct Collected {
+    pub new: Vec<ItemId>,
+    /// Why there may be more.
+    pub troubles: Vec<anyhow::Error>,
+}
+
+/// The bureaus that she has posted to, each with the policy of her latest item there.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Posted {
+    bureaus: BTreeMap<String, Policy>,
+}
+
+impl<'a> Mailbox<'a> {
+    pub fn of(reporter: &'a Reporter) -> Self {
+        Self { reporter, folder: reporter.home.path().join("mailbox") }
+    }
+
+    /// It follows from her key alone, so a home that was put back still finds every reply.
+    pub(super) fn key(&self) -> ShelfKey {
+        ShelfKey::derive("alibi mailbox 1", &self.reporter.identity.seed())
+    }
+
+    pub(super) fn expect_replies_at(&self, bureau: &str, policy: &Policy) -> anyhow::Result<()> {
+        make_folder(&self.folder)?;
+        let _alone = files::take_turn(&self.folder.join("bureaus.lock"))?;
+        let mut posted = self.posted()?;
+        if posted.bureaus.insert(bureau.into(), policy.clone()).as_ref() == Some(policy) {
+            return Ok(());
+        }
+        write(&self.folder.join(BUREAUS), &posted)
+    }
+
+    /// Fetches the replies that she lacks, from the bureaus that she has posted to unless she has `chosen` another.
+    ///
+    /// The policy is the chosen one, or else her saved one, or else that of her latest item to the bureau.
+    pub async fn collect(&self, chosen: Settings, story: Option<String>, host: &impl Host) -> anyhow::Result<Collected> {
+        let posted = if chosen.bureau.is_some() { Posted::default() } else { self.posted()? };
+        let profile_for = |(bureau, policy): (&String, &Policy)| {
+            let fallback = Settings { policy: Some(policy.clone()), ..Settings::default() };
+            let chosen = Settings { bureau: Some("any".into()), ..chosen.clone() }.over(&self.reporter.settings);
+            Ok(Profile { bureaus: Bureaus::one(bureau), ..self.reporter.profile(chosen.over(&fallback), story.clone())? })
+        };
+        let mut profiles = posted.bureaus.iter().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
+        if profiles.is_empty() {
+            let profile = self.reporter.profile(chosen, story)?;
+            let names = match &profile.bureaus {
+                Bureaus::Any => crate::bureau_names(&self.reporter.all_contacts()?.bureaus),
+                Bureaus::Named(names) => names.iter().cloned().collect(),
+            };
+            profiles.extend(names.iter().map(|name| Profile { bureaus: Bureaus::one(name), ..profile.clone() }));
+        }
+        make_folder(&self.folder)?;
+        let lock = self.folder.join("collecting.lock");
+        let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
+        for profile in profiles {
+            let bureau = profile.bureaus.to_string();
+            match self.collect_by(profile, &mut collected, host).await {
+                Err(why) if is_gone(&why) && posted.bureaus.contains_key(&bureau) => {}
+                outcome => collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err()),
+            }
+        }
+        Ok(collected)
+    }
+
+    /// Those in her home, the oldest first. One that no longer opens is dropped, and so is fetched again.
+    pub fn replies(&self) -> anyhow::Result<Vec<Reply>> {
+        let mut replies = Vec::new();
+        for id in ids_in(&self.folder, SEALED)? {
+            match open(&self.path_of(id), id, self.reporter) {
+                Ok((_, reply)) => replies.push(reply),
+                Err(Unopened::Damaged) => fs::remove_file(self.path_of(id))?,
+                Err(why) => return Err(why).with_context(|| self.path_of(id).display().to_string()),
+            }
+        }
+        replies.sort_by_key(|reply| (reply.written_ms, reply.id));
+        Ok(replies)
+    }
+
+    /// Writes a reply as `out/ID/`, unless that is there. It blocks.
+    pub fn unpack(&self, id: ItemId, out: &Path) -> anyhow::Result<PathBuf> {
+        let folder = out.join(id.to_string());
+        if !folder.exists() {
+            let draft = Draft::begin_in(out).with_context(|| out.display().to_string())?;
+            open(&self.path_of(id), id, self.reporter)?.0.unpack(&draft).with_context(|| format!("the reply {id}"))?;
+            draft.finish(&id.to_string())?;
+        }
+        Ok(folder)
+    }
+
+    async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {
+        let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
+        let talk = async |counter: &mut Counter| {
+            let mut all = counter.list(Search::Mailbox(self.key())).await?;
+            all.sort_by_key(|held| held.size);
+            for held in all.iter().filter(|held| !self.path_of(held.label.id).exists()) {
+                let mut opened = self.download(counter, held).await?;
+                if matches!(opened, Err(Unopened::Damaged | Unopened::NotYours)) {
+                    counter.ask(&Ask::Inspect(held.file)).await?;
+                    counter.answer(READ_PATIENCE).await?;
+                    if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
+                        opened = self.download(counter, held).await?;
+                    }
+                }
+                match opened.with_context(|| format!("the reply {} does not open", held.label.id)) {
+                    Ok(()) => collected.new.push(held.label.id),
+                    Err(why) => collected.troubles.push(why),
+                }
+            }
+            Ok(())
+        };
+        let outcome = unless_stopped(host, Counter::visit(&line, talk)).await;
+        line.client().hush();
+        let (_, closed) = line.close(CLOSE_PATIENCE).await;
+        outcome.and(closed.map_err(Into::into))
+    }
+
+    /// Goes on from what an earlier command fetched, and keeps the reply only if all of it opens.
+    async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
+        let (path, id) = (self.folder.join(format!("{}.partial", held.file)), held.label.id);
+        let mut partial = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let offsets = (partial.metadata()?.len()..held.size).step_by(SPAN_BYTES as usize);
+        let mut asks = offsets.clone().map(|offset| Ask::Read { file: held.file, offset });
+        for (number, offset) in offsets.enumerate() {
+            for ask in asks.by_ref().take(if number == 0 { SPANS_AHEAD } else { 1 }) {
+                counter.ask(&ask).await?;
+            }
+            match counter.answer(READ_PATIENCE).await? {
+                Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => partial.write_all(&bytes)?,
+                other => return Err(other.into_failure().into()),
+            }
+        }
+        let (reporter, kept) = (self.reporter.clone(), self.path_of(id));
+        let keep = move || {
+            let opened = open(&path, id, &reporter).and_then(|(mut parcel, _)| parcel.check());
+            match opened {
+                Ok(()) => partial.sync_all().and_then(|()| fs::rename(path, kept)),
+                Err(_) => fs::remove_file(path),
+            }
+            .map(|()| opened)
+        };
+        Ok(spawn_blocking(keep).await??)
+    }
+
+    fn posted(&self) -> Result<Posted, BadInput> {
+        let path = self.folder.join(BUREAUS);
+        if path.exists() { read(&path) } else { Ok(Posted::default()) }
+    }
+
+    fn path_of(&self, id: ItemId) -> PathBuf {
+        self.folder.join(format!("{id}{SEALED}"))
+    }
+}
+
+fn open(path: &Path, id: ItemId, reporter: &Reporter) -> Result<(Parcel<File>, Reply), Unopened> {
+    let parcel = Parcel::open(File::open(path)?, &reporter.identity)?;
+    let (heading, contents) = (parcel.cover().as_reply(id, &reporter.network)?, &parcel.cover().contents);
+    let reply = Reply {
+        id,
+        item: heading.item,
+        story: contents.statement.story.clone(),
+        editor: heading.editor.name.clone(),
+        written_ms: contents.written_ms,
+        message: contents.message.clone(),
+        files: contents.files().to_vec(),
+    };
+    Ok((parcel, reply))
+}

@@ -1,0 +1,62 @@
+//! A reporter's sealed items and her editors' replies: the [`Outbox`] and the [`Mailbox`].
+
+mod asking;
+mod entry;
+mod mailbox;
+mod outbox;
+mod sending;
+
+use alibi_records::masthead::Masthead;
+
+pub use entry::{Facts, Item, State};
+pub use mailbox::{Collected, Mailbox, Reply};
+pub use outbox::{Listing, Outbox};
+pub use sending::{Sent, Stuck};
+
+use crate::transfer::Line;
+use crate::transfer::upload::Progress;
+use crate::{Profile, Refusal, Reporter};
+
+/// The program on whose behalf they work: a command, or a page.
+pub trait Host {
+    /// Starts a session, and fails unless payload can leave.
+    fn connect(&self, reporter: &Reporter, profile: Profile) -> impl Future<Output = anyhow::Result<Line>>;
+
+    /// Ends, as often as it is called, once she wants to stop. Dropping their work instead would leave a session with no count.
+    fn stopped(&self) -> impl Future<Output = ()>;
+
+    fn tell(&self, item: &Item, news: News<'_>);
+}
+
+pub enum News<'a> {
+    /// It is about to leave, as a parcel of this many bytes.
+    Leaving(&'a Masthead, u64),
+    Progress(Progress, &'a Line),
+    Stored(&'a Sent),
+    /// It did not go, or its bureau could not be asked about it. It stays in the outbox.
+    Delayed(&'a anyhow::Error),
+    /// Its bureau no longer has it, so it goes again.
+    Lost,
+    /// Nobody to whom it was sealed still edits its story, so it goes again.
+    Orphaned,
+    /// An editor has it, and it has left the outbox.
+    Fetched,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
+async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        () = host.stopped() => Err(Interrupted.into()),
+        done = work => done,
+    }
+}
+
+/// Whether the network no longer has the bureau.
+fn is_gone(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. }))
+}
+

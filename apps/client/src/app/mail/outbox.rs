@@ -1,0 +1,261 @@
+//! The outbox. An item stays in it, sealed, until an editor has it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::BadInput;
+use alibi_parcel::{Sources, ids_in};
+use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
+use anyhow::Context;
+use foldhash::HashMap;
+
+use super::asking::{CLOSE_PATIENCE, Counter, masthead};
+use super::entry::{self, Entry};
+use super::sending::Attempt;
+use super::{Facts, Host, Interrupted, Item, News, State, Stuck, is_gone, unless_stopped};
+use crate::transfer::Line;
+use crate::{Bureaus, Profile, Reporter, Settings};
+
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// While every item is stored, and waits only for an editor.
+const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
+
+pub struct Outbox<'a> {
+    reporter: &'a Reporter,
+    folder: PathBuf,
+}
+
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// The oldest first.
+    pub items: Vec<Item>,
+    /// What is wrong with each entry that cannot be read. It holds up no other.
+    pub damaged: Vec<BadInput>,
+}
+
+/// What a bureau has said about some items.
+#[derive(Default)]
+struct Standing {
+    held: BTreeSet<Label>,
+    orphaned: BTreeSet<ItemId>,
+}
+
+impl<'a> Outbox<'a> {
+    pub fn of(reporter: &'a Reporter) -> Self {
+        Self { reporter, folder: reporter.home.path().join("outbox") }
+    }
+
+    /// Seals an item for the profile's story, under its policy. It blocks until that is on disk, and uses no network.
+    pub fn post(&self, sources: Sources, profile: &Profile) -> anyhow::Result<Item> {
+        Entry::create(&self.folder, self.reporter, profile, sources)
+    }
+
+    pub fn list(&self) -> anyhow::Result<Listing> {
+        let mut listing = Listing::default();
+        for folder in self.ids()?.iter().map(|id| self.folder.join(id.to_string())) {
+            match Item::read(&folder) {
+                Ok(item) => listing.items.push(item),
+                Err(why) => listing.damaged.extend(folder.exists().then_some(why)),
+            }
+        }
+        listing.items.sort_by_key(|item| (item.posted_ms, item.id));
+        Ok(listing)
+    }
+
+    /// Destroys her copy of the item whose id starts so. A bureau keeps what it has.
+    pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
+        let id = ItemId::pick(typed, self.ids()?, "in the outbox")?;
+        let folder = self.folder.join(id.to_string());
+        let _lock = entry::lock(&folder)?.context("another command is sending that item; stop it first")?;
+        Ok(entry::discard(&folder).map(|()| id)?)
+    }
+
+    /// Lets the items go on that stopped at her `--stop-after`.
+    pub fn resume(&self) -> anyhow::Result<()> {
+        self.change_all(|item| {
+            if item.state == State::Stopped {
+                item.state = State::Waiting { trouble: None };
+            }
+        })
+    }
+
+    /// Has every item go to these bureaus, also one that is stored at another.
+    pub fn redirect(&self, bureaus: &Bureaus) -> anyhow::Result<()> {
+        self.change_all(|item| {
+            item.terms.bureau = Some(bureaus.to_string());
+            item.begun_at.take_if(|bureau| !bureaus.allows(bureau));
+            if matches!(&item.state, State::Stored { bureau, .. } if !bureaus.allows(bureau)) {
+                item.state = State::Waiting { trouble: None };
+            }
+        })
+    }
+
+    /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if it has left the outbox through another command.
+    pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
+        let mut wait = FIRST_WAIT;
+        while self.folder.join(id.to_string()).try_exists()? {
+            if let Some(mut entry) = Entry::take(&self.folder, id)? {
+                match entry.item().state {
+                    State::Stored { facts, .. } => return Ok(Some(facts)),
+                    State::Stopped => return Err(Stuck::Stopped.into()),
+                    State::Waiting { .. } => {}
+                }
+                let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
+                let sent = async {
+                    let (line, profile) = attempt.connect().await?;
+                    attempt.send(line, profile).await
+                };
+                match sent.await {
+                    Ok(sent) => return Ok(Some(sent.facts())),
+                    Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) => return Err(why),
+                    Err(why) => host.tell(entry.item(), News::Delayed(&why)),
+                }
+            }
+            pause(host, wait).await?;
+            wait = LONGEST_WAIT.min(2 * wait);
+        }
+        Ok(None)
+    }
+
+    /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was delayed.
+    pub async fn tend(&self, host: &impl Host) -> anyhow::Result<bool> {
+        let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
+        for item in self.list()?.items {
+            let State::Stored { bureau, .. } = &item.state else { continue };
+            match groups.iter_mut().find(|(at, items)| at == bureau && items[0].terms.policy == item.terms.policy) {
+                Some((_, items)) => items.push(item),
+                None => groups.push((bureau.clone(), vec![item])),
+            }
+        }
+        for (bureau, items) in &groups {
+            if let Err(why) = self.ask_after(bureau, items, host).await {
+                delayed(host, &items[0], why.context(format!("cannot ask whether the bureau {bureau} still has it")))?;
+                is_well = false;
+            }
+        }
+        Ok(self.send_waiting(host).await? && is_well)
+    }
+
+    /// Tends it until it is empty, but for items that have stopped.
+    pub async fn watch(&self, host: &impl Host) -> anyhow::Result<()> {
+        let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
+        loop {
+            let known = self.ids()?;
+            let (is_well, items) = (self.tend(host).await?, self.list()?.items);
+            if items.iter().all(|item| item.state == State::Stopped) {
+                return Ok(());
+            }
+            let longest = if is_well { LONGEST_IDLE_WAIT } else { LONGEST_WAIT };
+            wait = if known == before { longest.min(2 * wait) } else { FIRST_WAIT };
+            // An item that is posted meanwhile ends the wait.
+            for _ in 0..wait.as_secs() {
+                if self.ids()?.iter().all(|id| known.binary_search(id).is_ok()) {
+                    pause(host, Duration::from_secs(1)).await?;
+                }
+            }
+            before = known;
+        }
+    }
+
+    async fn send_waiting(&self, host: &impl Host) -> anyhow::Result<bool> {
+        let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
+        let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
+        for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| is_waiting(it.item())) else { continue };
+            let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
+            // What kept one item from connecting would keep each of the others as long.
+            if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
+                attempt.note(why);
+                continue;
+            }
+            match attempt.connect().await {
+                Ok((line, profile)) => match attempt.send(line, profile).await {
+                    Ok(_) => continue,
+                    Err(why) => drop(delayed(host, item, why)?),
+                },
+                Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
+            }
+            is_well = false;
+        }
+        Ok(is_well)
+    }
+
+    /// The items must have been stored before this call, under one policy.
+    async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
+        let connect = host.connect(self.reporter, items[0].profile(self.reporter, Some(bureau))?);
+        let standing = match unless_stopped(host, connect).await {
+            Ok(line) => {
+                let standing = unless_stopped(host, self.standing(&line, items)).await;
+                line.client().hush();
+                line.close(CLOSE_PATIENCE).await.1.ok();
+                standing?
+            }
+            Err(why) if is_gone(&why) => Standing::default(),
+            Err(why) => return Err(why),
+        };
+        for item in items {
+            let news = match standing.held.contains(&item.label()) {
+                _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
+                false => News::Lost,
+                true if standing.orphaned.contains(&item.id) => News::Orphaned,
+                true => continue,
+            };
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
+            match news {
+                News::Fetched => entry.remove()?,
+                _ => entry.change(|item| item.state = State::Waiting { trouble: None })?,
+            }
+            host.tell(item, news);
+        }
+        Ok(())
+    }
+
+    async fn standing(&self, line: &Line, items: &[Item]) -> anyhow::Result<Standing> {
+        let (mut standing, mut editors) = (Standing::default(), HashMap::default());
+        let list = async |counter: &mut Counter| {
+            for some in items.chunks(MOST_SOUGHT) {
+                let held = counter.list(Search::Items(some.iter().map(|item| item.id).collect())).await?;
+                standing.held.extend(held.iter().map(|held| held.label));
+            }
+            Ok(())
+        };
+        Counter::visit(line, list).await?;
+        for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
+            if !editors.contains_key(&item.story) {
+                editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.1.keys());
+            }
+            if !item.sealed_to.iter().any(|key| editors[&item.story].contains(key)) {
+                standing.orphaned.insert(item.id);
+            }
+        }
+        Ok(standing)
+    }
+
+    fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
+        self.list()?.items.iter().try_for_each(|item| {
+            Entry::take(&self.folder, item.id)?.context("another command is sending an item; stop it first")?.change(&change)
+        })
+    }
+
+    /// In order.
+    fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
+        let mut ids = ids_in(&self.folder, "").with_context(|| self.folder.display().to_string())?;
+        ids.sort();
+        Ok(ids)
+    }
+}
+
+/// Tells of a delay, unless it was she who stopped the work.
+fn delayed(host: &impl Host, item: &Item, why: anyhow::Error) -> anyhow::Result<anyhow::Error> {
+    if why.is::<Interrupted>() {
+        return Err(why);
+    }
+    host.tell(item, News::Delayed(&why));
+    Ok(why)
+}
+
+async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
+    tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
+}

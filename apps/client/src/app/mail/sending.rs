@@ -1,0 +1,115 @@
+//! One attempt to have a bureau store one item, in a session of its own.
+
+use alibi_protocol::mail;
+use alibi_records::receipts::Attempts;
+use anyhow::Context;
+use tokio::task::spawn_blocking;
+
+use super::asking::{CLOSE_PATIENCE, masthead};
+use super::entry::Entry;
+use super::{Facts, Host, Interrupted, Mailbox, News, State, unless_stopped};
+use crate::transfer::upload::Upload;
+use crate::transfer::{Account, Line, Tally};
+use crate::{Bureaus, Profile, Reporter, Unfinished};
+
+/// An attempt that ended with the item in a majority of its bureau's stores.
+pub struct Sent {
+    pub bureau: String,
+    /// This attempt's round trips.
+    pub tally: Tally,
+    pub closed: Result<(), Unfinished>,
+    pub earlier: Option<Attempts>,
+    pub account: Account,
+}
+
+/// Why an item will not go until somebody acts.
+#[derive(Debug, thiserror::Error)]
+pub enum Stuck {
+    #[error("the story {0:?} has no editor; check its spelling, or have the operator give it to one")]
+    NoEditor(String),
+    #[error("the operator has yet to sign the keys of the story's editors, with `alibi admin sign-editors`")]
+    Unsigned,
+    #[error("its session has stopped at your --stop-after, so it goes on only with `alibi outbox --resume`")]
+    Stopped,
+}
+
+impl Sent {
+    pub fn facts(&self) -> Facts {
+        let Account { content_proved, unproved_trips, .. } = self.account;
+        Facts { all_proved: self.closed.is_ok() && self.account.is_all_proved(), content_proved, unproved_trips }
+    }
+}
+
+pub struct Attempt<'a, H> {
+    pub entry: &'a mut Entry,
+    pub reporter: &'a Reporter,
+    pub host: &'a H,
+}
+
+impl<H: Host> Attempt<'_, H> {
+    /// To the bureau at which the item began, or else to any that she chose.
+    pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
+        let item = self.entry.item();
+        let connect = async |profile| {
+            let profile = Profile { story: Some(item.story.clone()), item: Some(item.tag), ..profile };
+            let line = unless_stopped(self.host, self.host.connect(self.reporter, profile.clone())).await;
+            line.map(|line| (line, profile))
+        };
+        let chosen = item.profile(self.reporter, None)?;
+        let begun_at = item.begun_at.as_deref().filter(|_| !chosen.bureaus.is_one());
+        let connected = match connect(item.profile(self.reporter, begun_at)?).await {
+            Err(_) if begun_at.is_some() => connect(chosen).await,
+            connected => connected,
+        };
+        connected.inspect_err(|why| self.note(why))
+    }
+
+    /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
+    pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
+        let (host, stop_after) = (self.host, profile.stop_after);
+        let stored = unless_stopped(host, self.upload(&line, profile)).await;
+        let mut earlier = None;
+        if let Ok((upload, _)) = &stored {
+            line.client().note_delivery();
+            earlier = unless_stopped(host, async { Ok(upload.other_attempts(&line).await) }).await.ok().flatten();
+        }
+        line.client().hush();
+        let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+        if stored.is_err() && stop_after.is_some_and(|most| tally.unproved.trips >= most.into()) {
+            self.entry.change(|item| item.state = State::Stopped)?;
+            return Err(Stuck::Stopped.into());
+        }
+        let (upload, bureau) = stored.inspect_err(|why| self.note(why))?;
+        let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
+        self.entry.change(|item| item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() })?;
+        host.tell(self.entry.item(), News::Stored(&sent));
+        Ok(sent)
+    }
+
+    /// Every attempt asks who the editors are, so nothing leaves that a revoked one could open.
+    async fn upload(&mut self, line: &Line, mut profile: Profile) -> anyhow::Result<(Upload, String)> {
+        let (signed, masthead) = masthead(line, self.reporter, &self.entry.item().story).await?;
+        if masthead.editors.is_empty() {
+            return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
+        }
+        let (bureau, mailbox) = (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
+        line.client().keep_to(bureau.clone());
+        profile.bureaus = Bureaus::one(&bureau);
+        mailbox.expect_replies_at(&bureau, &profile.policy)?;
+        self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
+        self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
+        let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
+        let upload = spawn_blocking(move || Upload::prepare(&parcel, &reporter, &mut profile, mail::SERVICE.into())).await??;
+        let item = self.entry.item();
+        self.host.tell(item, News::Leaving(&masthead, upload.manifest().size));
+        upload.send(line, |progress| self.host.tell(item, News::Progress(progress, line))).await?;
+        Ok((upload, bureau))
+    }
+
+    /// The note is only for her to read, so a home that cannot be written may lose it.
+    pub fn note(&mut self, why: &anyhow::Error) {
+        if !why.is::<Interrupted>() {
+            self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Asking a bureau's inbox, by way of any replica of the directory and any of the bureau's instances.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_directory::desk::AskInbox;
+use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search};
+use alibi_protocol::upload::measure;
+use alibi_rpc::Node;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+const PROBE_TIME: Duration = Duration::from_secs(10);
+/// For a span over a slow line, beside all the others that are on their way.
+const READ_TIME: Duration = Duration::from_secs(300);
+/// Enough for an election in the directory, or a restart of the inbox.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_GAP: Duration = Duration::from_millis(500);
+/// A parcel starts again if its instance fails and the next has an inbox of its own.
+const MOST_SETBACKS: usize = 3;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Unreached {
+    #[error("none of its instances answers, through any replica of the directory")]
+    Silent,
+    #[error(transparent)]
+    Inbox(#[from] Failure),
+}
+
+type Way = (Peer, PublicKey);
+
+pub struct Bureau {
+    pub name: String,
+    node: Node,
+    ways: Vec<Way>,
+    /// The way that last worked, or why she has given the bureau up.
+    found: Mutex<Option<Result<Way, Unreached>>>,
+}
+
+impl Bureau {
+    pub fn new(name: String, instances: &[PublicKey], replicas: &[Peer], node: Node) -> Arc<Self> {
+        let ways = replicas.iter().flat_map(|replica| instances.iter().map(|instance| (*replica, *instance))).collect();
+        Arc::new(Self { name, node, ways, found: Mutex::default() })
+    }
+
+    pub async fn list(&self, search: Search) -> Result<Vec<Held>, Unreached> {
+        match self.ask(Ask::List(search)).await? {
+            Answer::Listed(held) => Ok(held),
+            other => Err(other.into_failure().into()),
+        }
+    }
+
+    pub async fn list_items(&self, ids: &[ItemId]) -> Result<Vec<Held>, Unreached> {
+        let mut held = Vec::new();
+        for some in ids.chunks(MOST_SOUGHT) {
+            held.extend(self.list(Search::Items(some.to_vec())).await?);
+        }
+        Ok(held)
+    }
+
+    /// Returns once the parcel is in a majority of the stores, and on the endpoint's roll. With no file it is empty.
+    pub async fn put(&self, label: Label, parcel: Option<&File>) -> anyhow::Result<()> {
+        let (size, sha256) = parcel.map_or_else(|| measure(std::io::empty()), measure)?;
+        let (mut offset, mut setbacks) = (0, 0);
+        loop {
+            let mut bytes = vec![0; SPAN_BYTES.min(size - offset) as usize];
+            parcel.map(|parcel| parcel.read_exact_at(&mut bytes, offset)).transpose()?;
+            match self.ask(Ask::Put { label, size, sha256, offset, bytes }).await? {
+                Answer::Stored(_) => return Ok(()),
+                Answer::Lacks(next) if next < size && setbacks < MOST_SETBACKS => {
+                    (offset, setbacks) = (next, setbacks + usize::from(next <= offset));
+                }
+                other => return Err(other.into_failure().into()),
+            }
+        }
+    }
+
+    /// Every ask may be repeated, so one that fails on its way is made once more, by a way that answers then.
+    pub async fn ask(&self, ask: Ask) -> Result<Answer, Unreached> {
+        let limit = if matches!(ask, Ask::Read { .. } | Ask::List(_)) { READ_TIME } else { AskInbox::TIMEOUT };
+        let way = self.way().await?;
+        if let Ok(answer) = self.ask_by(way, ask.clone(), limit).await {
+            return Ok(answer);
+        }
+        self.found.lock().await.take_if(|found| *found == Ok(way));
+        self.ask_by(self.way().await?, ask, limit).await
+    }
+
+    async fn way(&self) -> Result<Way, Unreached> {
+        let (mut found, give_up) = (self.found.lock().await, Instant::now() + PATIENCE);
+        while found.is_none() {
+            match self.probe().await {
+                Err(why) if why != Failure::NoInbox.into() && Instant::now() < give_up => sleep(RETRY_GAP).await,
+                outcome => *found = Some(outcome),
+            }
+        }
+        found.clone().expect("the loop has ended")
+    }
+
+    /// The way that answers first.
+    async fn probe(&self) -> Result<Way, Unreached> {
+        let probe = |way: Way| async move { self.ask_by(way, Ask::List(Search::Items(Vec::new())), PROBE_TIME).await.map(|_| way) };
+        let (mut probes, mut why) = (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), Unreached::Silent);
+        while let Some(outcome) = probes.next().await {
+            match outcome {
+                Ok(way) => return Ok(way),
+                Err(Unreached::Silent) => {}
+                Err(told) => why = told,
+            }
+        }
+        Err(why)
+    }
+
+    async fn ask_by(&self, (replica, endpoint): Way, ask: Ask, limit: Duration) -> Result<Answer, Unreached> {
+        match self.node.call(replica, &AskInbox { endpoint, ask }, limit).await {
+            Ok(Ok(Some(Answer::Failed(why @ (Failure::NoInbox | Failure::InboxDown))))) => Err(why.into()),
+            Ok(Ok(Some(answer))) => Ok(answer),
+            _ => Err(Unreached::Silent),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! An editor's home, and her line to the network.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_directory::desk::{GetNewsroom, Newsroom};
+use alibi_log::Shards;
+use alibi_parcel::make_folder;
+use alibi_protocol::mail::{ItemId, Shelf};
+use alibi_records::Network;
+use alibi_rpc::Node;
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::bureau::Bureau;
+
+const DIRECTORY_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub struct Desk {
+    pub(crate) identity: Identity,
+    pub(crate) network: Arc<Network>,
+    /// All that is here can be fetched again, but for the list of what she has dismissed.
+    pub(crate) data: PathBuf,
+}
+
+/// What `item.json` says of an item.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub id: ItemId,
+    pub story: String,
+    /// What the operator called the sender when she sent it.
+    pub sender: String,
+    pub sender_key: PublicKey,
+    pub bureau: String,
+    /// By the sender's clock, in milliseconds since 1970.
+    pub written_ms: u64,
+    pub files: usize,
+    pub files_bytes: u64,
+    /// Those to whom it is sealed.
+    pub editors: Vec<String>,
+}
+
+/// An item that she has fetched, and what answering it takes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub item: Item,
+    pub mailbox: Shelf,
+    pub fetched: Shelf,
+}
+
+pub(crate) struct Connection {
+    pub shards: Shards,
+    pub newsroom: Newsroom,
+    pub bureaus: Vec<Arc<Bureau>>,
+}
+
+impl Desk {
+    /// It uses no network.
+    pub fn open(home: &Home) -> Result<Self, BadInput> {
+        Ok(Self { identity: home.identity()?, network: Network::of(home)?.into(), data: home.data().join("desk") })
+    }
+
+    /// Every item that she has fetched, the oldest first.
+    pub fn items(&self) -> anyhow::Result<Vec<Item>> {
+        let mut items = Vec::from_iter(self.ids()?.into_iter().filter_map(|id| Some(self.record(id)?.item)));
+        items.sort_by_key(|item| (item.written_ms, item.id));
+        Ok(items)
+    }
+
+    pub(crate) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
+        alibi_parcel::ids_in(&self.data, ".json").with_context(|| self.data.display().to_string())
+    }
+
+    /// One that cannot be read is made again by the next fetch.
+    pub(crate) fn record(&self, id: ItemId) -> Option<Record> {
+        read_json(&self.data.join(format!("{id}.json"))).ok().flatten()
+    }
+
+    pub(crate) fn keep(&self, record: &Record) -> anyhow::Result<()> {
+        write_json(&self.data.join(format!("{}.json", record.item.id)), record)
+    }
+
+    /// Fetches from one home take turns.
+    pub(crate) fn take_turn(&self) -> anyhow::Result<File> {
+        make_folder(&self.data).with_context(|| self.data.display().to_string())?;
+        Ok(files::take_turn(&self.data.join("lock"))?)
+    }
+
+    pub(crate) async fn connect(&self) -> anyhow::Result<Connection> {
+        let shards = Shards::find(&self.network, &self.identity).await?;
+        let (newsroom, replicas) = (newsroom(&shards, Vec::new()).await?, shards.directory.members());
+        let node = Node::caller(&self.identity, replicas.first().context("the directory has no replica")?.address)?;
+        let bureau = |(name, instances): (&String, &Vec<_>)| Bureau::new(name.clone(), instances, &replicas, node.clone());
+        Ok(Connection { bureaus: newsroom.bureaus.iter().map(bureau).collect(), shards, newsroom })
+    }
+}
+
+pub(crate) async fn newsroom(shards: &Shards, reporters: Vec<PublicKey>) -> anyhow::Result<Newsroom> {
+    let told = shards.directory.call_any(&GetNewsroom(reporters), DIRECTORY_TIME).await;
+    told.context("cannot read the directory")?.context("this key is not an editor's")
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, BadInput> {
+    match std::fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|why| files::blame(path, why)),
+        Err(why) if why.kind() == ErrorKind::NotFound => Ok(None),
+        Err(why) => Err(files::blame(path, why)),
+    }
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
+}

@@ -1,0 +1,181 @@
+//! Fetching all of an editor's items.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::files;
+use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Label, Search, Shelf};
+use alibi_records::roster::Role;
+use anyhow::{Context, anyhow};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::bureau::Bureau;
+use crate::desk::{Connection, newsroom};
+use crate::memory::Memory;
+use crate::take::{Copies, Taken, Taker};
+use crate::{Absence, Absent, Desk, Item, Unreached};
+
+const ITEMS_AT_ONCE: usize = 8;
+/// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
+const LOG_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub struct Report {
+    /// The items of hers that some bureau has and that are now in the folder, the oldest first.
+    pub items: Vec<Fetched>,
+    pub unfetched: Vec<Unfetched>,
+    pub absent: Vec<Absent>,
+    /// How many items were sealed when she did not edit their story.
+    pub for_others: usize,
+    /// Why there may be more to know or do, such as a bureau that did not answer.
+    pub troubles: Vec<anyhow::Error>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Fetched {
+    #[serde(flatten)]
+    pub item: Item,
+    #[serde(skip)]
+    pub folder: PathBuf,
+    pub is_new: bool,
+}
+
+#[derive(Debug)]
+pub struct Unfetched {
+    pub id: ItemId,
+    pub why: anyhow::Error,
+}
+
+impl Report {
+    pub fn is_whole(&self) -> bool {
+        self.unfetched.is_empty() && self.troubles.is_empty() && self.absent.iter().all(|it| it.absence != Absence::Missing)
+    }
+}
+
+/// What the bureaus that answered have of her stories.
+#[derive(Default)]
+struct Stock {
+    copies: BTreeMap<ItemId, Copies>,
+    /// Editors' word that they have an item, after the bureau that keeps it.
+    fetched: BTreeSet<(String, Label)>,
+    silent: BTreeSet<String>,
+}
+
+impl Desk {
+    /// Writes each item of her stories as `out/ID/`, unless that is there, and tells of each that is new.
+    ///
+    /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
+    pub async fn fetch(&self, out: &Path, mut tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
+        alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
+        let (_turn, mut memory, mut report) = (self.take_turn()?, Memory::of(self)?, Report::default());
+        let Connection { shards, newsroom: known, bureaus } = self.connect().await?;
+        let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
+        if known.editor.is_unsigned_editor() {
+            report.troubles.push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
+        }
+        let read = timeout(LOG_TIME, memory.read_on(&shards, stories.as_deref())).await;
+        let read = read.unwrap_or_else(|_| Err(anyhow!("it was not read to its end within {} s", LOG_TIME.as_secs())));
+        report.troubles.extend(read.context("the log has not shown whether items are missing").err());
+        let mut stock = Stock::default();
+        let expected = Vec::from_iter(memory.delivered.keys().copied());
+        let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
+        for (bureau, listing) in bureaus.iter().zip(listings) {
+            report.troubles.extend(stock.add(bureau, listing).with_context(|| format!("cannot ask the bureau {}", bureau.name)).err());
+        }
+
+        let (taker, stock) = (&Taker { desk: self.clone(), out: out.into() }, &stock);
+        let mut wanted = Vec::from_iter(stock.copies.clone());
+        wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
+        wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
+        let takes = wanted.into_iter().map(|(id, copies)| async move {
+            let taken = taker.take(id, &copies).await;
+            (id, stock.confirm(&taken, &copies).await, taken)
+        });
+        let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
+        while let Some((id, confirmed, taken)) = takes.next().await {
+            report.troubles.extend(confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err());
+            match taken {
+                Ok(Taken::Hers { record, is_new }) => {
+                    let fetched = Fetched { item: record.item, folder: out.join(id.to_string()), is_new };
+                    is_new.then(|| tell(&fetched));
+                    report.items.push(fetched);
+                }
+                Ok(Taken::Others(files)) => {
+                    memory.others.extend(files);
+                    report.for_others += 1;
+                }
+                Err(_) if memory.dismissed.contains(&id) => {}
+                Err(why) => report.unfetched.push(Unfetched { id, why }),
+            }
+        }
+        report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
+
+        report.absent = stock.absent(&memory, taker);
+        memory.troubled = report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)).collect();
+        report.troubles.extend(memory.save(self).err());
+        if !report.absent.is_empty() {
+            let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
+            let names = newsroom(&shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
+            report.absent.iter_mut().for_each(|it| it.sender = names.get(&it.sender_key).cloned());
+        }
+        Ok(report)
+    }
+}
+
+/// A bureau's items of these stories, and its word on which of those and of the `expected` were fetched.
+async fn list(bureau: &Bureau, stories: Option<&[String]>, expected: &[ItemId]) -> Result<Vec<Held>, Unreached> {
+    let shelves = stories.map(|given| given.iter().map(|story| Shelf::of_story(story)).collect());
+    let mut held = bureau.list(Search::Stories(shelves)).await?;
+    let ids = BTreeSet::from_iter(held.iter().map(|it| it.label.id).chain(expected.iter().copied()));
+    let about = bureau.list_items(&Vec::from_iter(ids)).await?;
+    held.extend(about.into_iter().filter(|it| it.label.kind == Kind::Fetched));
+    Ok(held)
+}
+
+impl Stock {
+    fn add(&mut self, bureau: &Arc<Bureau>, listing: Result<Vec<Held>, Unreached>) -> Result<(), Unreached> {
+        if listing == Err(Failure::NoInbox.into()) {
+            return Ok(());
+        }
+        for held in listing.inspect_err(|_| _ = self.silent.insert(bureau.name.clone()))? {
+            match held.label.kind {
+                Kind::Fetched => _ = self.fetched.insert((bureau.name.clone(), held.label)),
+                _ => self.copies.entry(held.label.id).or_default().push((bureau.clone(), held)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves her word at each bureau that has the item and lacks that, as one may after a loss.
+    async fn confirm(&self, taken: &anyhow::Result<Taken>, copies: &Copies) -> anyhow::Result<()> {
+        let Ok(Taken::Hers { record, .. }) = taken else { return Ok(()) };
+        let label = Label { kind: Kind::Fetched, id: record.item.id, shelf: record.fetched };
+        for (bureau, _) in copies {
+            if !self.fetched.contains(&(bureau.name.clone(), label)) {
+                bureau.put(label, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn absent(&self, memory: &Memory, taker: &Taker) -> Vec<Absent> {
+        let fetched = BTreeSet::from_iter(self.fetched.iter().map(|(_, label)| label.id));
+        let is_known = |id| self.copies.contains_key(id) || memory.dismissed.contains(id) || taker.has(*id);
+        let absent = memory.delivered.iter().filter(|(id, it)| !is_known(id) && !self.silent.contains(&it.bureau));
+        let absent = absent.map(|(id, delivery)| Absent {
+            id: *id,
+            story: delivery.story.clone(),
+            sender: None,
+            sender_key: delivery.sender,
+            bureau: delivery.bureau.clone(),
+            day: delivery.day,
+            absence: if fetched.contains(id) || taker.desk.record(*id).is_some() { Absence::FetchedBefore } else { Absence::Missing },
+        });
+        absent.collect()
+    }
+}

@@ -1,0 +1,77 @@
+//! What a desk remembers between fetches, so that it reads each part of the log once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_log::deliveries::{Delivery, ReadDeliveries};
+use alibi_log::{Filter, Shards};
+use alibi_protocol::mail::ItemId;
+use alibi_protocol::upload::UploadId;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::Desk;
+use crate::desk::{read_json, write_json};
+
+const FILE: &str = "memory.json";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// Hers, when she read the log.
+    stories: Option<Vec<String>>,
+    /// For each shard, its epoch and where to read on.
+    read: BTreeMap<u16, (String, u64)>,
+    /// The latest delivery of each item.
+    pub delivered: BTreeMap<ItemId, Delivery>,
+    /// Sound parcels that are sealed only to others.
+    pub others: BTreeSet<UploadId>,
+    /// The items that the last fetch failed for.
+    pub troubled: BTreeSet<ItemId>,
+    pub dismissed: BTreeSet<ItemId>,
+}
+
+impl Memory {
+    pub fn of(desk: &Desk) -> anyhow::Result<Self> {
+        Ok(read_json(&desk.data.join(FILE))?.unwrap_or_default())
+    }
+
+    pub fn save(&self, desk: &Desk) -> anyhow::Result<()> {
+        write_json(&desk.data.join(FILE), self)
+    }
+
+    /// Learns of every delivery that the log saved before this call. A shard that fails holds up no other.
+    pub async fn read_on(&mut self, shards: &Shards, stories: Option<&[String]>) -> anyhow::Result<()> {
+        if self.stories.as_deref() != stories {
+            (self.stories, self.read) = (stories.map(Vec::from), BTreeMap::new());
+        }
+        for shard in shards.numbers() {
+            // A restored shard has other records at the same places.
+            let epoch = shards.register(shard).map(|held| held.epoch.to_string()).unwrap_or_default();
+            let kept = self.read.remove(&shard).filter(|(read_in, _)| *read_in == epoch);
+            self.read.insert(shard, kept.unwrap_or((epoch, 0)));
+        }
+        let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
+        let delivered = &std::sync::Mutex::new(&mut self.delivered);
+        let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from))| async move {
+            loop {
+                let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone().into(), from: *from }).await?;
+                let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
+                delivered.lock().expect("nothing panics").extend(by_id);
+                *from = found.next;
+                if found.is_last {
+                    return Ok(());
+                }
+            }
+        });
+        join_all(reads).await.into_iter().collect()
+    }
+}
+
+impl Desk {
+    /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
+    pub fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
+        let (_turn, mut memory) = (self.take_turn()?, Memory::of(self)?);
+        let id = ItemId::pick(typed, memory.troubled.union(&memory.dismissed).copied(), "that the last fetch failed for")?;
+        memory.dismissed.insert(id);
+        memory.save(self).map(|()| id)
+    }
+}

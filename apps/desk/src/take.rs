@@ -1,0 +1,91 @@
+//! Fetching one item into its folder.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use alibi_parcel::{Draft, Parcel, Unopened};
+use alibi_protocol::mail::{Ask, Held, ItemId};
+use alibi_protocol::upload::UploadId;
+use anyhow::Context;
+use tokio::task::spawn_blocking;
+
+use crate::bureau::Bureau;
+use crate::desk::{Record, write_json};
+use crate::remote::Remote;
+use crate::{Desk, Item};
+
+const ABOUT: &str = "item.json";
+
+pub type Copies = Vec<(Arc<Bureau>, Held)>;
+
+pub enum Taken {
+    Hers { record: Record, is_new: bool },
+    /// These parcels are sound, and sealed only to others.
+    Others(Vec<UploadId>),
+}
+
+#[derive(Clone)]
+pub struct Taker {
+    pub desk: Desk,
+    pub out: PathBuf,
+}
+
+impl Taker {
+    /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
+    pub async fn take(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
+        if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {
+            return Ok(Taken::Hers { record, is_new: false });
+        }
+        let (mut others, mut failure) = (Vec::new(), None);
+        for (bureau, held) in copies {
+            let mut taken = self.open(bureau, *held).await;
+            // Damage to a cover can look as if it were another's.
+            if taken.as_ref().is_err_and(|why| matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::NotYours | Unopened::Io(_)))) {
+                taken = match bureau.ask(Ask::Inspect(held.file)).await {
+                    Ok(_) => self.open(bureau, *held).await,
+                    Err(why) => Err(why.into()),
+                };
+            }
+            match taken {
+                Ok(taken) => return Ok(taken),
+                Err(why) if matches!(why.downcast_ref(), Some(Unopened::NotYours)) => others.push(held.file),
+                Err(why) => failure = Some(why.context(format!("from {}", bureau.name))),
+            }
+        }
+        failure.map_or(Ok(Taken::Others(others)), Err)
+    }
+
+    pub fn has(&self, id: ItemId) -> bool {
+        self.out.join(id.to_string()).join(ABOUT).exists()
+    }
+
+    async fn open(&self, bureau: &Arc<Bureau>, held: Held) -> anyhow::Result<Taken> {
+        let (taker, name, remote) = (self.clone(), bureau.name.clone(), Remote::new(bureau.clone(), held));
+        spawn_blocking(move || taker.unpack(remote, held, name)).await?
+    }
+
+    fn unpack(&self, remote: Remote, held: Held, bureau: String) -> anyhow::Result<Taken> {
+        let (mut parcel, id) = (Parcel::open(remote, &self.desk.identity)?, held.label.id);
+        let ((heading, masthead), contents) = (parcel.cover().as_item(&held.label, &self.desk.network)?, &parcel.cover().contents);
+        let item = Item {
+            id,
+            story: contents.statement.story.clone(),
+            sender: masthead.name.clone(),
+            sender_key: masthead.reporter,
+            bureau,
+            written_ms: contents.written_ms,
+            files: contents.files().len(),
+            files_bytes: contents.files_bytes(),
+            editors: masthead.editors.iter().map(|card| card.name.clone()).collect(),
+        };
+        let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, !self.has(id));
+        if is_new {
+            let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
+            parcel.unpack(&draft)?;
+            write_json(&draft.path().join(ABOUT), &record.item)?;
+            draft.finish(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;
+        }
+        self.desk.keep(&record)?;
+        Ok(Taken::Hers { record, is_new })
+    }
+}
