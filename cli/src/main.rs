@@ -14,13 +14,13 @@ use std::process::ExitCode;
 use alibi_base::{BadInput, stderr};
 use anyhow::Context;
 use clap::Parser;
-use commands::{explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
+use commands::{desk, explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
 
 const WHERE_TO_START: &str = "\
 Where to start:
   To see it work  alibi demo
-  A reporter      alibi join INVITATION --at CITY --never COUNTRIES, then alibi send MESSAGE
-  An editor       alibi audit --home FOLDER --story LABEL --never COUNTRIES
+  A reporter      alibi join INVITATION --at CITY --never COUNTRIES, then alibi post --story LABEL FILE
+  An editor       alibi desk fetch --home FOLDER --out DIR, or alibi audit --home FOLDER --story LABEL --never COUNTRIES
   A volunteer     alibi relay --home FOLDER --network network.toml --place CITY
   The operator    alibi init layout.toml, then alibi status
 
@@ -46,6 +46,8 @@ enum Command {
     Reporter(reporter::Command),
     #[command(flatten)]
     Explain(explain::Command),
+    #[command(flatten)]
+    Desk(desk::Command),
     #[command(flatten)]
     Receipts(receipts::Command),
     #[command(flatten)]
@@ -95,6 +97,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     match cli.command {
         Command::Reporter(command) => reporter::run(command),
         Command::Explain(command) => explain::run(command),
+        Command::Desk(command) => desk::run(command),
         Command::Receipts(command) => receipts::run(command),
         Command::Relay(command) => relay::run(command),
         Command::Operator(command) => operator::run(command),

@@ -104,8 +104,11 @@ impl Bureau {
 
     /// The way that answers first.
     async fn probe(&self) -> Result<Way, Unreached> {
-        let probe = |way: Way| async move { self.ask_by(way, Ask::List(Search::Items(Vec::new())), PROBE_TIME).await.map(|_| way) };
-        let (mut probes, mut why) = (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), Unreached::Silent);
+        let probe = |way: Way| async move {
+            self.ask_by(way, Ask::List(Search::Items(Vec::new())), PROBE_TIME).await.map(|_| way)
+        };
+        let (mut probes, mut why) =
+            (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), Unreached::Silent);
         while let Some(outcome) = probes.next().await {
             match outcome {
                 Ok(way) => return Ok(way),

@@ -96,7 +96,8 @@ impl Desk {
         let shards = Shards::find(&self.network, &self.identity).await?;
         let (newsroom, replicas) = (newsroom(&shards, Vec::new()).await?, shards.directory.members());
         let node = Node::caller(&self.identity, replicas.first().context("the directory has no replica")?.address)?;
-        let bureau = |(name, instances): (&String, &Vec<_>)| Bureau::new(name.clone(), instances, &replicas, node.clone());
+        let bureau =
+            |(name, instances): (&String, &Vec<_>)| Bureau::new(name.clone(), instances, &replicas, node.clone());
         Ok(Connection { bureaus: newsroom.bureaus.iter().map(bureau).collect(), shards, newsroom })
     }
 }

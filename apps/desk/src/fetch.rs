@@ -53,7 +53,9 @@ pub struct Unfetched {
 
 impl Report {
     pub fn is_whole(&self) -> bool {
-        self.unfetched.is_empty() && self.troubles.is_empty() && self.absent.iter().all(|it| it.absence != Absence::Missing)
+        self.unfetched.is_empty()
+            && self.troubles.is_empty()
+            && self.absent.iter().all(|it| it.absence != Absence::Missing)
     }
 }
 
@@ -76,7 +78,9 @@ impl Desk {
         let Connection { shards, newsroom: known, bureaus } = self.connect().await?;
         let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
         if known.editor.is_unsigned_editor() {
-            report.troubles.push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
+            report
+                .troubles
+                .push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
         }
         let read = timeout(LOG_TIME, memory.read_on(&shards, stories.as_deref())).await;
         let read = read.unwrap_or_else(|_| Err(anyhow!("it was not read to its end within {} s", LOG_TIME.as_secs())));
@@ -85,7 +89,9 @@ impl Desk {
         let expected = Vec::from_iter(memory.delivered.keys().copied());
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
         for (bureau, listing) in bureaus.iter().zip(listings) {
-            report.troubles.extend(stock.add(bureau, listing).with_context(|| format!("cannot ask the bureau {}", bureau.name)).err());
+            report.troubles.extend(
+                stock.add(bureau, listing).with_context(|| format!("cannot ask the bureau {}", bureau.name)).err(),
+            );
         }
 
         let (taker, stock) = (&Taker { desk: self.clone(), out: out.into() }, &stock);
@@ -98,7 +104,9 @@ impl Desk {
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
         while let Some((id, confirmed, taken)) = takes.next().await {
-            report.troubles.extend(confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err());
+            report.troubles.extend(
+                confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
+            );
             match taken {
                 Ok(Taken::Hers { record, is_new }) => {
                     let fetched = Fetched { item: record.item, folder: out.join(id.to_string()), is_new };
@@ -120,7 +128,8 @@ impl Desk {
         report.troubles.extend(memory.save(self).err());
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
-            let names = newsroom(&shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
+            let names =
+                newsroom(&shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
             report.absent.iter_mut().for_each(|it| it.sender = names.get(&it.sender_key).cloned());
         }
         Ok(report)
@@ -174,7 +183,11 @@ impl Stock {
             sender_key: delivery.sender,
             bureau: delivery.bureau.clone(),
             day: delivery.day,
-            absence: if fetched.contains(id) || taker.desk.record(*id).is_some() { Absence::FetchedBefore } else { Absence::Missing },
+            absence: if fetched.contains(id) || taker.desk.record(*id).is_some() {
+                Absence::FetchedBefore
+            } else {
+                Absence::Missing
+            },
         });
         absent.collect()
     }

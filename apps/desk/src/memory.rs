@@ -53,7 +53,7 @@ impl Memory {
         let delivered = &std::sync::Mutex::new(&mut self.delivered);
         let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from))| async move {
             loop {
-                let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone().into(), from: *from }).await?;
+                let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone(), from: *from }).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
                 delivered.lock().expect("nothing panics").extend(by_id);
                 *from = found.next;
@@ -70,7 +70,8 @@ impl Desk {
     /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
     pub fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
         let (_turn, mut memory) = (self.take_turn()?, Memory::of(self)?);
-        let id = ItemId::pick(typed, memory.troubled.union(&memory.dismissed).copied(), "that the last fetch failed for")?;
+        let id =
+            ItemId::pick(typed, memory.troubled.union(&memory.dismissed).copied(), "that the last fetch failed for")?;
         memory.dismissed.insert(id);
         memory.save(self).map(|()| id)
     }

@@ -36,7 +36,9 @@ impl Remote {
         }
         let coming = self.coming.remove(&number).expect("the position is within the parcel");
         match self.runtime.block_on(coming)?.map_err(io::Error::other)? {
-            Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(self.held.size - number * SPAN_BYTES) => Ok(bytes),
+            Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(self.held.size - number * SPAN_BYTES) => {
+                Ok(bytes)
+            }
             other => Err(io::Error::other(other.into_failure())),
         }
     }

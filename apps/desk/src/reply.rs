@@ -25,14 +25,17 @@ impl Desk {
     /// Seals a reply to the sender of the fetched item whose id starts so. It waits at that item's bureau, or at the one named.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
-        let Record { item, mailbox, .. } = self.record(id).context("its record is damaged; `alibi desk fetch` makes it again")?;
+        let Record { item, mailbox, .. } =
+            self.record(id).context("its record is damaged; `alibi desk fetch` makes it again")?;
         let Connection { newsroom, bureaus, .. } = self.connect().await?;
         anyhow::ensure!(newsroom.editor.edits(&item.story), "this key no longer has the story {:?}", item.story);
-        let editor = newsroom.editor.card(&item.story).context("the operator must first run `alibi admin sign-editors`")?;
+        let editor =
+            newsroom.editor.card(&item.story).context("the operator must first run `alibi admin sign-editors`")?;
         let name = bureau.unwrap_or(&item.bureau);
         let known = || Vec::from_iter(newsroom.bureaus.keys().cloned()).join(", ");
         let bureau = bureaus.iter().find(|bureau| bureau.name == name);
-        let bureau = bureau.ok_or_else(|| BadInput(format!("there is no bureau {name:?}; --bureau takes: {}", known())))?;
+        let bureau =
+            bureau.ok_or_else(|| BadInput(format!("there is no bureau {name:?}; --bureau takes: {}", known())))?;
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
         let seal = move || {

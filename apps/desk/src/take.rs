@@ -19,7 +19,10 @@ const ABOUT: &str = "item.json";
 pub type Copies = Vec<(Arc<Bureau>, Held)>;
 
 pub enum Taken {
-    Hers { record: Record, is_new: bool },
+    Hers {
+        record: Record,
+        is_new: bool,
+    },
     /// These parcels are sound, and sealed only to others.
     Others(Vec<UploadId>),
 }
@@ -40,7 +43,9 @@ impl Taker {
         for (bureau, held) in copies {
             let mut taken = self.open(bureau, *held).await;
             // Damage to a cover can look as if it were another's.
-            if taken.as_ref().is_err_and(|why| matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::NotYours | Unopened::Io(_)))) {
+            if taken.as_ref().is_err_and(|why| {
+                matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::NotYours | Unopened::Io(_)))
+            }) {
                 taken = match bureau.ask(Ask::Inspect(held.file)).await {
                     Ok(_) => self.open(bureau, *held).await,
                     Err(why) => Err(why.into()),
@@ -66,7 +71,8 @@ impl Taker {
 
     fn unpack(&self, remote: Remote, held: Held, bureau: String) -> anyhow::Result<Taken> {
         let (mut parcel, id) = (Parcel::open(remote, &self.desk.identity)?, held.label.id);
-        let ((heading, masthead), contents) = (parcel.cover().as_item(&held.label, &self.desk.network)?, &parcel.cover().contents);
+        let ((heading, masthead), contents) =
+            (parcel.cover().as_item(&held.label, &self.desk.network)?, &parcel.cover().contents);
         let item = Item {
             id,
             story: contents.statement.story.clone(),

@@ -34,7 +34,8 @@ impl Draft {
                 fs::remove_dir_all(entry.path()).ok();
             }
         }
-        let folder = tempfile::Builder::new().prefix(PREFIX).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)?;
+        let folder =
+            tempfile::Builder::new().prefix(PREFIX).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)?;
         let lock = File::open(folder.path())?;
         lock.lock()?;
         Ok(Self { folder, _lock: lock })
@@ -56,7 +57,8 @@ impl Draft {
         }
         std::thread::scope(|scope| {
             let shares = all.chunks(all.len().div_ceil(SYNCERS));
-            let syncers = Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().try_for_each(|path| sync(path)))));
+            let syncers =
+                Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().try_for_each(|path| sync(path)))));
             syncers.into_iter().try_for_each(|syncer| syncer.join().expect("it does not panic"))
         })?;
         let place = self.path().with_file_name(name);

@@ -19,9 +19,14 @@ pub(crate) fn person(number: u8) -> Identity {
 
 /// A parcel from person 1 to person 2.
 pub fn parcel_of(files: &Files) -> Vec<u8> {
-    let (mut listed, mut body) = (vec![Contents::list_message("")], keys::sealing(&[person(3).public()], Vec::new()).unwrap());
+    let (mut listed, mut body) =
+        (vec![Contents::list_message("")], keys::sealing(&[person(3).public()], Vec::new()).unwrap());
     for (path, bytes, size) in files {
-        listed.push(Listed { path: path.clone(), size: size.unwrap_or(bytes.len() as u64), sha256: Hash::of_parts(&[bytes]) });
+        listed.push(Listed {
+            path: path.clone(),
+            size: size.unwrap_or(bytes.len() as u64),
+            sha256: Hash::of_parts(&[bytes]),
+        });
         body.write_all(bytes).unwrap();
     }
     let statement = Statement::new(&person(1), "story".into(), ItemTag([0; 16]), &listed);
@@ -62,7 +67,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let parcel = parcel_of(&files);
     let text = codec::encode(Parcel::open(Cursor::new(&parcel), &person(2)).unwrap().cover());
     let signature = person(1).sign(crate::cover::PURPOSE, &text);
-    vec![[&[0], &parcel[..]].concat(), [&[1], &signature.0[..], &text].concat(), [vec![2], codec::encode(&files)].concat()]
+    vec![
+        [&[0], &parcel[..]].concat(),
+        [&[1], &signature.0[..], &text].concat(),
+        [vec![2], codec::encode(&files)].concat(),
+    ]
 }
 
 fn count_files(folder: &Path) -> usize {

@@ -23,7 +23,8 @@ fn is_plain(name: &str) -> bool {
 /// The plain name that is nearest to this one and not yet `taken`, as `photo (2).jpg` is to `photo.jpg`.
 pub fn take(name: &str, taken: &mut HashSet<String>) -> String {
     let name = name.replace(is_unsafe, "_");
-    let (stem, ending) = name.split_at(name.rfind('.').filter(|at| *at > 0 && name.len() - at < 16).unwrap_or(name.len()));
+    let (stem, ending) =
+        name.split_at(name.rfind('.').filter(|at| *at > 0 && name.len() - at < 16).unwrap_or(name.len()));
     let numbered = |number| {
         let ending = if number == 1 { ending.to_owned() } else { format!(" ({number}){ending}") };
         stem[..stem.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending
@@ -38,7 +39,8 @@ pub fn folders_for<'a>(paths: impl Iterator<Item = &'a str>) -> Option<Vec<&'a s
     let (mut files, mut known, mut folders, mut bytes) = (HashSet::new(), HashSet::from([FILES]), vec![FILES], 0);
     for path in paths {
         bytes += path.len();
-        let is_safe = path.len() <= MAX_PATH_BYTES && path.strip_prefix(FILES)?.strip_prefix('/')?.split('/').all(is_plain);
+        let is_safe =
+            path.len() <= MAX_PATH_BYTES && path.strip_prefix(FILES)?.strip_prefix('/')?.split('/').all(is_plain);
         (is_safe && bytes <= MAX_PATHS_BYTES && files.insert(path)).then_some(())?;
         let above = path.rmatch_indices('/').map(|(end, _)| &path[..end]);
         let new = Vec::from_iter(above.take_while(|folder| known.insert(folder)));

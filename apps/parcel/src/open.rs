@@ -43,10 +43,13 @@ impl<R: Read + Seek> Parcel<R> {
         let mut trailer = [0; TRAILER_BYTES];
         source.seek(SeekFrom::Start(end))?;
         source.read_exact(&mut trailer).map_err(unread)?;
-        let length = trailer.strip_suffix(MARK).and_then(|it| it.first_chunk()).map(|it| u32::from_be_bytes(*it).into());
+        let length =
+            trailer.strip_suffix(MARK).and_then(|it| it.first_chunk()).map(|it| u32::from_be_bytes(*it).into());
         let length: u64 = length.filter(|length| *length <= end.min(MAX_COVER_BYTES)).ok_or(Unopened::Damaged)?;
         let (body_bytes, mut opened) = (source.seek(SeekFrom::Start(end - length))?, Vec::new());
-        keys::opening(recipient, BufReader::new((&mut source).take(length)))?.read_to_end(&mut opened).map_err(unread)?;
+        keys::opening(recipient, BufReader::new((&mut source).take(length)))?
+            .read_to_end(&mut opened)
+            .map_err(unread)?;
         Ok(Self { cover: Cover::check(&opened, &recipient.public())?, source, body_bytes })
     }
 

@@ -31,12 +31,17 @@ pub(crate) fn too_large() -> BadInput {
 
 impl Sources {
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
-    pub fn gather(message: String, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
+    pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
         if message.len() > MAX_MESSAGE_BYTES {
-            return Err(BadInput(format!("a message holds at most {MAX_MESSAGE_BYTES} bytes; send a longer one as a file")));
+            return Err(BadInput(format!(
+                "a message holds at most {MAX_MESSAGE_BYTES} bytes; send a longer one as a file"
+            )));
         }
+        let message =
+            String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
         let own_key = home.identity_path().metadata().ok().map(|key| (key.dev(), key.ino()));
-        let (mut walk, mut taken) = (Walk { files: Vec::new(), own_key, entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+        let (mut walk, mut taken) =
+            (Walk { files: Vec::new(), own_key, entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
@@ -58,7 +63,9 @@ impl Walk {
     fn add(&mut self, inside: String, path: &Path, about: &Metadata, is_named_pipe: bool) -> Result<(), BadInput> {
         self.entries += 1;
         if self.entries > MOST_ENTRIES {
-            return Err(BadInput(format!("an item holds at most {MOST_ENTRIES} files and folders; send them as several")));
+            return Err(BadInput(format!(
+                "an item holds at most {MOST_ENTRIES} files and folders; send them as several"
+            )));
         }
         let objection = if inside.len() > MAX_PATH_BYTES {
             "its path is too long; pack its folder into an archive"
@@ -81,7 +88,8 @@ impl Walk {
     }
 
     fn add_all_in(&mut self, inside: &str, folder: &Path) -> Result<(), BadInput> {
-        let entries = fs::read_dir(folder).and_then(|entries| entries.take(MOST_ENTRIES).collect::<Result<Vec<_>, _>>());
+        let entries =
+            fs::read_dir(folder).and_then(|entries| entries.take(MOST_ENTRIES).collect::<Result<Vec<_>, _>>());
         let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         entries.iter().try_for_each(|entry| {

@@ -42,7 +42,11 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
         (b"a.txt", "a.txt", b"first"),
         (b"other/a.txt", "a (2).txt", b"second"),
         (b"photos/deep/er/empty", "photos/deep/er/empty", b""),
-        ("photos/\u{645}\u{64a}\u{646}\u{627}\u{621} <b>.jpg".as_bytes(), "photos/\u{645}\u{64a}\u{646}\u{627}\u{621} <b>.jpg", &large),
+        (
+            "photos/\u{645}\u{64a}\u{646}\u{627}\u{621} <b>.jpg".as_bytes(),
+            "photos/\u{645}\u{64a}\u{646}\u{627}\u{621} <b>.jpg",
+            &large,
+        ),
         (b"photos/..\\up\n\x1b[2J", "photos/.._up__[2J", b"third"),
         (b"photos/caf\xe8", "photos/caf\u{fffd}", b"fourth"),
         (b"photos/caf\xe9", "photos/caf\u{fffd} (2)", b"fifth"),
@@ -61,7 +65,8 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
         Parcel::open(Cursor::new(&parcel), &person(recipient)).unwrap().unpack(&draft).unwrap();
         let item = draft.finish(&recipient.to_string()).unwrap();
         assert_eq!(fs::read(item.join(MESSAGE)).unwrap(), b"the crane fell");
-        sent.iter().for_each(|(_, path, bytes)| assert_eq!(fs::read(item.join(FILES).join(path)).unwrap(), *bytes, "{path}"));
+        sent.iter()
+            .for_each(|(_, path, bytes)| assert_eq!(fs::read(item.join(FILES).join(path)).unwrap(), *bytes, "{path}"));
     }
     for stranger in [1, 4] {
         assert!(matches!(Parcel::open(Cursor::new(&parcel), &person(stranger)), Err(Unopened::NotYours)));
@@ -92,10 +97,22 @@ fn what_she_may_not_mean_to_send_is_refused_by_name() {
 
 #[test]
 fn no_name_leaves_its_folder_or_takes_anothers_place() {
-    let opens = |paths: &[&str]| fuzz::open(&parcel_of(&paths.iter().map(|path| (path.to_string(), vec![1], None)).collect()));
+    let opens =
+        |paths: &[&str]| fuzz::open(&parcel_of(&paths.iter().map(|path| (path.to_string(), vec![1], None)).collect()));
     opens(&["files/a", "files/b/..a", "files/b/c"]).unwrap();
     let (long, deep) = (format!("files/{}", "a".repeat(256)), format!("files{}", "/a".repeat(1100)));
-    let bad = ["files/../a", "files/../../a", "/a", "a", "files", "files/", "files//a", "files/./a", "filesa/b", "certificate.json"];
+    let bad = [
+        "files/../a",
+        "files/../../a",
+        "/a",
+        "a",
+        "files",
+        "files/",
+        "files//a",
+        "files/./a",
+        "filesa/b",
+        "certificate.json",
+    ];
     let worse = ["message.txt", "files/a\0", "files/..\\a", "files/\x1b[2J", "files/\u{202e}gpj.exe", &long, &deep];
     for path in bad.into_iter().chain(worse) {
         assert!(matches!(opens(&[path]), Err(Unopened::Malformed)), "{path:?}");
@@ -106,7 +123,10 @@ fn no_name_leaves_its_folder_or_takes_anothers_place() {
     let many_folders = Vec::from_iter((0..101).map(|number| format!("files/{number}{}", "/a".repeat(1000))));
     assert!(matches!(opens(&Vec::from_iter(many_folders.iter().map(String::as_str))), Err(Unopened::Malformed)));
     for size in [0, 2, u64::MAX] {
-        assert!(matches!(fuzz::open(&parcel_of(&vec![("files/a".into(), vec![1], Some(size))])), Err(Unopened::Malformed)));
+        assert!(matches!(
+            fuzz::open(&parcel_of(&vec![("files/a".into(), vec![1], Some(size))])),
+            Err(Unopened::Malformed)
+        ));
     }
 }
 
@@ -136,19 +156,23 @@ fn a_recipient_cannot_pass_a_parcel_off_as_written_to_another() {
 #[test]
 fn an_item_is_bound_to_its_label_and_its_senders_name_and_a_reply_to_an_editor_of_its_story() {
     let card = |who: u8, story: &str, signer| {
-        Member::editor(person(who).public(), "edna".into(), Some(vec![story.into()]), &person(signer)).card(story).unwrap()
+        Member::editor(person(who).public(), "edna".into(), Some(vec![story.into()]), &person(signer))
+            .card(story)
+            .unwrap()
     };
     let (contents, recipients) = (contents(), vec![person(2).public()]);
     let cover = |heading| Cover { contents: contents.clone(), recipients: recipients.clone(), heading };
     let item = |reporter, signer| {
         let (story, name, editors) = ("harbour".into(), "ana".into(), vec![card(2, "harbour", 8)]);
-        let masthead = Masthead { story, nonce: [0; 16], reporter: person(reporter).public(), name, editors, unsigned: 0 };
+        let masthead =
+            Masthead { story, nonce: [0; 16], reporter: person(reporter).public(), name, editors, unsigned: 0 };
         let masthead = masthead.sign(&person(signer));
         cover(Heading::Item(ItemHeading { masthead, mailbox: Shelf([1; 16]), fetched: Shelf([2; 16]) }))
     };
     let label = Label { kind: Kind::Item, id: contents.id(), shelf: Shelf::of_story("harbour") };
     assert_eq!(item(1, 9).as_item(&label, &network()).unwrap().1.name, "ana");
-    let [other_id, other_story] = [Label { id: ItemId([0; 16]), ..label }, Label { shelf: Shelf::of_story("mine"), ..label }];
+    let [other_id, other_story] =
+        [Label { id: ItemId([0; 16]), ..label }, Label { shelf: Shelf::of_story("mine"), ..label }];
     for (item, label) in [(item(1, 9), other_id), (item(1, 9), other_story), (item(4, 9), label), (item(1, 1), label)] {
         assert!(item.as_item(&label, &network()).is_err());
     }

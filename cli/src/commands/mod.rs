@@ -1,9 +1,11 @@
 //! The subcommands, grouped by who uses them.
 
 mod anchors;
+pub mod desk;
 pub mod explain;
 pub mod inbox;
 pub mod lab;
+mod letters;
 pub mod nodes;
 pub mod operator;
 pub mod planner;

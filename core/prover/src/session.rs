@@ -107,6 +107,13 @@ impl Session {
         self.opened.filter(|at| now.since(*at) < OPENING_LASTS && !self.is_closed).map(|_| OpenSession(self.id))
     }
 
+    /// Signs that the bureau of its latest round trip has stored its item.
+    pub fn delivery(&self, identity: &Identity) -> Option<SignedClaim> {
+        let context = self.last_context.clone()?;
+        let run = Run::delivery(identity, context.hash());
+        Some(SignedClaim::new(context, run))
+    }
+
     /// Signs the count once, and not at all if no opening was signed. One whose opening is unsaved needs a count too,
     /// since the log may yet save that.
     pub fn close(&mut self, identity: &Identity) -> Option<SignedClaim> {

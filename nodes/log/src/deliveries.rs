@@ -4,24 +4,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Body, DELIVERED, Day, ItemTag};
+use alibi_records::receipts::{Body, Context, Day, ItemTag};
 use alibi_records::roster::Role;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::Filter;
-use crate::calls::{Cursor, Page, Read, Reply};
+use crate::calls::{AskScope, Read, Reply};
 use crate::machine::Log;
 use crate::reading::Reading;
-use crate::store::TILE_LEAVES;
+use crate::store::{TILE_LEAVES, View};
 
-/// One call reads pages for about this long.
+/// One call searches for about this long.
 const READING_TIME: Duration = Duration::from_secs(1);
 
-/// Asks for the next deliveries that the filter takes. It is refused where a [`Read`] would be.
+/// Asks for the next deliveries that the filter takes, of those that this key may read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReadDeliveries {
-    pub filter: Arc<Filter>,
+    pub filter: Filter,
     /// 0, or the `next` of an earlier reply in this epoch.
     pub from: u64,
 }
@@ -52,25 +52,24 @@ pub struct Delivery {
 }
 
 pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked: ReadDeliveries) -> Reply<Deliveries> {
-    let (size, began) = (log.replica.read(Log::tree).await?.size, Instant::now());
-    let (mut leaf, mut deliveries) = (asked.from, Vec::new());
-    while leaf < size && began.elapsed() < READING_TIME {
-        let read = Read { filter: asked.filter.clone(), size, cursor: Cursor { leaf, contexts_from: 0 } };
-        let page = match log.clone().read(reader, role.clone(), read).await? {
-            Ok(page) => page,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        deliveries.extend(on(&page));
-        leaf = page.next.leaf;
-    }
-    // A read starts at a tile's first leaf, and the last tile may yet grow.
-    Ok(Ok(Deliveries { deliveries, next: leaf.min(size - size % TILE_LEAVES), is_last: leaf >= size }))
+    let filter = match log.clone().scope(reader, role, AskScope { filter: asked.filter, checkpoints: Vec::new() }).await? {
+        Ok((scope, _)) => scope,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    // A search starts at a tile's first leaf, and the last tile may yet grow.
+    let (size, tile_of) = (log.replica.read(Log::tree).await?.size, |leaf| leaf - leaf % TILE_LEAVES);
+    let search = move |view: &mut View| {
+        let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
+        while leaf < size && began.elapsed() < READING_TIME {
+            leaf = view.find(&Body::DELIVERY, &filter, leaf..size, |context, day| deliveries.extend(Delivery::of(context, day)))?;
+        }
+        Ok(Deliveries { deliveries, next: tile_of(leaf.min(size)), is_last: leaf >= size })
+    };
+    log.with_view(size, search).await
 }
 
-fn on(page: &Page) -> impl Iterator<Item = Delivery> {
-    page.records.iter().filter(|(_, record)| record.body == Body::Open { number: DELIVERED }).filter_map(|(_, record)| {
-        let (_, context) = page.contexts.iter().find(|(number, _)| *number == record.context)?;
-        let (session, bureau) = (&context.session, context.endpoint_name.clone());
-        Some(Delivery { sender: session.client, item: session.item?, story: session.story.clone()?, bureau, day: page.day })
-    })
+impl Delivery {
+    fn of(Context { session, endpoint_name, .. }: Context, day: Day) -> Option<Self> {
+        Some(Self { sender: session.client, item: session.item?, story: session.story?, bureau: endpoint_name, day })
+    }
 }

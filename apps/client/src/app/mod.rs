@@ -1,7 +1,8 @@
-//! What a reporter's programs use: her home, a running client, files and the proxy.
+//! What a reporter's programs use: her home, a running client, files, the proxy, and her outbox and mailbox.
 
 pub mod handle;
 pub mod join;
+pub mod mail;
 mod released;
 pub mod reporter;
 pub mod town;

@@ -1,12 +1,13 @@
 //! Signing claims, sending them to the log, and taking its answers.
 
+use alibi_base::Stamp;
 use alibi_onion::LinkId;
 use alibi_records::receipts::Saved;
 
 use super::outbox::Chance;
 use super::state::{Core, Phase};
 use crate::Event;
-use crate::turn::Turn;
+use crate::turn::{DriverState, Turn};
 
 impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
@@ -32,6 +33,13 @@ impl Core {
             turn.tell(Event::Closed);
         }
         sent
+    }
+
+    /// Has the log note that her item is stored. Like a closing count, that waits in her home until it is saved.
+    pub fn note_delivery(&mut self, now: Stamp, shared: &mut DriverState) {
+        if let Some(word) = self.session.as_ref().and_then(|session| session.delivery(&self.profile.identity)) {
+            self.outbox.close_session(word, &mut Turn::new(now, shared));
+        }
     }
 
     pub(super) fn close_session(&mut self, turn: &mut Turn) {

@@ -2,6 +2,7 @@
 
 mod doctor;
 mod json;
+mod mail;
 mod message;
 mod proxy;
 mod running;
@@ -28,6 +29,12 @@ pub enum Command {
     Confirm(setup::Confirm),
     /// Save or show your usual bureau and policy
     Settings(setup::Defaults),
+    /// Seal a message and files for a story's editors, and wait until a bureau has them; exits 0 only if all was Proved and saved
+    Post(mail::Post),
+    /// Send the items that wait, and list those that no editor has yet
+    Outbox(mail::Tend),
+    /// Fetch and print your editors' replies
+    Replies(mail::Replies),
     /// Send a message; exits 0 only if it was delivered, Proved and saved
     Send(send::Send),
     /// Send a file, or resume sending it; exits 0 only if all of it was delivered, Proved and saved
@@ -121,6 +128,9 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Position(asked) => setup::position(asked),
         Command::Confirm(asked) => block_on(setup::confirm(&asked)),
         Command::Settings(asked) => setup::settings(asked),
+        Command::Post(asked) => asked.json.around(|| block_on(mail::post(&asked))),
+        Command::Outbox(asked) => asked.json.around(|| block_on(mail::outbox(&asked))),
+        Command::Replies(asked) => asked.json.around(|| block_on(mail::replies(&asked))),
         Command::Send(asked) => send::run(&asked),
         Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),

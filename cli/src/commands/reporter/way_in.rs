@@ -47,8 +47,28 @@ impl WayIn {
         profile: Profile,
         attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.enter_after(reporter.has_been_away(), reporter, profile, attempt).await
+    }
+
+    /// The same for a command that keeps trying, which a question about her long absence would hold up.
+    pub async fn enter_unattended<T>(
+        &self,
+        reporter: Reporter,
+        profile: Profile,
+        attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.enter_after(false, reporter, profile, attempt).await
+    }
+
+    async fn enter_after<T>(
+        &self,
+        was_away: bool,
+        reporter: Reporter,
+        profile: Profile,
+        attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let mut outcome = attempt(&reporter, profile.clone()).await;
-        if self.turns_to_landmark(&outcome, reporter.has_been_away()) {
+        if self.turns_to_landmark(&outcome, was_away) {
             reporter.find_hosts()?;
             outcome = attempt(&reporter, profile).await;
         }

@@ -87,6 +87,11 @@ impl Run {
         Self::with_body(client, context, Body::Open { number })
     }
 
+    /// Signs [`Body::DELIVERY`], under a context of that bureau's.
+    pub fn delivery(client: &Identity, context: Hash) -> Self {
+        Self::with_body(client, context, Body::DELIVERY)
+    }
+
     /// Signs a session's closing count, under any of its contexts.
     pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
         Self::with_body(client, context, Body::Close { count })
@@ -125,6 +130,9 @@ pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
 }
 
 impl Body {
+    /// The sender's word that a bureau has stored the session's sealed item. It is an opening, so the witnesses keep it.
+    pub const DELIVERY: Self = Self::Open { number: u32::MAX };
+
     /// Empty for an opening or a closing count.
     pub fn claims(&self) -> &[Claim] {
         match self {

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{SessionId, with_encoding};
+use alibi_records::receipts::{Body, Context, Day, SessionId, with_encoding};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -120,6 +121,29 @@ impl View {
             }
         }
         Ok(())
+    }
+
+    /// Hands over the context and day of each record with this body that the filter takes, in the first of these leaves.
+    /// Returns the first leaf that it has not searched. Nothing is found in what was pruned.
+    pub fn find(
+        &self,
+        body: &Body,
+        filter: &Filter,
+        leaves: Range<u64>,
+        mut take: impl FnMut(Context, Day),
+    ) -> Result<u64, ReadError> {
+        let segment = self.segment_of(leaves.start)?;
+        if segment.pruned.is_some() {
+            return Ok(segment.end());
+        }
+        let search = self.search(segment)?;
+        let Taken { contexts, mut tiles } = search.taken(filter)?;
+        tiles.retain(|first| leaves.contains(first));
+        let found = search.look(&tiles[..tiles.len().min(TILES_AT_ONCE)], &contexts, leaves.end)?;
+        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(_, stored)| stored.body == *body) {
+            take(search.context(stored.context)?, segment.day);
+        }
+        Ok(tiles.get(TILES_AT_ONCE).copied().unwrap_or(segment.end()))
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.

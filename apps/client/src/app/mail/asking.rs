@@ -35,7 +35,8 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
         let masthead = signed.verify(&reporter.network, &reporter.identity.public(), story)?.clone();
         (masthead.nonce == nonce).then_some((signed, masthead))
     });
-    checked.context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
+    checked
+        .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
 }
 
 /// A connection to a bureau's inbox. All that is read from it came by Proved round trips.

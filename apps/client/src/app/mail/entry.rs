@@ -99,7 +99,8 @@ pub struct Entry {
 impl Entry {
     /// It blocks until all is sealed and on disk.
     pub fn create(outbox: &Path, reporter: &Reporter, profile: &Profile, sources: Sources) -> anyhow::Result<Item> {
-        let story = profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
+        let story =
+            profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
         let draft = Draft::begin_in(outbox)?;
         let (body, identity) = (draft.path().join("body"), &reporter.identity);
         let contents = pack(sources, &story, identity, create(&body)?)?;
@@ -156,14 +157,21 @@ impl Entry {
     }
 
     /// Seals it to these editors, unless it is sealed to some of them and nobody else. A new cover makes a new upload.
-    pub fn address(&mut self, reporter: &Reporter, masthead: SignedMasthead, editors: Vec<PublicKey>, mailbox: Shelf) -> anyhow::Result<()> {
+    pub fn address(
+        &mut self,
+        reporter: &Reporter,
+        masthead: SignedMasthead,
+        editors: Vec<PublicKey>,
+        mailbox: Shelf,
+    ) -> anyhow::Result<()> {
         if !self.item.sealed_to.is_empty() && self.item.sealed_to.iter().all(|key| editors.contains(key)) {
             return Ok(());
         }
         let own = self.folder.join(OWN_COVER);
         let opened = File::open(&own).map_err(Into::into).and_then(|file| Parcel::open(file, &reporter.identity));
         let contents = opened.with_context(|| own.display().to_string())?.into_cover().contents;
-        let heading = Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
+        let heading =
+            Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
         let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
         self.change(|item| item.sealed_to.clear())?;
         let replace = |parcel: File| {
@@ -171,7 +179,11 @@ impl Entry {
             parcel.write_all_at(&cover, self.item.body_bytes)?;
             parcel.sync_all()
         };
-        File::options().write(true).open(self.parcel()).and_then(replace).with_context(|| self.parcel().display().to_string())?;
+        File::options()
+            .write(true)
+            .open(self.parcel())
+            .and_then(replace)
+            .with_context(|| self.parcel().display().to_string())?;
         self.change(|item| item.sealed_to = editors)
     }
 

@@ -81,12 +81,20 @@ impl<'a> Mailbox<'a> {
     /// Fetches the replies that she lacks, from the bureaus that she has posted to unless she has `chosen` another.
     ///
     /// The policy is the chosen one, or else her saved one, or else that of her latest item to the bureau.
-    pub async fn collect(&self, chosen: Settings, story: Option<String>, host: &impl Host) -> anyhow::Result<Collected> {
+    pub async fn collect(
+        &self,
+        chosen: Settings,
+        story: Option<String>,
+        host: &impl Host,
+    ) -> anyhow::Result<Collected> {
         let posted = if chosen.bureau.is_some() { Posted::default() } else { self.posted()? };
         let profile_for = |(bureau, policy): (&String, &Policy)| {
             let fallback = Settings { policy: Some(policy.clone()), ..Settings::default() };
             let chosen = Settings { bureau: Some("any".into()), ..chosen.clone() }.over(&self.reporter.settings);
-            Ok(Profile { bureaus: Bureaus::one(bureau), ..self.reporter.profile(chosen.over(&fallback), story.clone())? })
+            Ok(Profile {
+                bureaus: Bureaus::one(bureau),
+                ..self.reporter.profile(chosen.over(&fallback), story.clone())?
+            })
         };
         let mut profiles = posted.bureaus.iter().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
         if profiles.is_empty() {
@@ -104,7 +112,9 @@ impl<'a> Mailbox<'a> {
             let bureau = profile.bureaus.to_string();
             match self.collect_by(profile, &mut collected, host).await {
                 Err(why) if is_gone(&why) && posted.bureaus.contains_key(&bureau) => {}
-                outcome => collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err()),
+                outcome => {
+                    collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err())
+                }
             }
         }
         Ok(collected)
@@ -173,7 +183,9 @@ impl<'a> Mailbox<'a> {
                 counter.ask(&ask).await?;
             }
             match counter.answer(READ_PATIENCE).await? {
-                Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => partial.write_all(&bytes)?,
+                Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => {
+                    partial.write_all(&bytes)?
+                }
                 other => return Err(other.into_failure().into()),
             }
         }

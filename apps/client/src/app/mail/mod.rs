@@ -59,4 +59,3 @@ async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::
 fn is_gone(why: &anyhow::Error) -> bool {
     matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. }))
 }
-

@@ -109,7 +109,11 @@ impl<'a> Outbox<'a> {
                 };
                 match sent.await {
                     Ok(sent) => return Ok(Some(sent.facts())),
-                    Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) => return Err(why),
+                    Err(why)
+                        if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) =>
+                    {
+                        return Err(why);
+                    }
                     Err(why) => host.tell(entry.item(), News::Delayed(&why)),
                 }
             }
@@ -120,9 +124,9 @@ impl<'a> Outbox<'a> {
     }
 
     /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was delayed.
-    pub async fn tend(&self, host: &impl Host) -> anyhow::Result<bool> {
+    pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
-        for item in self.list()?.items {
+        for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
             let State::Stored { bureau, .. } = &item.state else { continue };
             match groups.iter_mut().find(|(at, items)| at == bureau && items[0].terms.policy == item.terms.policy) {
                 Some((_, items)) => items.push(item),
@@ -143,7 +147,7 @@ impl<'a> Outbox<'a> {
         let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
         loop {
             let known = self.ids()?;
-            let (is_well, items) = (self.tend(host).await?, self.list()?.items);
+            let (is_well, items) = (self.tend(None, host).await?, self.list()?.items);
             if items.iter().all(|item| item.state == State::Stopped) {
                 return Ok(());
             }
@@ -163,7 +167,9 @@ impl<'a> Outbox<'a> {
         let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
         let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
         for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
-            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| is_waiting(it.item())) else { continue };
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| is_waiting(it.item())) else {
+                continue;
+            };
             let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
             // What kept one item from connecting would keep each of the others as long.
             if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
@@ -235,7 +241,9 @@ impl<'a> Outbox<'a> {
 
     fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
         self.list()?.items.iter().try_for_each(|item| {
-            Entry::take(&self.folder, item.id)?.context("another command is sending an item; stop it first")?.change(&change)
+            Entry::take(&self.folder, item.id)?
+                .context("another command is sending an item; stop it first")?
+                .change(&change)
         })
     }
 

@@ -92,14 +92,16 @@ impl<H: Host> Attempt<'_, H> {
         if masthead.editors.is_empty() {
             return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
         }
-        let (bureau, mailbox) = (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
+        let (bureau, mailbox) =
+            (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
         line.client().keep_to(bureau.clone());
         profile.bureaus = Bureaus::one(&bureau);
         mailbox.expect_replies_at(&bureau, &profile.policy)?;
         self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
-        let upload = spawn_blocking(move || Upload::prepare(&parcel, &reporter, &mut profile, mail::SERVICE.into())).await??;
+        let upload =
+            spawn_blocking(move || Upload::prepare(&parcel, &reporter, &mut profile, mail::SERVICE.into())).await??;
         let item = self.entry.item();
         self.host.tell(item, News::Leaving(&masthead, upload.manifest().size));
         upload.send(line, |progress| self.host.tell(item, News::Progress(progress, line))).await?;

@@ -1,0 +1,152 @@
+//! `alibi desk`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use alibi_base::{BadInput, Home, files};
+use alibi_client::Reporter;
+use alibi_desk::{Absence, Absent, Desk, Fetched, Report};
+use serde_json::json;
+
+use super::letters::{self, files_in_words, plain, time_in_words};
+
+const PROOF_ENDS: &str = "The proof ends at the bureau. Between there and this machine everything is sealed, but nothing proves which way it goes.";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Fetch your stories' sealed items, and reply to their senders
+    Desk {
+        #[command(subcommand)]
+        task: Task,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Task {
+    /// Write each item of your stories, from every bureau, as a folder; exits 0 only if none is missing
+    Fetch {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// Where to write them; an item that is there already is left alone
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Print one JSON object on standard output, and nothing else there
+        #[arg(long)]
+        json: bool,
+    },
+    /// Answer the sender of an item that you have fetched; nobody else can read it
+    Reply {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// Its id, at least the first 6 digits of that, or its folder
+        item: String,
+        /// Text of up to 1 MB, or `-` to read it from standard input
+        text: String,
+        /// Files or folders to go with it
+        #[arg(value_name = "PATH")]
+        paths: Vec<PathBuf>,
+        /// The bureau at which it waits for her [default: the item's]
+        #[arg(long, value_name = "NAME")]
+        bureau: Option<String>,
+    },
+    /// Have `fetch` no longer fail for an item that is missing or does not open
+    Dismiss {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// Its id, or at least the first 6 digits of that
+        item: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct EditorArgs {
+    /// The editor's folder, with identity.key and network.toml
+    #[arg(long, value_name = "DIR", env = "ALIBI_HOME")]
+    home: PathBuf,
+}
+
+impl EditorArgs {
+    fn open(&self) -> Result<(Desk, Home), BadInput> {
+        let home = Home::new(&self.home);
+        if Reporter::is_at(&home) {
+            return Err(files::blame(
+                &self.home,
+                "it is a reporter's folder, and a desk would show her address to the cooperative",
+            ));
+        }
+        Ok((Desk::open(&home)?, home))
+    }
+}
+
+pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    match task {
+        Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
+        Task::Reply { editor, item, text, paths, bureau } => {
+            let (desk, home) = editor.open()?;
+            let sources = letters::gather(Some(&text), &paths, &home)?;
+            let replied = runtime.block_on(desk.reply(&item, sources, bureau.as_deref()))?;
+            let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
+            println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
+            eprintln!("{PROOF_ENDS}");
+        }
+        Task::Dismiss { editor, item } => println!("Dismissed {}.", editor.open()?.0.dismiss(&item)?),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()> {
+    let tell = |fetched: &Fetched| _ = (!json).then(|| println!("{}", in_words(fetched)));
+    let report = async { editor.open()?.0.fetch(out, tell).await }.await;
+    if json {
+        println!("{}", report.as_ref().map_or_else(|why| json!({ "ok": false, "error": format!("{why:#}") }), in_json));
+    }
+    let report = report?;
+    if !json {
+        report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
+        report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
+    }
+    let new = report.items.iter().filter(|fetched| fetched.is_new).count();
+    eprintln!("Items in {}: {new} new, and {} from before.", out.display(), report.items.len() - new);
+    if report.for_others > 0 {
+        eprintln!("Sealed before you edited their story, and so not for you to open: {}.", report.for_others);
+    }
+    eprintln!("{PROOF_ENDS}");
+    report.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
+    if report.absent.iter().any(|absent| absent.absence == Absence::Missing) {
+        eprintln!(
+            "A missing item comes again when its sender's outbox next runs. `alibi desk dismiss ITEM` gives one up."
+        );
+    }
+    anyhow::ensure!(report.is_whole(), "you may not have every item");
+    Ok(())
+}
+
+fn in_words(Fetched { item, .. }: &Fetched) -> String {
+    let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
+    plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}", item.id, item.sender, item.story, item.bureau))
+}
+
+fn absence_in_words(Absent { id, story, sender, sender_key, bureau, day, absence }: &Absent) -> String {
+    let sender = sender.clone().unwrap_or_else(|| format!("the former reporter {sender_key:.12}"));
+    let (word, fate) = match absence {
+        Absence::Missing => ("MISSING", "no store has it"),
+        Absence::FetchedBefore => ("gone", "it has left the stores since an editor fetched it"),
+    };
+    plain(&format!(
+        "{id}  {word}  from {sender}  {story:?}: the log shows it as delivered to {bureau} on {day}, and {fate}"
+    ))
+}
+
+fn in_json(report: &Report) -> serde_json::Value {
+    let unfetched = report.unfetched.iter().map(|it| json!({ "id": it.id, "why": format!("{:#}", it.why) }));
+    json!({
+        "ok": report.is_whole(),
+        "items": report.items,
+        "absent": report.absent,
+        "unfetched": Vec::from_iter(unfetched),
+        "for_others": report.for_others,
+        "troubles": Vec::from_iter(report.troubles.iter().map(|why| format!("{why:#}"))),
+        "not_shown": PROOF_ENDS,
+    })
+}

@@ -1,0 +1,274 @@
+//! `alibi post`, `alibi outbox` and `alibi replies`.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use alibi_client::mail::{Facts, Host, Item, Mailbox, News, Outbox, Reply, State};
+use alibi_client::transfer::Line;
+use alibi_client::{Bureaus, Profile, Reporter};
+use anyhow::Context;
+use indicatif::{DecimalBytes, HumanCount};
+use serde_json::json;
+
+use super::json::Json;
+use super::send_file::Meter;
+use super::way_in::WayIn;
+use super::{HomeArgs, SessionArgs, running};
+use crate::commands::letters::{self, files_in_words, plain, time_in_words};
+
+#[derive(clap::Args)]
+#[command(mut_arg("story", |story| story.required(true).help("The story, whose editors get the item")))]
+pub struct Post {
+    /// Files, folders or pipes, of up to 7.95 GB in all
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Text of up to 1 MB. With `-`, or with no path either, it is read from standard input
+    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+    message: Option<String>,
+    /// Only seal it into your outbox; nothing is sent now
+    #[arg(long)]
+    later: bool,
+    #[command(flatten)]
+    session: SessionArgs,
+    #[command(flatten)]
+    pub json: Json,
+}
+
+#[derive(clap::Args)]
+pub struct Tend {
+    /// Only list it; nothing is sent
+    #[arg(long, conflicts_with = "watch")]
+    list: bool,
+    /// Keep going until editors have every item
+    #[arg(long)]
+    watch: bool,
+    /// Destroy your copy of this item, and send nothing; a bureau keeps what it has
+    #[arg(long, value_name = "ITEM", conflicts_with = "watch")]
+    remove: Option<String>,
+    /// Have every item go to this bureau instead; or several between commas, or `any`
+    #[arg(long, value_name = "NAME")]
+    bureau: Option<String>,
+    /// Let items go on that stopped at your --stop-after
+    #[arg(long)]
+    resume: bool,
+    #[command(flatten)]
+    home: HomeArgs,
+    #[command(flatten)]
+    way_in: WayIn,
+    #[command(flatten)]
+    pub json: Json,
+}
+
+#[derive(clap::Args)]
+pub struct Replies {
+    /// Print only those that have just come
+    #[arg(long)]
+    new: bool,
+    /// Also write each one there, unsealed and with its files
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    session: SessionArgs,
+    #[command(flatten)]
+    pub json: Json,
+}
+
+/// Writes the item's id to standard output, and the rest to standard error.
+pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
+    let ((reporter, profile), json) = (asked.session.profile()?, &asked.json);
+    let (outbox, sources) =
+        (Outbox::of(&reporter), letters::gather(asked.message.as_deref(), &asked.paths, &reporter.home)?);
+    let item = outbox.post(sources, &profile).context("nothing was posted")?;
+    json.note(json!({ "item": item.id, "files": item.files, "files_bytes": item.files_bytes, "facts": null }));
+    eprintln!("Sealed into your outbox: {}", files_in_words(item.files, item.files_bytes));
+    if !json.wanted {
+        println!("{}", item.id);
+    }
+    if asked.later {
+        eprintln!("It goes with your next `alibi outbox`, `alibi post` or `alibi replies`.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let terminal = Terminal::new(&asked.session.way_in)?;
+    let facts =
+        outbox.deliver(item.id, &terminal).await.context("the item is not delivered yet, and waits in your outbox")?;
+    let facts = facts.context("another command has taken the item out of your outbox")?;
+    json.note(json!({ "facts": facts }));
+    terminal.tend_besides(&outbox, Some(&item)).await;
+    anyhow::ensure!(facts.all_proved, "delivered, but not all of it is Proved and saved");
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
+    let reporter = asked.home.reporter()?;
+    let (outbox, sends) = (Outbox::of(&reporter), !asked.list && asked.remove.is_none());
+    if let Some(typed) = &asked.remove {
+        eprintln!("Removed {}.", outbox.remove(typed)?);
+    }
+    if let Some(typed) = &asked.bureau {
+        outbox.redirect(&Bureaus::parse(typed, &reporter.bureaus())?)?;
+    }
+    if asked.resume {
+        outbox.resume()?;
+    }
+    let tended = match sends {
+        true if asked.watch => outbox.watch(&Terminal::new(&asked.way_in)?).await.map(|()| true),
+        true => outbox.tend(None, &Terminal::new(&asked.way_in)?).await,
+        false => Ok(true),
+    };
+    let listing = outbox.list()?;
+    asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
+    if !asked.json.wanted {
+        listing.items.iter().for_each(|item| println!("{}", in_words(item)));
+    }
+    listing.damaged.iter().for_each(|why| eprintln!("alibi: {why}"));
+    anyhow::ensure!(listing.damaged.is_empty(), "some items' entries cannot be read");
+    if listing.items.is_empty() {
+        eprintln!("The outbox is empty.");
+    }
+    let waiting = listing.items.iter().filter(|item| !matches!(item.state, State::Stored { .. })).count();
+    let is_well = tended?;
+    anyhow::ensure!(waiting == 0 || !sends, "not every item is delivered yet");
+    anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
+    let reporter = asked.session.home.reporter()?;
+    let (mailbox, terminal) = (Mailbox::of(&reporter), Terminal::new(&asked.session.way_in)?);
+    let chosen = asked.session.settings.given(&reporter.settings)?;
+    let mut collected = mailbox.collect(chosen, asked.session.story.clone(), &terminal).await?;
+    let mut shown = Vec::new();
+    for reply in mailbox.replies()?.iter().filter(|reply| !asked.new || collected.new.contains(&reply.id)) {
+        let folder = asked.out.as_ref().map(|out| mailbox.unpack(reply.id, out)).transpose();
+        let (folder, is_new) =
+            (folder.map_err(|why| collected.troubles.push(why)).ok().flatten(), collected.new.contains(&reply.id));
+        shown.push(
+            json!({ "reply": reply, "is_new": is_new, "folder": folder.as_ref().map(|it| it.to_string_lossy()) }),
+        );
+        if !asked.json.wanted {
+            show(reply, is_new, folder);
+        }
+    }
+    asked.json.note(json!({ "replies": shown }));
+    eprintln!("New replies: {}", collected.new.len());
+    let Some(last) = collected.troubles.pop() else {
+        terminal.tend_besides(&Outbox::of(&reporter), None).await;
+        return Ok(ExitCode::SUCCESS);
+    };
+    collected.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
+    Err(last)
+}
+
+/// Every line of the editor's is set in, so none can pass for a heading.
+fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
+    let (editor, time, mark) =
+        (plain(&reply.editor), time_in_words(reply.written_ms), if is_new { " (new)" } else { "" });
+    println!("From {editor}, {time}, on item {} of {:?}{mark}", reply.item, reply.story);
+    reply.message.lines().for_each(|line| println!("  | {}", plain(line)));
+    reply.files.iter().for_each(|file| println!("  {} ({})", file.path, DecimalBytes(file.size)));
+    match folder {
+        Some(folder) => println!("  Written to {}", folder.display()),
+        None if reply.files.is_empty() => {}
+        None => println!("  `alibi replies --out DIR` writes its files."),
+    }
+}
+
+fn in_json(item: &Item) -> serde_json::Value {
+    let Item { id, story, posted_ms, files, files_bytes, state, .. } = item;
+    json!({ "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state })
+}
+
+fn in_words(item: &Item) -> String {
+    let state = match &item.state {
+        State::Waiting { trouble: None } => "waiting".to_owned(),
+        State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
+        State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
+        State::Stored { bureau, facts } => {
+            format!("stored at {bureau}, for an editor to fetch; {}", facts_in_words(facts))
+        }
+    };
+    let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));
+    format!("{}  {time}  {:?}  {files}\n  {}", item.id, item.story, plain(&state))
+}
+
+fn facts_in_words(facts: &Facts) -> String {
+    let content = if facts.content_proved { "all" } else { "not all" };
+    format!(
+        "{content} of its content came by Proved round trips, and {} were Unproved",
+        HumanCount(facts.unproved_trips)
+    )
+}
+
+/// Tells of the outbox's work on standard error.
+struct Terminal<'a> {
+    way_in: &'a WayIn,
+    meter: RefCell<Option<Meter>>,
+    last_delay: RefCell<String>,
+}
+
+impl<'a> Terminal<'a> {
+    fn new(way_in: &'a WayIn) -> anyhow::Result<Self> {
+        crate::signals::stop_signal().map(|_| Self {
+            way_in,
+            meter: RefCell::default(),
+            last_delay: RefCell::default(),
+        })
+    }
+
+    /// Any command that has got through sends what waits. That is not its own job, so it does not fail for it.
+    async fn tend_besides(&self, outbox: &Outbox<'_>, done: Option<&Item>) {
+        if let Err(why) = outbox.tend(done.map(|item| item.id), self).await {
+            eprintln!("alibi: the rest of your outbox waits: {why:#}");
+        }
+    }
+}
+
+impl Host for Terminal<'_> {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::connect).await?.0)
+    }
+
+    async fn stopped(&self) {
+        crate::signals::stop_signal().expect("it has listened before").await;
+    }
+
+    fn tell(&self, item: &Item, news: News<'_>) {
+        let (id, mut meter) = (item.id, self.meter.borrow_mut());
+        if !matches!(news, News::Progress(..)) {
+            *meter = None;
+        }
+        match news {
+            News::Leaving(masthead, size) => {
+                let sealed_to = masthead.editors.iter().filter(|card| item.sealed_to.contains(&card.key));
+                eprintln!(
+                    "Sending {id:.8}, sealed to: {}",
+                    Vec::from_iter(sealed_to.map(|card| &*card.name)).join(", ")
+                );
+                if masthead.unsigned > 0 {
+                    eprintln!(
+                        "{} more of the story's editors cannot open it: the operator has not signed their keys.",
+                        masthead.unsigned
+                    );
+                }
+                *meter = Some(Meter::new(size));
+            }
+            News::Progress(progress, line) => meter.iter_mut().for_each(|meter| meter.show(progress.clone(), line)),
+            News::Stored(sent) => {
+                sent.closed.as_ref().inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).ok();
+                eprintln!("{}", running::in_words(&sent.tally));
+                sent.account.gap.iter().for_each(|gap| eprintln!("{gap}, so more may have gone Unproved."));
+                eprintln!("Stored {id:.8} at the bureau {}: {}.", sent.bureau, facts_in_words(&sent.facts()));
+            }
+            News::Delayed(why) => {
+                let said = format!("Waiting with {id:.8}: {why:#}");
+                if self.last_delay.replace(said.clone()) != said {
+                    eprintln!("{said}");
+                }
+            }
+            News::Lost => eprintln!("Its bureau no longer has {id:.8}, so it goes again."),
+            News::Orphaned => eprintln!("Nobody to whom {id:.8} was sealed still edits its story, so it goes again."),
+            News::Fetched => eprintln!("An editor has {id:.8}, so it leaves your outbox."),
+        }
+    }
+}
