@@ -150,7 +150,8 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
             show(reply, is_new, folder);
         }
     }
-    asked.json.note(json!({ "replies": shown }));
+    asked.json.note(json!({ "replies": shown, "unproved_trips": collected.tallies.iter().map(|it| it.unproved.trips).sum::<u64>() }));
+    collected.tallies.iter().for_each(|tally| eprintln!("{}", running::in_words(tally)));
     eprintln!("New replies: {}", collected.new.len());
     let Some(last) = collected.troubles.pop() else {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
@@ -226,7 +227,7 @@ impl<'a> Terminal<'a> {
 
 impl Host for Terminal<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
-        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::connect).await?.0)
+        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::start).await?.0)
     }
 
     async fn stopped(&self) {

@@ -12,7 +12,7 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
 const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Starts a client, and fails unless payload can leave.
-pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+pub async fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
     let line = Line::new(Client::start(reporter, profile)?);
     line.client().hush_when(crate::signals::has_come());
     let cause = match line.client().ready().await {
@@ -20,7 +20,15 @@ pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(L
         Err(cause) => cause,
     };
     line.client().close(REFUSED_PATIENCE).await.ok();
-    Err(if matches!(cause, Refusal::UnknownBureau { .. }) { BadInput::new(cause).into() } else { cause.into() })
+    Err(cause.into())
+}
+
+/// The same, for a bureau that she has just named.
+pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+    start(reporter, profile).await.map_err(|why| match why.downcast_ref() {
+        Some(Refusal::UnknownBureau { .. }) => BadInput::new(why).into(),
+        _ => why,
+    })
 }
 
 /// Closes the session, and takes back what has not left. Returns its tally, and whether the log has saved all of it.

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
 use super::{Host, is_gone, unless_stopped};
 use crate::app::reporter::{read, write};
+use crate::transfer::Tally;
 use crate::{Bureaus, Profile, Reporter, Settings};
 
 const SEALED: &str = ".sealed";
@@ -47,6 +48,8 @@ pub struct Reply {
 #[derive(Debug, Default)]
 pub struct Collected {
     pub new: Vec<ItemId>,
+    /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
+    pub tallies: Vec<Tally>,
     /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,
 }
@@ -168,7 +171,8 @@ impl<'a> Mailbox<'a> {
         };
         let outcome = unless_stopped(host, Counter::visit(&line, talk)).await;
         line.client().hush();
-        let (_, closed) = line.close(CLOSE_PATIENCE).await;
+        let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))
     }
 
