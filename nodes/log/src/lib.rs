@@ -10,6 +10,7 @@ mod calendar;
 pub mod calls;
 mod check;
 mod days;
+pub mod deliveries;
 mod gate;
 mod head;
 mod intake;

@@ -177,6 +177,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
+    serve_readers(node, &log, crate::deliveries::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
     let it = log.clone();

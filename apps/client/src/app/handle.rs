@@ -127,6 +127,7 @@ enum Order {
     Hush,
     HushWhen(Arc<AtomicBool>),
     Withdraw,
+    NoteDelivery,
     Abandon,
 }
 
@@ -265,6 +266,11 @@ impl Client {
         self.order(Order::Withdraw);
     }
 
+    /// Has the log note that the session's item is stored. Call it before the session is closed.
+    pub(crate) fn note_delivery(&self) {
+        self.order(Order::NoteDelivery);
+    }
+
     /// Waits for every receipt and the session's count to be saved. After `patience`, what is in flight is Unproved,
     /// and what is unsaved stays on disk for the next start.
     pub async fn close(&self, patience: Duration) -> Result<(), Unfinished> {
@@ -330,6 +336,7 @@ impl Worker {
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),
                     Ok(Order::Withdraw) => self.driver.withdraw(self.id),
+                    Ok(Order::NoteDelivery) => self.driver.note_delivery(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);
                         abandoned = true;

@@ -261,6 +261,10 @@ impl Driver {
         self.order(client, Core::withdraw);
     }
 
+    pub fn note_delivery(&mut self, client: ClientId) {
+        self.order(client, Core::note_delivery);
+    }
+
     /// Closes without waiting. What is in flight is Unproved, and what is unsaved is kept for the next start.
     pub fn abandon(&mut self, client: ClientId) {
         self.order(client, |core, _, _| core.abandon());
