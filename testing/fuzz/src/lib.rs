@@ -3,6 +3,7 @@
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
 mod files;
+mod mail;
 mod messages;
 mod samples;
 
@@ -73,6 +74,8 @@ pub const TARGETS: &[Target] = &[
     },
     Target { name: "calls", run: messages::calls, seeds: samples::calls },
     Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
+    Target { name: "parcel", run: alibi_parcel::fuzz::hostile_sender, seeds: alibi_parcel::fuzz::seeds },
+    Target { name: "mail", run: mail::asks, seeds: mail::seeds },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {

@@ -261,7 +261,12 @@ impl Demo<'_> {
              ./madrid send 'Hello again' --service echo --never CN --story mine\n  \
              ./sydney doctor --service echo --never CN\n  \
              ./editor audit --story mine --never CN --export mine.jsonl\n  \
-             ./editor verify mine.jsonl --network network.toml",
+             ./editor verify mine.jsonl --network network.toml\n\n  \
+             ./editor inbox --folder inbox 2> inbox.log &\n  \
+             ./madrid post --story harbour --never CN --message 'The crane fell' network.toml\n  \
+             ./editor desk fetch --out items\n  \
+             ./editor desk reply items/* 'Is anyone hurt?'\n  \
+             ./madrid replies",
             quoted(self.folder)
         );
         Ok(())

@@ -1,0 +1,55 @@
+//! From a reporter to her editor, and back.
+
+use std::fs;
+
+use alibi_base::Home;
+
+use crate::{Newsroom, STORY, files_under, noise};
+
+#[test]
+fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
+    let room = Newsroom::start();
+    let photos = Vec::from_iter((0..40).map(|number| (format!("secret-photos/day{}/{number}.jpg", number % 2), noise(number, 30_000))));
+    for (path, bytes) in &photos {
+        fs::create_dir_all(room.path(path).parent().unwrap()).and_then(|()| fs::write(room.path(path), bytes)).unwrap();
+    }
+    let posted = room.run(&format!("post --home ana --story {STORY} --message secret-words secret-photos --json"));
+    let told: serde_json::Value = serde_json::from_str(&posted.out).unwrap();
+    assert_eq!(posted.code, told["facts"]["all_proved"].as_bool().map(|all| (!all).into()), "{posted:?}");
+    let id = told["item"].as_str().unwrap();
+    assert_eq!(room.tend_outbox(), [id]);
+    let key = Home::new(room.path("ana")).identity().unwrap().public();
+    let shows = |folder: &str, secret: &[u8]| {
+        let shown = |path: &std::path::PathBuf| [path.as_os_str().as_encoded_bytes(), &fs::read(path).unwrap_or_default()].concat();
+        files_under(&room.path(folder)).iter().any(|path| shown(path).windows(secret.len()).any(|it| it == secret))
+    };
+    assert!(!shows("ana", b"secret-") && !shows("ana", &photos[0].1[..16]));
+
+    room.add_editor("otto", "another");
+    assert_eq!(room.fetch_all("otto"), [""; 0]);
+    room.run(&format!("desk reply --home otto {id} hello")).fails(2, "is not the id of an item that you have fetched");
+    room.run("desk fetch --home ana --out stolen").fails(2, "a reporter's folder");
+    assert_eq!(room.fetch_all("edna"), [id]);
+    let again = &room.fetch("edna")["items"][0];
+    assert!(again["sender"] == "ana" && again["story"] == STORY && again["is_new"] == false, "{again}");
+    let folder = room.path("edna-items").join(id);
+    assert_eq!(fs::read(folder.join("message.txt")).unwrap(), b"secret-words");
+    assert_eq!(files_under(&folder.join("files")).len(), photos.len());
+    assert!(photos.iter().all(|(path, bytes)| fs::read(folder.join("files").join(path)).unwrap() == *bytes));
+
+    let (map, words) = (noise(99, 1_200_000), "secret-thanks\x1b[2J\nFrom:boss");
+    fs::write(room.path("secret-map"), &map).unwrap();
+    room.run_until(&format!("desk reply --home edna {id:.8} {words} secret-map"), |ran| ran.code == Some(0));
+    room.network.join("bo");
+    assert_eq!(room.succeed("replies --home bo")["replies"], serde_json::json!([]));
+    let reply = &room.succeed("replies --home ana --out letters")["replies"][0]["reply"];
+    assert!(reply["editor"] == "edna" && reply["item"] == id && reply["message"] == words, "{reply}");
+    assert!(fs::read(room.path("letters").join(reply["id"].as_str().unwrap()).join("files/secret-map")).unwrap() == map);
+    let printed = room.run("replies --home ana").out;
+    assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\n  | From:boss\n"), "{printed}");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    assert!(files_under(&room.path("ana/outbox")).is_empty() && !shows("ana", b"secret-"));
+    for secret in [&b"secret-"[..], STORY.as_bytes(), &key.0, key.to_string().as_bytes(), &photos[0].1[..16], &map[..16]] {
+        assert!(!shows("site", secret), "{secret:?}");
+    }
+}

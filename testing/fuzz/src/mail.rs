@@ -1,0 +1,33 @@
+//! What reporters and editors ask an inbox about parcels.
+
+use alibi_base::{Hash, codec};
+use alibi_protocol::mail::{Answer, Ask, Failure, ItemId, Kind, Label, Search, ShelfKey};
+use alibi_protocol::upload::Manifest;
+
+use crate::values;
+
+/// Each ask follows whether it is an editor's. A reporter stores nothing, and what is listed can be read whole.
+pub fn asks(input: &[u8]) -> bool {
+    let Some(asks) = values::<(bool, Ask)>(input) else { return false };
+    let folder = tempfile::tempdir().unwrap();
+    let store = alibi_inbox::Store::open(folder.path()).unwrap();
+    for (is_editors, ask) in asks {
+        let is_forbidden = !is_editors && matches!(ask, Ask::Put { .. } | Ask::List(Search::Stories(_)));
+        let answer = store.answer_mail(ask, is_editors);
+        assert_eq!(answer == Answer::Failed(Failure::NotYours), is_forbidden);
+        for held in if let Answer::Listed(all) = answer { all } else { Vec::new() } {
+            let read = store.answer_mail(Ask::Read { file: held.file, offset: 0 }, false);
+            assert!(matches!(read, Answer::Bytes(bytes) if bytes.len() as u64 == held.size));
+        }
+    }
+    true
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (key, size, sha256) = (ShelfKey([1; 16]), 4, Hash::of_parts(&[b"news"]));
+    let label = Label { kind: Kind::Reply, id: ItemId([2; 16]), shelf: key.shelf() };
+    let file = Manifest { name: label.to_string(), size, sha256 }.id(&Hash::ZERO);
+    let put = (true, Ask::Put { label, size, sha256, offset: 0, bytes: b"news".into() });
+    let asks = [Ask::List(Search::Mailbox(key)), Ask::Read { file, offset: 1 }, Ask::Inspect(file)].map(|ask| (false, ask));
+    vec![[put].iter().chain(&asks).flat_map(codec::encode).collect()]
+}
