@@ -23,13 +23,16 @@ fn a_revoked_editor_gets_nothing_new_and_what_she_never_fetched_goes_to_her_succ
     room.run("admin revoke edna").ok();
     room.run("desk fetch --home edna --out edna-items").fails(1, "");
     let has_trouble = |words: &'static str| {
-        move |told: &serde_json::Value| (0..2).all(|item| told["items"][item]["state"]["trouble"].to_string().contains(words))
+        move |told: &serde_json::Value| {
+            (0..2).all(|item| told["items"][item]["state"]["trouble"].to_string().contains(words))
+        }
     };
     room.until("outbox --home ana", has_trouble("has no editor"));
 
     // Release 0.6.0 enrolled her.
     room.add_editor("nina", STORY);
-    let (operator, key) = (Home::new(room.path("alibi-network")), Home::new(room.path("nina")).identity().unwrap().public());
+    let (operator, key) =
+        (Home::new(room.path("alibi-network")), Home::new(room.path("nina")).identity().unwrap().public());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let network = alibi_records::Network::of(&operator).unwrap();
         let node = alibi_rpc::Node::caller(&operator.identity().unwrap(), network.directory[0].address).unwrap();

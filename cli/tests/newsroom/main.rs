@@ -34,7 +34,8 @@ impl Newsroom {
     }
 
     fn start_inbox(&mut self) {
-        self.network.spawn("inbox", &["inbox", "--folder", "site/a", "--stores", "stores.toml", "--listen", &self.inbox]);
+        self.network
+            .spawn("inbox", &["inbox", "--folder", "site/a", "--stores", "stores.toml", "--listen", &self.inbox]);
         eventually("the inbox listens", || TcpStream::connect(&self.inbox));
     }
 
@@ -101,9 +102,13 @@ impl Newsroom {
     fn copies(&self, start: &str) -> [PathBuf; 3] {
         ["a", "b", "c"].map(|store| {
             let store = self.path("site").join(store);
-            let is_kept = |path: &PathBuf| store.join("kept").join(path.parent().unwrap().strip_prefix(&store).unwrap()).exists();
-            let is_it = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&format!("file-{start}"));
-            eventually(start, || files_under(&store.join("files")).into_iter().filter(is_it).find(is_kept).ok_or(&store))
+            let is_kept =
+                |path: &PathBuf| store.join("kept").join(path.parent().unwrap().strip_prefix(&store).unwrap()).exists();
+            let is_it =
+                |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&format!("file-{start}"));
+            eventually(start, || {
+                files_under(&store.join("files")).into_iter().filter(is_it).find(is_kept).ok_or(&store)
+            })
         })
     }
 }

@@ -9,7 +9,9 @@ use crate::{Newsroom, STORY, files_under, noise};
 #[test]
 fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     let room = Newsroom::start();
-    let photos = Vec::from_iter((0..40).map(|number| (format!("secret-photos/day{}/{number}.jpg", number % 2), noise(number, 30_000))));
+    let photos = Vec::from_iter(
+        (0..40).map(|number| (format!("secret-photos/day{}/{number}.jpg", number % 2), noise(number, 30_000))),
+    );
     for (path, bytes) in &photos {
         fs::create_dir_all(room.path(path).parent().unwrap()).and_then(|()| fs::write(room.path(path), bytes)).unwrap();
     }
@@ -20,7 +22,9 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     assert_eq!(room.tend_outbox(), [id]);
     let key = Home::new(room.path("ana")).identity().unwrap().public();
     let shows = |folder: &str, secret: &[u8]| {
-        let shown = |path: &std::path::PathBuf| [path.as_os_str().as_encoded_bytes(), &fs::read(path).unwrap_or_default()].concat();
+        let shown = |path: &std::path::PathBuf| {
+            [path.as_os_str().as_encoded_bytes(), &fs::read(path).unwrap_or_default()].concat()
+        };
         files_under(&room.path(folder)).iter().any(|path| shown(path).windows(secret.len()).any(|it| it == secret))
     };
     assert!(!shows("ana", b"secret-") && !shows("ana", &photos[0].1[..16]));
@@ -44,12 +48,16 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     assert_eq!(room.succeed("replies --home bo")["replies"], serde_json::json!([]));
     let reply = &room.succeed("replies --home ana --out letters")["replies"][0]["reply"];
     assert!(reply["editor"] == "edna" && reply["item"] == id && reply["message"] == words, "{reply}");
-    assert!(fs::read(room.path("letters").join(reply["id"].as_str().unwrap()).join("files/secret-map")).unwrap() == map);
+    assert!(
+        fs::read(room.path("letters").join(reply["id"].as_str().unwrap()).join("files/secret-map")).unwrap() == map
+    );
     let printed = room.run("replies --home ana").out;
     assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\n  | From:boss\n"), "{printed}");
     assert_eq!(room.tend_outbox(), [""; 0]);
     assert!(files_under(&room.path("ana/outbox")).is_empty() && !shows("ana", b"secret-"));
-    for secret in [&b"secret-"[..], STORY.as_bytes(), &key.0, key.to_string().as_bytes(), &photos[0].1[..16], &map[..16]] {
+    for secret in
+        [&b"secret-"[..], STORY.as_bytes(), &key.0, key.to_string().as_bytes(), &photos[0].1[..16], &map[..16]]
+    {
         assert!(!shows("site", secret), "{secret:?}");
     }
 }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::upload::UploadId;
+use crate::upload::{Manifest, UploadId};
 
 /// The service that keeps a bureau's parcels.
 pub const SERVICE: &str = "inbox";
@@ -104,6 +104,11 @@ impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{}.sealed", KINDS[self.kind as usize].1, self.id, self.shelf)
     }
+}
+
+/// The id of a parcel that an editor has stored. No upload has such an id, so no reporter can leave a reply.
+pub fn editors_file(manifest: &Manifest) -> UploadId {
+    UploadId(short_hash("alibi editor's file 1", manifest))
 }
 
 impl Label {

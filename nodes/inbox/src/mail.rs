@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::io;
 
-use alibi_base::Hash;
 use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::upload::{self, Manifest, PIECE_BYTES, frame};
 use tokio::io::AsyncWriteExt;
@@ -51,9 +50,9 @@ impl Store {
 
     /// Makes an upload of it, so that it is let in, checked and stored as any file is.
     fn put(&self, manifest: Manifest, offset: u64, bytes: &[u8]) -> Result<Answer, Failure> {
-        let (id, visit) = (manifest.id(&Hash::ZERO), Visit::default());
+        let (id, visit) = (mail::editors_file(&manifest), Visit::default());
         let offer = || loop {
-            match self.answer(upload::Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() }, &visit) {
+            match self.files.offer(id, manifest.clone(), &visit).unwrap_or_else(crate::store::refusal) {
                 upload::Answer::Checking(_) => {}
                 upload::Answer::Missing { pieces, .. } => return Ok(Answer::Lacks(pieces[0].start * PIECE_BYTES)),
                 upload::Answer::Stored(path) => return Ok(Answer::Stored(path)),
@@ -80,4 +79,34 @@ fn refusal(answer: upload::Answer) -> Failure {
         upload::Answer::Damaged => "what it was given has another hash".into(),
         _ => "it has given up the upload".into(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Hash;
+    use alibi_protocol::mail::{ItemId, ShelfKey};
+
+    use super::*;
+
+    #[test]
+    fn a_reporter_can_neither_list_a_story_nor_leave_a_reply() {
+        let (folder, key, sha256) = (tempfile::tempdir().unwrap(), ShelfKey([1; 16]), Hash::of_parts(&[]));
+        let (store, visit) = (Store::open(folder.path()).unwrap(), Visit::default());
+        let [forged, real] =
+            [1, 2].map(|number| Label { kind: Kind::Reply, id: ItemId([number; 16]), shelf: key.shelf() });
+        let offer =
+            upload::Ask::Offer { secret: Hash::ZERO, manifest: Manifest { name: forged.to_string(), size: 0, sha256 } };
+        let uploaded = std::iter::repeat_with(|| store.answer(offer.clone(), &visit))
+            .find(|it| !matches!(it, upload::Answer::Checking(_)));
+        assert!(matches!(uploaded, Some(upload::Answer::Stored(_))));
+        let put = |label| Ask::Put { label, size: 0, sha256, offset: 0, bytes: Vec::new() };
+        for ask in [put(forged), Ask::List(Search::Stories(None))] {
+            assert_eq!(store.answer_mail(ask, false), Answer::Failed(Failure::NotYours));
+        }
+        assert!(matches!(store.answer_mail(put(real), true), Answer::Stored(_)));
+        // A disk that stalls counts as unread.
+        let listed = |key| std::iter::repeat_with(|| store.list(Search::Mailbox(key))).find_map(Result::ok).unwrap();
+        assert_eq!(Vec::from_iter(listed(key).iter().map(|held| held.label)), [real]);
+        assert_eq!(listed(ShelfKey(key.shelf().0)), []);
+    }
 }

@@ -57,7 +57,7 @@ pub struct Store {
     pub(crate) stores: Stores,
     pub(crate) folder: PathBuf,
     pub(crate) parcels: Parcels,
-    files: Files,
+    pub(crate) files: Files,
     /// Keeps a second inbox out of the folder.
     _lock: File,
 }

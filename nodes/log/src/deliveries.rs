@@ -52,16 +52,19 @@ pub struct Delivery {
 }
 
 pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked: ReadDeliveries) -> Reply<Deliveries> {
-    let filter = match log.clone().scope(reader, role, AskScope { filter: asked.filter, checkpoints: Vec::new() }).await? {
-        Ok((scope, _)) => scope,
-        Err(refusal) => return Ok(Err(refusal)),
-    };
+    let filter =
+        match log.clone().scope(reader, role, AskScope { filter: asked.filter, checkpoints: Vec::new() }).await? {
+            Ok((scope, _)) => scope,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
     // A search starts at a tile's first leaf, and the last tile may yet grow.
     let (size, tile_of) = (log.replica.read(Log::tree).await?.size, |leaf| leaf - leaf % TILE_LEAVES);
     let search = move |view: &mut View| {
         let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
         while leaf < size && began.elapsed() < READING_TIME {
-            leaf = view.find(&Body::DELIVERY, &filter, leaf..size, |context, day| deliveries.extend(Delivery::of(context, day)))?;
+            leaf = view.find(&Body::DELIVERY, &filter, leaf..size, |context, day| {
+                deliveries.extend(Delivery::of(context, day))
+            })?;
         }
         Ok(Deliveries { deliveries, next: tile_of(leaf.min(size)), is_last: leaf >= size })
     };

@@ -1,7 +1,7 @@
 //! What reporters and editors ask an inbox about parcels.
 
 use alibi_base::{Hash, codec};
-use alibi_protocol::mail::{Answer, Ask, Failure, ItemId, Kind, Label, Search, ShelfKey};
+use alibi_protocol::mail::{Answer, Ask, Failure, ItemId, Kind, Label, Search, ShelfKey, editors_file};
 use alibi_protocol::upload::Manifest;
 
 use crate::values;
@@ -26,8 +26,9 @@ pub fn asks(input: &[u8]) -> bool {
 pub fn seeds() -> Vec<Vec<u8>> {
     let (key, size, sha256) = (ShelfKey([1; 16]), 4, Hash::of_parts(&[b"news"]));
     let label = Label { kind: Kind::Reply, id: ItemId([2; 16]), shelf: key.shelf() };
-    let file = Manifest { name: label.to_string(), size, sha256 }.id(&Hash::ZERO);
+    let file = editors_file(&Manifest { name: label.to_string(), size, sha256 });
     let put = (true, Ask::Put { label, size, sha256, offset: 0, bytes: b"news".into() });
-    let asks = [Ask::List(Search::Mailbox(key)), Ask::Read { file, offset: 1 }, Ask::Inspect(file)].map(|ask| (false, ask));
+    let asks =
+        [Ask::List(Search::Mailbox(key)), Ask::Read { file, offset: 1 }, Ask::Inspect(file)].map(|ask| (false, ask));
     vec![[put].iter().chain(&asks).flat_map(codec::encode).collect()]
 }

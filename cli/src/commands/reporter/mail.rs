@@ -155,6 +155,8 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     eprintln!("New replies: {}", collected.new.len());
     let Some(last) = collected.troubles.pop() else {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
+        let is_all_proved = collected.tallies.iter().all(|tally| tally.unproved.trips == 0);
+        anyhow::ensure!(is_all_proved, "fetched, but not every round trip was Proved");
         return Ok(ExitCode::SUCCESS);
     };
     collected.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));

@@ -140,7 +140,7 @@ fn forecast(upload: &Upload, outlook: &Outlook) {
     }
 }
 
-struct Meter {
+pub struct Meter {
     bar: ProgressBar,
     started: bool,
     last_line: Instant,
@@ -148,12 +148,12 @@ struct Meter {
 }
 
 impl Meter {
-    fn new(size: u64) -> Self {
+    pub fn new(size: u64) -> Self {
         let bar = ProgressBar::new(size).with_style(ProgressStyle::with_template(BAR).expect("the template is valid"));
         Self { bar, started: false, last_line: Instant::now(), last_trouble: String::new() }
     }
 
-    fn show(&mut self, progress: Progress, line: &Line) {
+    pub fn show(&mut self, progress: Progress, line: &Line) {
         match progress {
             Progress::Held(bytes) => {
                 self.bar.set_position(bytes);

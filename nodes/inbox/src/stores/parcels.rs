@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_protocol::mail::{Failure, Held, Label, SPAN_BYTES};
+use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, editors_file};
 use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
@@ -39,10 +39,9 @@ struct Look {
 
 impl Parcel {
     fn of(file: UploadId, manifest: Manifest) -> Option<Arc<Self>> {
-        Some(Arc::new(Self {
-            held: Held { label: Label::parse(&manifest.name)?, file, size: manifest.size },
-            manifest,
-        }))
+        let label =
+            Label::parse(&manifest.name).filter(|it| it.kind == Kind::Item || file == editors_file(&manifest))?;
+        Some(Arc::new(Self { held: Held { label, file, size: manifest.size }, manifest }))
     }
 }
 

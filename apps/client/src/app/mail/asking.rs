@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::Reporter;
-use crate::transfer::{Line, News, ProvedOnly};
+use crate::transfer::{Line, News};
 
 /// How long to wait for a session's last receipts.
 pub const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
@@ -39,7 +39,7 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
         .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
 }
 
-/// A connection to a bureau's inbox. All that is read from it came by Proved round trips.
+/// A connection to a bureau's inbox.
 pub struct Counter {
     pipe: DuplexStream,
     has_answered: bool,
@@ -48,7 +48,7 @@ pub struct Counter {
 impl Counter {
     pub async fn visit<T>(line: &Line, talk: impl AsyncFnOnce(&mut Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let (news, nudge, (mut pipe, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
-        let stream = Stream::open(ProvedOnly(line.clone()), mail::SERVICE, UPLOAD_PORT).await?;
+        let stream = Stream::open(line.clone(), mail::SERVICE, UPLOAD_PORT).await?;
         pipe.write_all(mail::MARK).await?;
         let mut counter = Self { pipe, has_answered: false };
         let outcome = tokio::select! {

@@ -48,7 +48,7 @@ pub struct Reply {
 #[derive(Debug, Default)]
 pub struct Collected {
     pub new: Vec<ItemId>,
-    /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
+    /// Each bureau's round trips.
     pub tallies: Vec<Tally>,
     /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,
@@ -172,7 +172,7 @@ impl<'a> Mailbox<'a> {
         let outcome = unless_stopped(host, Counter::visit(&line, talk)).await;
         line.client().hush();
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-collected.tallies.push(tally);
+        collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))
     }
 

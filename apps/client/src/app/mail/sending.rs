@@ -35,7 +35,8 @@ pub enum Stuck {
 
 impl Sent {
     pub fn facts(&self) -> Facts {
-        let Account { content_proved, unproved_trips, .. } = self.account;
+        let content_proved = self.account.is_all_proved();
+        let unproved_trips = self.tally.unproved.trips + self.earlier.unwrap_or_default().unproved;
         Facts { all_proved: self.closed.is_ok() && self.account.is_all_proved(), content_proved, unproved_trips }
     }
 }

@@ -16,5 +16,6 @@ mod untagged;
 pub mod upload;
 
 pub use account::{Account, Gap};
+pub(crate) use carrying::News;
 pub use line::Line;
 pub use tally::{Count, Tally};
