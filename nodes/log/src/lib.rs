@@ -19,6 +19,7 @@ mod machine;
 mod node;
 mod orders;
 mod reading;
+mod released_mark;
 mod restoring;
 mod retention;
 mod seat;

@@ -229,7 +229,7 @@ impl<'a> Terminal<'a> {
 
 impl Host for Terminal<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
-        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::start).await?.0)
+        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::reach).await?.0)
     }
 
     async fn stopped(&self) {
