@@ -35,8 +35,7 @@ pub struct Profile {
 /// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Bureaus {
-    /// On measured pings this proves 1.7 times as many round trips as one bureau. It is not the default, since only she
-    /// knows whether her message may go to another office. Use it when any will do. See `journal/any-bureau.md`.
+    /// The default. On measured pings it proves about twice as many round trips as one bureau.
     Any,
     Named(BTreeSet<String>),
 }

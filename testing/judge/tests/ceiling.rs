@@ -1,7 +1,7 @@
-//! The ceiling's pruned search against trying every ordered triple, straight from the definition.
+//! The ceilings' pruned searches against trying every circuit, straight from the definition.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use alibi_atlas::Outline;
@@ -20,23 +20,30 @@ fn report(world: &World, at_us: i64) -> Report {
     Report::new(world, &judge.finish(), Costs::default()).unwrap()
 }
 
-fn any_triple_proves(world: &World, client: &Client, staged: bool) -> bool {
+fn any_proves(world: &World, client: &Client, staged: bool) -> bool {
+    let proves = if staged { any_circuit_proves } else { any_triple_proves };
     let bureaus = client.endpoint.map_or(0..world.endpoints.len(), |bureau| bureau..bureau + 1);
-    world.endpoints[bureaus].iter().any(|bureau| any_proves_to(world, client, bureau.place, staged))
+    world.endpoints[bureaus].iter().any(|bureau| proves(world, client, bureau.place))
 }
 
-fn any_proves_to(world: &World, client: &Client, endpoint: Place, staged: bool) -> bool {
+fn gap_m(country: Country, place: Place) -> f64 {
+    Outline::of(country).gap_m(place) - BUFFER_M
+}
+
+fn extra_m(country: Country, a: Place, b: Place) -> f64 {
+    match gap_m(country, a).min(gap_m(country, b)) > 0.0 {
+        true => Outline::of(country).rough_extra_m(a, b, BUFFER_M, 2_000.0),
+        false => 0.0,
+    }
+}
+
+fn any_triple_proves(world: &World, client: &Client, endpoint: Place) -> bool {
     let (links, relays) = (Links::new(&world.settings).unwrap(), &world.relays);
-    let gap_m = |country, place| Outline::of(country).gap_m(place) - BUFFER_M;
     let gaps: Vec<_> = Country::all()
         .filter(|_| client.policy.never_twice)
         .map(|country| (gap_m(country, client.place), gap_m(country, endpoint)))
         .collect();
-    let extra_m = |country, a, b| match gap_m(country, a).min(gap_m(country, b)) > 0.0 {
-        true => Outline::of(country).rough_extra_m(a, b, BUFFER_M, 2_000.0),
-        false => 0.0,
-    };
-    let (mut legs, mut bounds_m) = (HashMap::new(), HashMap::new());
+    let mut legs = HashMap::new();
     // A leg's RTT, its length, and what a detour adds to it.
     let mut leg = |a: Place, b: Place| {
         *legs.entry((a, b)).or_insert_with(|| {
@@ -54,44 +61,84 @@ fn any_proves_to(world: &World, client: &Client, endpoint: Place, staged: bool) 
         let last_mile_us = 2e3 * (client.last_mile.delay_ms + client.last_mile.jitter_ms);
         let (entry_us, exit_us) = (legs[0][0] + last_mile_us + first_us, legs[3][0] + last_us);
         // The yardstick's never-twice takes one more exchange on each outer leg.
-        let outer_us = |leg_us| if client.policy.never_twice && !staged { 2.0 * leg_us } else { leg_us };
+        let outer_us = |leg_us| if client.policy.never_twice { 2.0 * leg_us } else { leg_us };
         let times_us = [
             outer_us(entry_us),
             legs[1][0] + first_us + middle_us,
             legs[2][0] + middle_us + last_us,
             outer_us(exit_us),
         ];
-        let reach_m = |legs: Range<usize>| times_us[legs].iter().sum::<f64>() * REACH_M_PER_US;
-        if !staged {
-            let bound_m = legs.iter().map(|leg| 2.0 * leg[1]).sum::<f64>()
-                + legs.iter().map(|leg| leg[2]).fold(f64::INFINITY, f64::min);
-            let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
-            let twice = gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1));
-            return a != b && b != c && a != c && reach_m(0..4) < bound_m && twice;
-        }
-        let is_landmark = |relay: usize| relays[relay].landmark;
-        if is_landmark(a) || [b, c].into_iter().any(|it| is_landmark(it) && !world.is_steady(Node::Relay(it))) {
-            return false;
-        }
-        let anchors =
-            Vec::from_iter([(2, b), (3, c)].into_iter().filter(|it| is_landmark(it.1)).map(|it| it.0).chain([4]));
-        let mut excludes = |stage: usize, country: Country| {
-            let (from, to) = (stage.checked_sub(1).map(|before| anchors[before]), anchors[stage]);
-            let ends = (from.map(|from| places[from]), places[to]);
-            let bound_m = bounds_m.entry((ends, country)).or_insert_with(|| match ends {
-                (None, first) => 2.0 * gap_m(country, first) - 10_000.0,
-                (Some(near), far) => 2.0 * near.distance_m(far) + extra_m(country, near, far),
-            });
-            reach_m(from.unwrap_or(0)..to) < *bound_m
-        };
-        let last = anchors.len() - 1;
-        client.policy.never.iter().all(|country| (0..=last).all(|stage| excludes(stage, country)))
-            && (!client.policy.never_twice || Country::all().all(|it| excludes(0, it) || excludes(last, it)))
+        let bound_m = legs.iter().map(|leg| 2.0 * leg[1]).sum::<f64>()
+            + legs.iter().map(|leg| leg[2]).fold(f64::INFINITY, f64::min);
+        let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
+        let twice = gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1));
+        a != b && b != c && a != c && times_us.iter().sum::<f64>() * REACH_M_PER_US < bound_m && twice
     })
 }
 
+/// Whether a stage of this time, from an anchor or from the client, excludes a country.
+fn excludes(ends: (Option<Place>, Place), rtt_us: f64, country: Country) -> bool {
+    type Key = ((Option<Place>, Place), Country);
+    thread_local!(static BOUNDS_M: RefCell<HashMap<Key, f64>> = RefCell::default());
+    let work_out = || match ends {
+        (None, first) => 2.0 * gap_m(country, first) - 10_000.0,
+        (Some(near), far) => 2.0 * near.distance_m(far) + extra_m(country, near, far),
+    };
+    rtt_us * REACH_M_PER_US < BOUNDS_M.with_borrow_mut(|known| *known.entry((ends, country)).or_insert_with(work_out))
+}
+
+/// Lengthens every circuit by every stage. Nodes are numbered as the relays, then the endpoint, and then the client.
+fn any_circuit_proves(world: &World, client: &Client, endpoint: Place) -> bool {
+    let (links, relays, end) = (Links::new(&world.settings).unwrap(), &world.relays, world.relays.len());
+    let places = Vec::from_iter(relays.iter().map(|relay| relay.place).chain([endpoint, client.place]));
+    let last_mile_ms = 2.0 * (client.last_mile.delay_ms + client.last_mile.jitter_ms);
+    let adds_ms = Vec::from_iter(relays.iter().map(|relay| relay.added_delay_ms).chain([0.0, last_mile_ms]));
+    let way_us = |a: usize, b: usize| {
+        let way = links.plain(places[a], places[b]);
+        way.delay_us + way.jitter_us + 1e3 * adds_ms[a]
+    };
+    let ways_us = Vec::from_iter((0..end + 2).map(|a| Vec::from_iter((0..end + 2).map(|b| way_us(a, b)))));
+    let rtt_us = |nodes: &[usize]| nodes.windows(2).map(|it| ways_us[it[0]][it[1]] + ways_us[it[1]][it[0]]).sum();
+    let volunteers = || (0..end).filter(|&relay| !relays[relay].landmark);
+    let anchors = || (0..end).filter(|&it| relays[it].landmark && world.is_steady(Node::Relay(it))).chain([end]);
+    let mut leasts_us = HashMap::new();
+    // The least time of a stage with so many volunteers, if it meets never-once.
+    let mut stage_us = |from: usize, count: u32, to: usize| {
+        *leasts_us.entry((from, count, to)).or_insert_with(|| {
+            let longer = |begun: &Vec<usize>| Vec::from_iter(volunteers().map(|next| [&begun[..], &[next]].concat()));
+            let all = (0..count).fold(vec![vec![from]], |all, _| all.iter().flat_map(longer).collect());
+            let times_us = all.iter().map(|begun| -> f64 { rtt_us(&[&begun[..], &[to]].concat()) });
+            let ends = ((from < end).then_some(places[from]), places[to]);
+            times_us
+                .reduce(f64::min)
+                .filter(|&it| client.policy.never.iter().all(|country| excludes(ends, it, country)))
+        })
+    };
+    let firsts = anchors().flat_map(|to| if to == end { vec![(3, to)] } else { vec![(1, to), (2, to)] });
+    for (count, first) in firsts {
+        let Some(first_us) = stage_us(end + 1, count, first) else { continue };
+        let is_reached = |it: &Country| client.policy.never_twice && !excludes((None, places[first]), first_us, *it);
+        let reached = Vec::from_iter(Country::all().filter(is_reached));
+        if first == end {
+            return reached.is_empty();
+        }
+        let (mut open, mut seen) = (vec![(first, count + 1)], HashSet::new());
+        while let Some((from, length)) = open.pop() {
+            for (count, to) in anchors().flat_map(|to| [(0, to), (1, to)]) {
+                let Some(time_us) = stage_us(from, count, to) else { continue };
+                let misses = |&country: &Country| excludes((Some(places[from]), endpoint), time_us, country);
+                if to == end && (3..=6).contains(&(length + count)) && reached.iter().all(misses) {
+                    return true;
+                }
+                open.extend(Some((to, length + count + 1)).filter(|&it| to != end && it.1 <= 6 && seen.insert(it)));
+            }
+        }
+    }
+    false
+}
+
 #[test]
-fn the_search_agrees_with_every_triple_tried() {
+fn the_search_agrees_with_every_circuit_tried() {
     let worlds = [("fenwater", 1, 1.0), ("fenwater-stretched", 2, 0.5), ("graze", 3, 0.0), ("fenwater", 4, 1.0)];
     for (name, seed, steady_share) in worlds {
         let options = Options { scale: 0.003, seed, short: true, any_bureau: seed == 4, ..Options::default() };
@@ -101,7 +148,7 @@ fn the_search_agrees_with_every_triple_tried() {
         world.relays.retain(|relay| relay.starts_up);
         world.settings.infrastructure.steady_share = steady_share;
         world.clients.iter_mut().step_by(3).for_each(|client| client.last_mile.jitter_ms = 2.0);
-        let count = |staged| world.clients.iter().filter(|client| any_triple_proves(&world, client, staged)).count();
+        let count = |staged| world.clients.iter().filter(|client| any_proves(&world, client, staged)).count();
         let (provable, report) = ([count(false), count(true)], report(&world, 0));
         assert!(provable[0] > 10 && provable[0] < world.clients.len(), "{name}: {provable:?} makes a poor test");
         assert_eq!([report.provable, report.provable_staged], provable.map(|count| count as u64), "{name}");

@@ -182,11 +182,7 @@ impl Reporter {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
         policy.check().map_err(BadInput::new)?;
-        let bureaus = match (bureau, &self.bureaus()[..]) {
-            (Some(text), known) => Bureaus::parse(&text, known)?,
-            (None, [only]) => Bureaus::one(only),
-            (None, several) => return Err(BadInput(format!("choose a --bureau: {}, or any", several.join(", ")))),
-        };
+        let bureaus = bureau.map_or(Ok(Bureaus::Any), |text| Bureaus::parse(&text, &self.bureaus()))?;
         story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
         Ok(Profile {
             identity: self.identity.clone(),

@@ -160,10 +160,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
         reporter.change_settings(|saved| Ok(asked.given(saved)?.over(saved)))?;
     }
     let Settings { bureau, max_unproved, stop_after, steady, policy } = &reporter.settings;
-    let bureau = match (bureau, &reporter.bureaus()[..]) {
-        (Some(bureau), _) | (None, [bureau]) => bureau.clone(),
-        (None, several) => format!("none chosen of {}", several.join(", ")),
-    };
+    let bureau = bureau.clone().unwrap_or_else(|| Bureaus::Any.to_string());
     writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
     writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use alibi_proof::Point;
 
 use super::pairs::Pairs;
+use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use super::spread::Spread;
 
@@ -62,7 +63,12 @@ impl Spot {
         floor_us(self.chord_squared(other))
     }
 
-    /// The same to many. The second pass is made with vector instructions.
+    /// No link to another spot is faster than this.
+    pub fn least_ticks(&self, other: &Self) -> Ticks {
+        ticks(LEAST_PACE * self.floor_us(other))
+    }
+
+    /// [`Self::floor_us`] to many. The second pass is made with vector instructions.
     pub fn floors_us<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Vec<f32> {
         let mut floors_us: Vec<f32> = others.map(|other| self.chord_squared(other)).collect();
         floors_us.iter_mut().for_each(|it| *it = floor_us(*it));

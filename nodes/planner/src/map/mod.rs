@@ -7,6 +7,7 @@ mod node;
 mod pairs;
 mod places;
 mod recent;
+mod sites;
 mod spread;
 mod supply;
 mod tables;
@@ -24,6 +25,7 @@ use self::links::{Links, Source};
 pub(crate) use self::node::{Node, Traffic};
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
+pub(crate) use self::sites::{SiteTable, Sites};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
@@ -58,6 +60,7 @@ pub struct Map {
     landmarks: BTreeSet<RelayId>,
     endpoints: BTreeSet<RelayId>,
     pub(crate) places: Places,
+    pub(crate) sites: Sites,
     pub(crate) links: Links,
     supplies: Supplies,
     tables: Tables,
@@ -90,6 +93,7 @@ impl Map {
         let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
         node.blame = blame;
+        node.site = entry.surveyed().map_or(0, |disc| self.sites.join(disc));
         self.supplies.add(&mut node);
         self.nodes.insert(id, node);
     }
@@ -99,6 +103,9 @@ impl Map {
         let Some(id) = self.find(key).map(Node::id) else { return };
         let Some(mut node) = self.nodes.remove(&id) else { return };
         self.places.leave(node.place);
+        if node.entry.is_anchor() {
+            self.sites.leave(node.site);
+        }
         if !self.endpoints.remove(&id) {
             self.landmarks.remove(&id);
             self.supplies.withdraw(&mut node);

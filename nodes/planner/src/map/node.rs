@@ -47,6 +47,8 @@ pub(crate) struct Node {
     pub entry: Entry,
     pub spot: Spot,
     pub place: usize,
+    /// Only an anchor has one.
+    pub site: usize,
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,
     /// The same, at the times when no crowd explained it.
@@ -70,6 +72,7 @@ impl Node {
             entry,
             spot,
             place,
+            site: 0,
             lateness_us,
             idle_lateness_us,
             delay_us: 0.0,

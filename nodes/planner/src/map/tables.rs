@@ -1,4 +1,5 @@
-//! What many requests have in common: the least time from each place onward to an endpoint.
+//! What many requests have in common: the least time from each place onward to an endpoint, and between two anchors by
+//! way of a volunteer.
 //!
 //! These are made when first wanted, and dropped when the map changes. They ignore operators, so they never
 //! overestimate.
@@ -8,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::{Map, NEVER, Outlook, Ticks, Traffic};
+use super::{Map, NEVER, Node, Outlook, SiteTable, Ticks, Traffic};
 
 /// How many places [`Map::extend`] goes by way of: for one request, and where there is a place for each landmark or the
 /// result is shared.
@@ -18,6 +19,8 @@ pub(crate) const MANY_PLACES: usize = 96;
 #[derive(Debug, Default)]
 pub(super) struct Tables {
     onward: Mutex<HashMap<Toward, Onward>>,
+    /// By the traffic, and by whether the outlook is sure.
+    bridged: [[OnceLock<SiteTable>; 2]; Traffic::ALL.len()],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -36,6 +39,25 @@ pub(crate) fn end_time(link: Ticks, delay: Ticks) -> Ticks {
 }
 
 impl Map {
+    /// For each place, the least time between two nodes by way of a volunteer there.
+    pub(crate) fn between(
+        &self,
+        ends: [&Node; 2],
+        traffic: Traffic,
+        outlook: Outlook,
+    ) -> impl Iterator<Item = Ticks> + Clone + use<'_> {
+        let [from, to] = ends.map(|end| self.places.row(end.place, outlook));
+        let places = from.iter().zip(to).zip(&self.supply(traffic).least_delays);
+        places.map(|((from, &to), &delay)| end_time(from.saturating_add(to), delay))
+    }
+
+    /// The least of those, for two anchors. Routes are so crooked that it often beats their own link.
+    pub(crate) fn bridged(&self, from: &Node, to: &Node, traffic: Traffic, outlook: Outlook) -> Ticks {
+        let table = &self.tables.bridged[traffic as usize][usize::from(outlook == Outlook::Sure)];
+        let least = || self.between([from, to], traffic, outlook).fold(NEVER, Ticks::min);
+        table.get_or_init(|| SiteTable::new(&self.sites)).get_or_insert_with(Some(from.site), to.site, least)
+    }
+
     /// The least time from each place to the endpoint, by way of a volunteer as the exit.
     pub(crate) fn after_middle(&self, toward: Toward) -> Arc<[Ticks]> {
         let slot = self.tables.onward.lock().entry(toward).or_default().clone();

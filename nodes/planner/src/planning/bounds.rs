@@ -1,13 +1,17 @@
 //! The proof's limits on stages. They depend only on a policy and on anchors, so they serve every client, and no churn
 //! of volunteers can make them stale.
+//!
+//! Each region set has a table of its limits. The way to a set is the shortest to any of its countries, so the borders are
+//! searched for each country, and a new set of known countries needs no search. Nor does anything but a new anchor's own
+//! stages, when one comes or moves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_base::{Hash, InUse};
-use alibi_proof::{Borders, Country, Disc, LegLimits, Margin, Policy, Reason, Regions, Stage, Terms};
+use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage, Terms};
 
-use crate::map::{NEVER, TICK_US, Ticks};
+use crate::map::{NEVER, Node, SiteTable, Sites, TICK_US, Ticks};
 
 /// The limit of a time that the policy does not limit.
 const UNLIMITED: i32 = 1 << 20;
@@ -16,17 +20,25 @@ const MOST_STEPS: usize = 4096;
 /// Each takes a few hundred bytes at most, however long its policy is.
 const KEPT_BUREAUS: usize = 10_000;
 const KEPT_WAYS: usize = 100_000;
-const KEPT_STAGES: usize = 1_000_000;
+const KEPT_LENGTHS: usize = 1_000_000;
+/// Each takes two bytes for every two sites: 20 KB for 140 of them.
+const KEPT_SETS: usize = 4096;
+/// More than the first stage's allowance for her travel and a cell of the border set, by which two limits may disagree.
+const DISAGREEMENT: i32 = 400 / TICK_US;
 /// What no request needs for one to two times this long is forgotten.
 const IDLE_S: u32 = 180;
+/// A length is next needed only when a new set or a new anchor comes.
+const LENGTHS_IDLE_S: u32 = 7 * 86_400;
 
 /// Limits on the first stage and on the last, any one pair of which meets never-twice. The first limit falls.
 pub(super) type Ways = Arc<[[i32; 2]]>;
 
 /// Remembers the geometry that is most in use. Each hash is of all in a policy that the result depends on.
 pub(super) struct Geometry {
-    /// By a stage's ends, of which the first stage has only one.
-    stages: InUse<(Hash, Option<Disc>, Disc), i32>,
+    /// A region set's limits, with the numbering of the sites that they are for.
+    limits: InUse<Hash, (Hash, Arc<SiteTable>)>,
+    /// The shortest way that touches a part, between a stage's ends. The first stage has only one.
+    lengths: InUse<(Part, Option<Point>, Point), AtLeast>,
     /// By the first landmark, the last, and the endpoint.
     ways: InUse<(Hash, [Disc; 3]), Ways>,
     /// The countries that hold an endpoint.
@@ -35,11 +47,17 @@ pub(super) struct Geometry {
 
 impl Geometry {
     pub fn new() -> Self {
-        Self { stages: InUse::new(KEPT_STAGES), ways: InUse::new(KEPT_WAYS), countries: InUse::new(KEPT_BUREAUS) }
+        Self {
+            limits: InUse::new(KEPT_SETS),
+            lengths: InUse::new(KEPT_LENGTHS),
+            ways: InUse::new(KEPT_WAYS),
+            countries: InUse::new(KEPT_BUREAUS),
+        }
     }
 
     pub fn forget_idle(&self, now_s: u32) {
-        self.stages.enter_period(now_s / IDLE_S);
+        self.limits.enter_period(now_s / IDLE_S);
+        self.lengths.enter_period(now_s / LENGTHS_IDLE_S);
         self.ways.enter_period(now_s / IDLE_S);
         self.countries.enter_period(now_s / IDLE_S);
     }
@@ -57,7 +75,16 @@ pub(super) struct Bounds<'a> {
 /// Regions that a stage must exclude.
 struct Excluded {
     regions: Regions<'static>,
-    hash: Hash,
+    parts: Vec<Part>,
+    areas: Vec<Disc>,
+    limits: Arc<SiteTable>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Part {
+    Country(Country),
+    /// All of a policy's own.
+    Areas(Hash),
 }
 
 struct Twice {
@@ -69,17 +96,52 @@ struct Twice {
 }
 
 impl Excluded {
-    fn new(policy: &Policy) -> Result<Self, Reason> {
-        let hash = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
-        Ok(Self { regions: Borders::current().regions(policy)?, hash })
+    fn new(geometry: &Geometry, sites: &Sites, policy: &Policy) -> Result<Self, Reason> {
+        let (regions, areas) = (Borders::current().regions(policy)?, policy.areas.clone());
+        let own = (!areas.is_empty()).then(|| Part::Areas(Hash::of("alibi plan areas", &areas)));
+        let parts = policy.never.iter().copied().map(Part::Country).chain(own).collect();
+        let hash = Hash::of("alibi plan regions", &(&policy.never, &areas, policy.margin_ppm));
+        let kept = geometry.limits.get(&hash).filter(|(numbering, _)| *numbering == sites.numbering);
+        let (_, limits) = kept.unwrap_or_else(|| {
+            let empty = (sites.numbering, Arc::new(SiteTable::new(sites)));
+            geometry.limits.insert(hash, empty.clone());
+            empty
+        });
+        Ok(Self { regions, parts, areas, limits })
+    }
+
+    fn gap(&self, geometry: &Geometry, anchor: Point) -> Option<AtLeast> {
+        self.parts.iter().map(|&part| self.length(geometry, part, None, anchor)).min()
+    }
+
+    fn detour(&self, geometry: &Geometry, from: Point, to: Point) -> Option<AtLeast> {
+        let gaps = |part| self.length(geometry, part, None, from) + self.length(geometry, part, None, to);
+        let mut parts = Vec::from_iter(self.parts.iter().map(|&part| (gaps(part), part)));
+        parts.sort_by_key(|&(gaps, _)| gaps);
+        parts.into_iter().fold(None, |least, (gaps, part)| match least {
+            Some(least) if least <= gaps => Some(least),
+            _ => least.into_iter().chain([self.length(geometry, part, Some(from), to)]).min(),
+        })
+    }
+
+    fn length(&self, geometry: &Geometry, part: Part, from: Option<Point>, to: Point) -> AtLeast {
+        let length = geometry.lengths.get_or_insert_with(&(part, from, to), || {
+            metrics::counter!("alibi_planner_border_searches_total").increment(1);
+            let regions = Borders::current().regions(&match part {
+                Part::Country(country) => Policy::new([country], false),
+                Part::Areas(_) => Policy { areas: self.areas.clone(), ..Policy::new([], false) },
+            })?;
+            Ok::<_, Reason>(from.map_or_else(|| regions.gap(to), |from| regions.rough_detour(from, to, MOST_STEPS)))
+        });
+        length.expect("the whole set has regions")
     }
 }
 
 impl<'a> Bounds<'a> {
-    pub fn new(geometry: &'a Geometry, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
+    pub fn new(geometry: &'a Geometry, sites: &Sites, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
         let margin = policy.check()?;
-        let once = policy.never_once().then(|| Excluded::new(policy)).transpose()?;
-        let twice = policy.never_twice.then(|| Twice::new(geometry, policy, endpoint)).transpose()?;
+        let once = policy.never_once().then(|| Excluded::new(geometry, sites, policy)).transpose()?;
+        let twice = policy.never_twice.then(|| Twice::new(geometry, sites, policy, endpoint)).transpose()?;
         Ok(Self { geometry, endpoint, margin, once, twice })
     }
 
@@ -93,12 +155,24 @@ impl<'a> Bounds<'a> {
     }
 
     /// The never-once limit on the stage from an anchor, or from the client, to the next.
-    pub fn stage(&self, from: Option<Disc>, to: Disc) -> i32 {
+    pub fn stage(&self, from: Option<&Node>, to: &Node) -> i32 {
         self.once.as_ref().map_or(UNLIMITED, |once| self.excluding(once, from, to))
     }
 
+    /// The never-once limit on the stage between two anchors, if it allows this time.
+    pub fn allowing(&self, from: &Node, to: &Node, time: i32) -> Option<i32> {
+        let Some(once) = &self.once else { return Some(UNLIMITED) };
+        let limit = once.limits.get(Some(from.site), to.site).map(i32::from).or_else(|| {
+            // A detour need only go from either end to the region and back, which spares most searches of the borders.
+            let excursion = self.stage(None, from).min(self.stage(None, to));
+            let most = i32::from(from.spot.least_ticks(&to.spot)) + excursion + DISAGREEMENT;
+            (time <= most).then(|| self.stage(Some(from), to))
+        });
+        limit.filter(|&limit| time <= limit)
+    }
+
     /// No first stage that ends here is allowed more, whatever follows it.
-    pub fn most_first(&self, anchor: Disc) -> i32 {
+    pub fn most_first(&self, anchor: &Node) -> i32 {
         let twice = self.twice.as_ref().map_or(UNLIMITED, |twice| self.excluding(&twice.bureau_side, None, anchor));
         self.stage(None, anchor).min(twice)
     }
@@ -114,26 +188,24 @@ impl<'a> Bounds<'a> {
         Some(ways.unwrap_or_default())
     }
 
-    fn excluding(&self, Excluded { regions, hash }: &Excluded, from: Option<Disc>, to: Disc) -> i32 {
-        let (from, to) = from.map_or((None, to), |from| (Some(from.min(to)), from.max(to)));
-        self.geometry.stages.get(&(*hash, from, to)).unwrap_or_else(|| {
-            let stage = match from {
-                None => Stage::first(to, Some(regions.gap(to.centre)), self.margin),
-                Some(from) => {
+    fn excluding(&self, excluded: &Excluded, from: Option<&Node>, to: &Node) -> i32 {
+        let work_out = || {
+            let stage = match (from.map(disc), disc(to)) {
+                (None, to) => Stage::first(to, excluded.gap(self.geometry, to.centre), self.margin),
+                (Some(one), other) => {
+                    let ends @ [from, to] = [one.min(other), one.max(other)];
                     let direct = Borders::current().distance(from.centre, to.centre);
-                    let detour = regions.rough_detour(from.centre, to.centre, MOST_STEPS);
-                    Stage::between([from, to], direct, Some(detour), self.margin)
+                    Stage::between(ends, direct, excluded.detour(self.geometry, from.centre, to.centre), self.margin)
                 }
             };
-            let limit = stage.max_rtt_us().map_or(UNLIMITED, limit);
-            self.geometry.stages.insert((*hash, from, to), limit);
-            limit
-        })
+            capped(stage.max_rtt_us().map_or(UNLIMITED, limit))
+        };
+        excluded.limits.get_or_insert_with(from.map(|from| from.site), to.site, work_out).into()
     }
 }
 
 impl Twice {
-    fn new(geometry: &Geometry, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
+    fn new(geometry: &Geometry, sites: &Sites, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
         let (alliances, margin_ppm) = (policy.alliances.clone(), policy.margin_ppm);
         let policy = Policy { alliances, margin_ppm, ..Policy::new([], true) };
         let holding = || Ok::<_, Reason>(Borders::current().countries_at(endpoint.centre).into());
@@ -145,7 +217,7 @@ impl Twice {
                 side.extend(&alliance.members);
             }
         }
-        let bureau_side = Excluded::new(&Policy { margin_ppm, ..Policy::new(side, false) })?;
+        let bureau_side = Excluded::new(geometry, sites, &Policy { margin_ppm, ..Policy::new(side, false) })?;
         Ok(Self { hash: Hash::of("alibi plan alliances", &policy), policy, bureau_side })
     }
 }
@@ -157,6 +229,10 @@ pub(super) fn capped(limit: i32) -> Ticks {
 
 fn limit(time_us: u32) -> i32 {
     (time_us / TICK_US as u32).min(UNLIMITED as u32) as i32
+}
+
+pub(super) fn disc(anchor: &Node) -> Disc {
+    anchor.entry.surveyed().expect("an anchor is surveyed")
 }
 
 /// The forbidden countries that a disc touches.

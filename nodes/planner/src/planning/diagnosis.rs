@@ -6,6 +6,7 @@ use rand::Rng;
 
 use super::Planning;
 use super::bounds::countries_touched;
+use super::graph::has_a_way;
 use super::scene::{First, Scene};
 use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
@@ -53,7 +54,7 @@ impl Planning {
         if setting.her.basis == Basis::Nothing {
             return Cause::Unplaced;
         }
-        if !setting.has_a_way() {
+        if !has_a_way(setting) {
             return Cause::NoWayAround;
         }
         let adds_us = setting.evident_last_mile_us();
@@ -81,7 +82,7 @@ impl Planning {
         let once = Policy { never_twice: false, alliances: Default::default(), ..policy.clone() };
         let twice = Policy { never: Default::default(), areas: Vec::new(), ..policy.clone() };
         let lacking = |search: &Search| {
-            Some(if search.has_middle() { Cause::NoLandmarkNearEndpoint } else { Cause::NoLandmarkNearClient })
+            Some(if search.has_first_landmark() { Cause::NoLandmarkNearEndpoint } else { Cause::NoLandmarkNearClient })
         };
         let cause = under(once, &|search| too_slow(search.shortfall())).or_else(|| under(twice, &lacking));
         cause.or_else(|| too_slow(search.shortfall())).unwrap_or(Cause::NoWayAround)

@@ -1,42 +1,56 @@
-//! Drawing a circuit at random from all those of a grade: first the middle, and then an entry and an exit that suit it.
+//! Drawing a circuit at random from all those of a grade: first its landmarks and its second relay, and then the
+//! volunteers that suit them.
+
+use std::rc::Rc;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::bounds::capped;
-use super::field::{Field, Shape};
+use super::field::Field;
+use super::graph::Fork;
 use super::scene::{Forecast, apart};
-use crate::map::{Node, Offer, TICK_US, Ticks};
-use alibi_protocol::advice::RelayId;
+use super::score::{Class, Stage};
+use super::setting::Setting;
+use crate::map::{NEVER, Node, Offer, TICK_US, Ticks};
+use alibi_protocol::advice::{MOST_HOPS, RelayId};
 
-/// The middles that one draw looks at, and the entries and exits that it tries with each.
-const MIDDLES: usize = 8;
-const ENDS: usize = 4;
+/// The circuits that one draw begins, and the volunteers that it tries at each hop of one.
+const BEGINNINGS: usize = 8;
+const TRIES: usize = 4;
 /// However loose the bounds, a circuit takes at most this much longer than the fastest. Replies wait for that time, and
 /// so do offers while a circuit is replaced.
 const WANDER: i32 = 50_000 / TICK_US;
 
-/// What a draw asks of a circuit and of each of its volunteers, beyond its shape.
+/// What a draw asks of a circuit and of each of its volunteers, beyond its course.
 pub(super) struct Draw<'d, 'a> {
-    pub field: &'d Field<'a>,
+    pub field: &'d Field<'d, 'a>,
     pub weighed_slack: i32,
     pub takes: &'d dyn Fn(&Node) -> bool,
     /// Circuits that are not wanted again.
     pub drawn: &'d [Forecast<'a>],
 }
 
-/// A circuit of which only the middle has been drawn.
-struct Begun<'f, 'a> {
-    field: &'f Field<'a>,
-    shape: Shape<'a>,
-    middle: &'a Node,
+/// A first stage, and the paths that may follow it.
+#[derive(Clone)]
+pub(super) struct Course<'a> {
+    pub first: Stage<'a>,
+    pub onward: Rc<Fork<'a>>,
+    /// What never-twice allows the last stage.
+    pub most_last: i32,
+}
+
+/// A circuit of which only the landmarks and the second relay have been drawn.
+struct Begun<'a> {
+    stages: Vec<Stage<'a>>,
+    second: &'a Node,
     spare: Spare,
 }
 
 /// How much longer than the least that is still possible each stage may take, and the whole round trip.
 #[derive(Clone, Copy)]
 struct Spare {
-    stages: [i32; 3],
+    stages: [i32; MOST_HOPS],
     whole: i32,
 }
 
@@ -51,78 +65,126 @@ impl Spare {
     }
 }
 
+impl Course<'_> {
+    fn rtt(&self) -> i32 {
+        self.first.time + self.onward.least
+    }
+}
+
 impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
-    pub fn from(&self, shapes: &[Shape<'a>], random: &mut impl Rng) -> Option<Forecast<'a>> {
-        let (field, longest) = (self.field, shapes.iter().map(Shape::rtt).min()? + WANDER);
-        let shapes = shapes.iter().filter(|shape| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
-        let mut begun = Vec::new();
-        for &&shape in &shapes {
-            let spare =
-                Spare { stages: shape.stages.spares(shape.least, self.weighed_slack), whole: longest - shape.rtt() };
-            let begin = |(middle, spent)| Begun { field, shape, middle, spare: spare.less(0, spent) };
-            match shape.landmarks {
-                [Some(middle), _] => begun.push(begin((middle, 0))),
-                [None, exit] => {
-                    let mut middles = Volunteers::new(field, 1, field.by_middles(exit), shape.least[0], spare.of(0));
-                    let middles = std::iter::from_fn(|| middles.next(self.takes, random));
-                    begun.extend(middles.take(MIDDLES.div_ceil(shapes.len())).map(begin));
-                }
+    pub fn from(&self, courses: &[Course<'a>], random: &mut impl Rng) -> Option<Forecast<'a>> {
+        let longest = courses.iter().map(Course::rtt).min()? + WANDER;
+        let courses = courses.iter().filter(|course| course.rtt() <= longest).choose_multiple(random, BEGINNINGS);
+        let (each, mut begun) = (BEGINNINGS.div_ceil(courses.len()), Vec::new());
+        for course @ Course { first, .. } in courses {
+            if first.volunteers == 1 {
+                let mut walks = Vec::from_iter((0..each).map(|_| self.walk(course, longest, random)));
+                walks.dedup_by(|one, other| one.landmarks().eq(other.landmarks()));
+                begun.append(&mut walks);
+                continue;
             }
+            let Begun { stages, spare, .. } = self.walk(course, longest, random);
+            let mut middles = Volunteers::new(self.field.scene.setting, 1, self.field.by_middles(first), spare.of(0));
+            let middles = std::iter::from_fn(|| middles.next(self.takes, random)).take(each);
+            let begin = |(second, spent)| Begun { stages: stages.clone(), second, spare: spare.less(0, spent) };
+            begun.extend(middles.map(begin));
         }
-        // A middle that few relays can precede or follow would send those few far more than their share.
-        let mut turn = |begun: &Begun| -random.random::<f32>().ln() / begun.prospects();
+        // A beginning that few volunteers can finish would send those few far more than their share.
+        let mut turn = |begun: &Begun<'a>| -random.random::<f32>().ln() / self.prospects(begun);
         let mut begun: Vec<(f32, Begun)> = begun.into_iter().map(|begun| (turn(&begun), begun)).collect();
         begun.sort_by(|a, b| a.0.total_cmp(&b.0));
         begun.iter().find_map(|(_, begun)| self.finish(begun, random))
     }
 
-    fn finish(&self, begun: &Begun<'_, 'a>, random: &mut impl Rng) -> Option<Forecast<'a>> {
-        let Begun { field, shape: Shape { landmarks: [_, landmark], .. }, middle, spare } = *begun;
-        let mut entries = begun.ends(0, spare);
-        for _ in 0..if field.guard.is_some() { 1 } else { ENDS } {
-            let suits = |entry: &Node| (self.takes)(entry) && apart(entry, middle);
+    /// Draws a course's landmarks, and takes the first for the second relay.
+    fn walk(&self, course: &Course<'a>, longest: i32, random: &mut impl Rng) -> Begun<'a> {
+        let mut stages = course.onward.walk(longest - course.rtt(), self.field.scene.toward.traffic, random);
+        stages.last_mut().into_iter().for_each(|last| last.limit = last.limit.min(course.most_last));
+        stages.insert(0, course.first);
+        let spare = Spare {
+            stages: std::array::from_fn(|stage| stages.get(stage).map_or(0, |it| it.spare(self.weighed_slack))),
+            whole: longest - stages.iter().map(|stage| stage.time).sum::<i32>(),
+        };
+        Begun { stages, second: course.first.to, spare }
+    }
+
+    /// Roughly the chance that volunteers who were drawn by weight alone would fit.
+    fn prospects(&self, begun: &Begun<'a>) -> f32 {
+        let scene = self.field.scene;
+        let share = |stage| Some(share_within(scene.setting, scene.between(begun.gap(stage)?), begun.spare.of(stage)));
+        share_within(scene.setting, self.field.by_entries(begun.second), begun.spare.of(0))
+            * (0..begun.stages.len()).filter_map(share).product::<f32>()
+    }
+
+    fn finish(&self, begun: &Begun<'a>, random: &mut impl Rng) -> Option<Forecast<'a>> {
+        let (field, Begun { second, spare, .. }) = (self.field, begun);
+        let mut entries = Volunteers::new(field.scene.setting, 0, field.by_entries(second), spare.of(0));
+        for _ in 0..if field.guard.is_some() { 1 } else { TRIES } {
+            let suits = |entry: &Node| (self.takes)(entry) && apart(entry, second);
             let (entry, spent) = field.guard.map(|guard| (guard, 0)).or_else(|| entries.next(&suits, random))?;
-            let wanted = |exit| {
-                let is_new = |route: &Forecast<'a>| self.drawn.iter().all(|other| !other.has_relays_of(route));
-                let route = field.scene.forecast([entry, middle, exit]);
-                route.filter(|route| route.weighed_slack >= self.weighed_slack).filter(is_new)
-            };
-            let route = landmark.map(wanted).unwrap_or_else(|| {
-                let suits = |exit: &Node| (self.takes)(exit) && apart(exit, middle) && apart(exit, entry);
-                let mut exits = begun.ends(1, spare.less(0, spent));
-                std::iter::from_fn(|| exits.next(&suits, random)).take(ENDS).find_map(|(exit, _)| wanted(exit))
-            });
-            if route.is_some() {
-                return route;
+            if let Some(route) = self.fill(begun, vec![entry, second], 0, spare.less(0, spent), random) {
+                return Some(route);
+            }
+        }
+        None
+    }
+
+    /// Adds the relays that these lack, from this stage on.
+    fn fill(
+        &self,
+        begun: &Begun<'a>,
+        mut hops: Vec<&'a Node>,
+        stage: usize,
+        spare: Spare,
+        random: &mut impl Rng,
+    ) -> Option<Forecast<'a>> {
+        let scene = self.field.scene;
+        if stage == begun.stages.len() {
+            let is_new = |route: &Forecast<'a>| self.drawn.iter().all(|other| other.id != route.id);
+            return scene.forecast(hops).filter(|route| route.weighed_slack >= self.weighed_slack).filter(is_new);
+        }
+        let from = stage.checked_sub(1).map(|before| begun.stages[before].to);
+        hops.extend(from.filter(|from| from.id() != begun.second.id()));
+        let Some(gap) = begun.gap(stage) else { return self.fill(begun, hops, stage + 1, spare, random) };
+        let suits = |node: &Node| (self.takes)(node) && hops.iter().all(|hop| apart(node, hop));
+        let mut volunteers = Volunteers::new(scene.setting, hops.len(), scene.between(gap), spare.of(stage));
+        for _ in 0..TRIES {
+            let (volunteer, spent) = volunteers.next(&suits, random)?;
+            let hops = [&hops[..], &[volunteer]].concat();
+            if let Some(route) = self.fill(begun, hops, stage + 1, spare.less(stage, spent), random) {
+                return Some(route);
             }
         }
         None
     }
 }
 
-impl<'f, 'a> Begun<'f, 'a> {
-    /// The volunteers that could be the entry, or the exit.
-    fn ends(&self, end: usize, spare: Spare) -> Volunteers<'f, 'a> {
-        let (times, least) = (self.field.by_ends(end, self.middle), self.field.least_by_volunteer(end, self.middle));
-        Volunteers::new(self.field, 2 * end, times, least.into(), spare.of(self.shape.stages.of_part[end]))
+impl<'a> Begun<'a> {
+    fn landmarks(&self) -> impl Iterator<Item = (usize, RelayId)> {
+        self.stages.iter().map(|stage| (stage.volunteers, stage.to.id()))
     }
 
-    /// Roughly how many circuits go on from here, by weight.
-    fn prospects(&self) -> f32 {
-        let weight = |end: usize| {
-            let least = i32::from(self.field.least_by_volunteer(end, self.middle));
-            let most = capped(least + self.spare.of(self.shape.stages.of_part[end]));
-            let places = self.field.by_ends(end, self.middle).zip(&self.field.scene.setting.supply.weights);
-            places.map(|(time, &weight)| u32::from(time <= most) * weight).sum::<u32>() as f32
-        };
-        weight(0) * if self.shape.landmarks[1].is_some() { 1.0 } else { weight(1) }
+    /// The nodes between which a stage has a volunteer that is neither the entry nor the second relay.
+    fn gap(&self, stage: usize) -> Option<[&'a Node; 2]> {
+        let Stage { volunteers, to, .. } = self.stages[stage];
+        match stage.checked_sub(1) {
+            None => (volunteers == Class::DIRECT.head).then_some([self.second, to]),
+            Some(before) => (volunteers > 0).then_some([self.stages[before].to, to]),
+        }
     }
 }
 
+/// The share of all volunteers' weight that is in places whose time is within so much of the least.
+fn share_within(setting: &Setting, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> f32 {
+    let (most, weights) = (capped(i32::from(times.clone().fold(NEVER, Ticks::min)) + spare), &setting.supply.weights);
+    let within = times.zip(weights).map(|(time, &weight)| u32::from(time <= most) * weight);
+    within.sum::<u32>() as f32 / weights.iter().sum::<u32>() as f32
+}
+
 /// The volunteers that fit one hop, to be drawn by weight and none twice.
-struct Volunteers<'f, 'a> {
-    field: &'f Field<'a>,
+struct Volunteers<'a> {
+    setting: &'a Setting<'a>,
     hop: usize,
     spare: i32,
     places: Vec<Place>,
@@ -136,21 +198,22 @@ struct Place {
     spent: i32,
 }
 
-impl<'f, 'a> Volunteers<'f, 'a> {
-    /// Takes the time by way of each place, the least of those, and how much more it may be.
-    fn new(field: &'f Field<'a>, hop: usize, times: impl Iterator<Item = Ticks>, least: i32, spare: i32) -> Self {
-        let (weights, most) = (&field.scene.setting.supply.weights, capped(least + spare));
+impl<'a> Volunteers<'a> {
+    /// Takes the time by way of each place, and how much more than the least of those it may be.
+    fn new(setting: &'a Setting<'a>, hop: usize, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> Self {
+        let least = i32::from(times.clone().fold(NEVER, Ticks::min));
+        let (weights, most) = (&setting.supply.weights, capped(least + spare));
         let place =
             |(number, time): (usize, Ticks)| Place { number, weight: weights[number], spent: i32::from(time) - least };
         let places = times.enumerate().filter(|&(_, time)| time <= most).map(place).collect();
-        Self { field, hop, spare, places, drawn: Vec::new() }
+        Self { setting, hop, spare, places, drawn: Vec::new() }
     }
 
     /// A volunteer that suits, and what it takes beyond the least.
     fn next(&mut self, suits: &dyn Fn(&Node) -> bool, random: &mut impl Rng) -> Option<(&'a Node, i32)> {
-        let setting = self.field.scene.setting;
+        let setting = self.setting;
         // One operator may have hundreds of relays in a place, so the search is bounded.
-        for _ in 0..ENDS * MIDDLES {
+        for _ in 0..TRIES * BEGINNINGS {
             let (index, _) = by_weight(&self.places, |place| place.weight, random)?;
             let place = &mut self.places[index];
             let least_delay = setting.least_delays(self.hop)[place.number];

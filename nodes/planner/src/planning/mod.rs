@@ -9,6 +9,7 @@ mod bureaus;
 mod diagnosis;
 mod draw;
 mod field;
+mod graph;
 mod scene;
 mod score;
 mod scouting;
@@ -163,10 +164,15 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     let mut routes = drawn.to_vec();
     let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
     for shift in 1..drawn.len().pow(2) {
+        if routes.len() >= MOST_ROUTES {
+            break;
+        }
         for first in 0..drawn.len() {
             let from = [first, first + shift, first + shift + shift / drawn.len()];
-            let mixed = scene.forecast(std::array::from_fn(|hop| drawn[from[hop] % drawn.len()].hops[hop]));
-            let useful = |mixed: &Forecast| routes.iter().all(|route| route.ids() != mixed.ids());
+            let [entry, second, rest] = from.map(|from| &drawn[from % drawn.len()].hops);
+            let mixed = scene.forecast([&entry[..1], &second[1..2], &rest[2..]].concat());
+            let useful =
+                |mixed: &Forecast| routes.iter().all(|route| route.id != mixed.id || route.ids() != mixed.ids());
             routes.extend(mixed.filter(|mixed| mixed.weighed_slack >= least_slack).filter(useful));
         }
     }
@@ -180,7 +186,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     };
     let micros = |ticks: i32| (ticks * TICK_US) as u32;
     let route = |route: &Forecast<'a>| Route {
-        hops: route.hops.into_iter().map(&mut index_of).collect(),
+        hops: route.hops.iter().copied().map(&mut index_of).collect(),
         rtt_us: micros(route.rtt),
         slack_us: micros(scene.setting.plain_slack(route.weighed_slack)),
         crowded: route.hops.iter().any(|node| node.is_nearly_full()),

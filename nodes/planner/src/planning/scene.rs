@@ -1,20 +1,21 @@
-//! A request under one outlook, and the forecast for any three relays.
+//! A request under one outlook, and the forecast for any circuit.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use super::graph::Graph;
+use super::score::{LEAST_SLACK, ROOMY_SLACK, Stage};
 use super::setting::Setting;
 use crate::map::{Node, Outlook, Ticks, Toward};
-use alibi_protocol::advice::{RelayId, may_share_circuit};
+use alibi_protocol::advice::{Hops, RelayId, may_share_circuit};
 
 /// Times are in ticks.
 pub(super) struct Scene<'a> {
     pub setting: &'a Setting<'a>,
     pub toward: Toward,
     pub first: First,
-    /// The RTT from the endpoint to each place.
-    pub last: &'a [Ticks],
+    pub graph: Rc<Graph<'a>>,
     after_middle: OnceCell<Arc<[Ticks]>>,
 }
 
@@ -40,9 +41,11 @@ impl std::ops::Deref for First {
     }
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub(super) struct Forecast<'a> {
-    pub hops: [&'a Node; 3],
+    pub hops: Vec<&'a Node>,
+    /// Of its relays in any order, as a session counts them.
+    pub id: RelayId,
     pub rtt: i32,
     /// The least of any stage, after each is weighed by its own jitter.
     pub weighed_slack: i32,
@@ -56,12 +59,13 @@ impl<'a> Scene<'a> {
     pub fn from(setting: &'a Setting<'a>, outlook: Outlook, first: First) -> Self {
         let endpoint = setting.endpoint.place;
         let toward = Toward { endpoint, traffic: setting.traffic, outlook };
-        Self { setting, toward, first, last: setting.map.places.row(endpoint, outlook), after_middle: OnceCell::new() }
+        let graph = Rc::new(Graph::new(setting, outlook, LEAST_SLACK..=ROOMY_SLACK));
+        Self { setting, toward, first, graph, after_middle: OnceCell::new() }
     }
 
     /// The same scene, were the client's links these.
     pub fn with_first(&self, first: First) -> Self {
-        Self { first, after_middle: self.after_middle.clone(), ..*self }
+        Self { first, graph: self.graph.clone(), after_middle: self.after_middle.clone(), ..*self }
     }
 
     pub fn after_middle(&self) -> &[Ticks] {
@@ -72,41 +76,53 @@ impl<'a> Scene<'a> {
         self.setting.map.places.row(place, self.toward.outlook)
     }
 
-    /// The RTT from the client, or from the endpoint, to each place.
-    pub fn outer_links(&self, end: usize) -> &[Ticks] {
-        if end == 0 { &self.first } else { self.last }
-    }
-
-    pub fn delay(&self, node: &Node) -> i32 {
-        node.delay(self.toward.traffic).into()
+    /// For each place, the least time between two nodes by way of a volunteer there.
+    pub fn between(&self, ends: [&Node; 2]) -> impl Iterator<Item = Ticks> + Clone + use<'a> {
+        self.setting.map.between(ends, self.toward.traffic, self.toward.outlook)
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
-    pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
-        let (setting, [entry, middle, exit]) = (self.setting, hops);
-        let stopped = setting.request.shunned.contains(&RelayId::of_circuit(&hops.map(Node::id)));
-        if stopped || !setting.may_enter(entry) || !may_share_circuit(&hops.map(|node| &node.entry)) {
+    pub fn forecast(&self, hops: Vec<&'a Node>) -> Option<Forecast<'a>> {
+        let (setting, id) = (self.setting, RelayId::of_circuit(&Hops::from_iter(hops.iter().map(|hop| hop.id()))));
+        let are_apart = (1..hops.len()).all(|hop| hops[..hop].iter().all(|other| apart(hops[hop], other)));
+        if !are_apart || setting.request.shunned.contains(&id) || !setting.may_enter(hops[0]) {
             return None;
         }
-        let link =
-            |link: Ticks, relays: &[&Node]| i32::from(link) + relays.iter().map(|it| self.delay(it)).sum::<i32>();
-        let inner = |end: &Node| link(self.row(middle.place)[end.place], &[middle, end]);
-        let parts =
-            [link(self.first[entry.place], &[entry]) + inner(entry), inner(exit), link(self.last[exit.place], &[exit])];
-        let landmarks = [middle, exit].map(|node| node.entry.is_anchor().then_some(node));
-        let weighed_slack = setting.stages(landmarks).map(|stages| stages.weighed_slack(parts)).max()?;
-        Some(Forecast { hops, rtt: parts.iter().sum(), weighed_slack })
+        let stages = self.stages(&hops);
+        let tightest = |stages: &[Stage]| stages.iter().map(Stage::weighed_slack).min();
+        let twice = match stages[..] {
+            _ if !setting.is_twice() => Some(i32::MAX),
+            [first, .., landmark, last] => setting.ways(first, landmark.to, last).map(|way| tightest(&way)).max()?,
+            _ => None,
+        };
+        let (rtt, weighed_slack) = (stages.iter().map(|stage| stage.time).sum(), tightest(&stages).min(twice)?);
+        Some(Forecast { hops, id, rtt, weighed_slack })
+    }
+
+    /// A circuit's stages, with their limits under never-once.
+    pub fn stages(&self, hops: &[&'a Node]) -> Vec<Stage<'a>> {
+        let (setting, mut stages) = (self.setting, Vec::<Stage>::with_capacity(hops.len()));
+        let (mut volunteers, mut time) = (1, i32::from(self.first[hops[0].place]) + setting.delay(hops[0]));
+        for (from, &to) in hops.iter().zip(hops[1..].iter().chain([&setting.endpoint])) {
+            time += i32::from(self.row(from.place)[to.place]) + setting.delay(from) + setting.delay(to);
+            if !to.entry.is_anchor() {
+                volunteers += 1;
+                continue;
+            }
+            let limit = setting.bounds.stage(stages.last().map(|before| before.to), to);
+            stages.push(match stages[..] {
+                [] => Stage { time, ..setting.first_stage(volunteers, to, limit) },
+                _ => Stage { to, volunteers, time, limit, jitter: setting.deviations.over(volunteers + 1, 0) },
+            });
+            (volunteers, time) = (0, 0);
+        }
+        stages
     }
 }
 
 impl Forecast<'_> {
-    pub fn ids(&self) -> [RelayId; 3] {
-        self.hops.map(Node::id)
-    }
-
-    /// In any order, as a session counts them.
-    pub fn has_relays_of(&self, other: &Self) -> bool {
-        self.ids().iter().all(|id| other.ids().contains(id))
+    pub fn ids(&self) -> Hops<RelayId> {
+        self.hops.iter().map(|hop| hop.id()).collect()
     }
 }
 

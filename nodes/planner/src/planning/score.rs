@@ -1,8 +1,8 @@
-//! The one score of a circuit: the share of its round trips that it risks, by its tightest stage and its landmarks.
+//! The one score of a circuit: the share of its round trips that it risks, by its tightest stage, its landmarks and its length.
 
 use std::sync::LazyLock;
 
-use crate::map::{TICK_US, ticks};
+use crate::map::{Node, TICK_US, ticks};
 use alibi_protocol::advice::LEAST_US;
 
 /// Slack is weighed against the jitter of a whole circuit on quiet links, with no landmark.
@@ -16,33 +16,63 @@ const TURNAROUND_US: f32 = 100.0;
 const WORSE_OF_TWO: f32 = 0.56;
 /// Landmarks are few and the cooperative's, so each must spare this share to be worth taking.
 const LANDMARK_RISK: f32 = 0.0025;
+/// A longer circuit is slower and takes more of the network. This puts it after every one of three relays that has
+/// [`GOOD_SLACK`], and each relay past the fourth must spare the second share.
+const LONG_RISK: (f32, f32) = (0.019, 0.004);
 /// The weighed slacks at which circuits are sought, in microseconds. The steps shrink as each comes to matter more.
 const LEVELS_US: [i32; 14] =
     [16_000, 10_000, 6_000, 4_400, 3_500, 3_000, 2_400, 1_900, 1_500, 1_200, 900, 650, 400, LEAST_US];
 
+/// No grade asks for more.
+pub(super) const MOST_SLACK: i32 = LEVELS_US[0] / TICK_US;
 /// Circuits prove even when hosts are busy.
 pub(super) const ROOMY_SLACK: i32 = 6_000 / TICK_US;
 /// Jitter almost never makes a round trip late.
 pub(super) const SAFE_SLACK: i32 = 3_000 / TICK_US;
+/// One or two round trips in a hundred are late, which is not worth another relay.
+pub(super) const GOOD_SLACK: i32 = 1_900 / TICK_US;
 /// It is worth a gamble on links that nobody has measured.
 pub(super) const FAIR_SLACK: i32 = 1_200 / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 
-/// Which hops are landmarks. The entry never is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Class {
-    Direct,
-    /// It sees neither end, so it comes before the exit.
-    Middle,
-    Exit,
-    Pair,
+/// How a circuit's relays lie about its first anchor.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Class {
+    /// The volunteers before it, and the relays after it.
+    pub head: usize,
+    pub tail: usize,
+    /// The volunteers in the second stage, if only so many will do.
+    pub second: Option<usize>,
+    risk: f32,
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Direct, Self::Middle, Self::Exit, Self::Pair];
+    pub const DIRECT: Self = Self { head: 3, tail: 0, second: None, risk: 0.0 };
+    pub const ONLY_EXIT: Self = Self { head: 2, tail: 0, second: None, risk: 1.1 * LANDMARK_RISK };
+    /// A landmark in the middle sees neither end, so it comes before one at the exit.
+    pub const ALL: [Self; 7] = [
+        Self::DIRECT,
+        Self { head: 1, tail: 1, second: Some(1), risk: LANDMARK_RISK },
+        Self::ONLY_EXIT,
+        Self { head: 1, tail: 1, second: Some(0), risk: 2.1 * LANDMARK_RISK },
+        Self::long(2),
+        Self::long(3),
+        Self::long(4),
+    ];
+    /// Those with two landmarks or more.
+    pub const SEVERAL: &[Self] = Self::ALL.split_at(3).1;
 
-    fn risk(self) -> f32 {
-        LANDMARK_RISK * [0.0, 1.0, 1.1, 2.1][self as usize]
+    /// Nobody times a link between two volunteers beforehand, so a second one in the first stage would be no surer.
+    const fn long(tail: usize) -> Self {
+        Self { head: 1, tail, second: None, risk: LONG_RISK.0 + LONG_RISK.1 * (tail - 2) as f32 }
+    }
+
+    pub fn relays(self) -> usize {
+        self.head + usize::from(self != Self::DIRECT) + self.tail
+    }
+
+    pub fn number(self) -> usize {
+        Self::ALL.iter().position(|class| *class == self).expect("every class is listed")
     }
 }
 
@@ -56,9 +86,9 @@ pub(super) struct Grade {
 
 /// Every grade, the least risky first.
 pub(super) static GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| {
-    let grade = |class: Class, slack| Grade { class, slack, risk: class.risk() + risk(slack) };
+    let grade = |class: Class, slack| Grade { class, slack, risk: class.risk + risk(slack) };
     let grades = LEVELS_US.iter().flat_map(|level_us| Class::ALL.map(|class| grade(class, level_us / TICK_US)));
-    let mut grades: Vec<Grade> = grades.collect();
+    let mut grades = Vec::from_iter(grades.filter(|grade| grade.class.tail <= 1 || grade.slack <= ROOMY_SLACK));
     grades.sort_by(|a, b| a.risk.total_cmp(&b.risk));
     grades
 });
@@ -82,24 +112,29 @@ impl Deviations {
     }
 
     /// Over so many links, of which `own` are her own connection.
-    pub fn over(self, links: i32, own: i32) -> Jitter {
+    pub fn over(self, links: usize, own: usize) -> Jitter {
         Jitter((links as f32 * self.link_us.powi(2) + own as f32 * self.own_us.powi(2)).sqrt() / USUAL_JITTER_US)
     }
 }
 
 /// The jitter of a stage, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
-/// everywhere, so that part is not weighed.
-#[derive(Debug, Clone, Copy, Default)]
+/// everywhere, so that part is not weighed. Nor is a time by which a stage is late.
+#[derive(Debug, Clone, Copy)]
 pub(super) struct Jitter(f32);
 
 impl Jitter {
-    fn deviation_us(self) -> f32 {
-        self.0 * USUAL_JITTER_US
+    /// What `echo` takes from a first stage, which it times twice a round trip, with her turnaround in it.
+    pub fn echo_cost(self) -> i32 {
+        ticks(TURNAROUND_US + WORSE_OF_TWO * self.0 * USUAL_JITTER_US).into()
     }
 
     pub fn weigh(self, slack: i32) -> i32 {
         let safe = self.needs(SAFE_SLACK);
-        if slack < safe { (slack as f32 / self.0).floor() as i32 } else { SAFE_SLACK + slack - safe }
+        match slack {
+            ..0 => slack,
+            _ if slack < safe => (slack as f32 / self.0) as i32,
+            _ => SAFE_SLACK + slack - safe,
+        }
     }
 
     /// The least slack that weighs this much.
@@ -108,66 +143,24 @@ impl Jitter {
     }
 }
 
-/// What a round trip takes from the client to the middle, from there to the exit, and from there to the endpoint.
-pub(super) type Parts = [i32; 3];
-
-/// The limits on a circuit's times. Each landmark ends a stage.
+/// The part of a circuit that ends at an anchor, and begins at the one before or at the client.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Stages {
-    /// The stage that each of the [`Parts`] is in.
-    pub of_part: [usize; 3],
-    limits: [(i32, Jitter); 3],
+pub(super) struct Stage<'a> {
+    pub to: &'a Node,
+    pub volunteers: usize,
+    /// Until its volunteers are drawn, the least that any would take.
+    pub time: i32,
+    pub limit: i32,
+    pub jitter: Jitter,
 }
 
-impl Stages {
-    /// Takes, for each of the [`Parts`], the limit on the stage that it ends, if it ends one. The last always does.
-    pub fn new(ends: [Option<i32>; 3], deviations: Deviations) -> Self {
-        let mut stages = Self { of_part: [0; 3], limits: Default::default() };
-        let (mut stage, mut links) = (0, 0);
-        for (part, (more_links, limit)) in [2, 1, 1].into_iter().zip(ends).enumerate() {
-            (stages.of_part[part], links) = (stage, links + more_links);
-            if let Some(limit) = limit {
-                stages.limits[stage] = (limit, deviations.over(links, (stage == 0).into()));
-                (stage, links) = (stage + 1, 0);
-            }
-        }
-        stages
+impl Stage<'_> {
+    pub fn weighed_slack(&self) -> i32 {
+        self.jitter.weigh(self.limit - self.time)
     }
 
-    /// The same, with no more than these limits on the first stage and the last.
-    pub fn within(mut self, outer: [i32; 2]) -> Self {
-        for (stage, most) in [0, self.of_part[2]].into_iter().zip(outer) {
-            self.limits[stage].0 = self.limits[stage].0.min(most);
-        }
-        self
-    }
-
-    /// The same under `echo`, which times the first stage twice a round trip, with her turnaround in it.
-    pub fn echoed(mut self) -> Self {
-        let (limit, jitter) = &mut self.limits[0];
-        *limit -= i32::from(ticks(TURNAROUND_US + WORSE_OF_TWO * jitter.deviation_us()));
-        self
-    }
-
-    /// Each stage's slack, with the jitter that it is weighed against.
-    pub fn slacks(&self, parts: Parts) -> impl Iterator<Item = (i32, Jitter)> {
-        let mut slacks = self.limits;
-        self.of_part.iter().zip(parts).for_each(|(&stage, time)| slacks[stage].0 -= time);
-        slacks.into_iter().take(self.of_part[2] + 1)
-    }
-
-    /// The weighed slack of the tightest stage.
-    pub fn weighed_slack(&self, parts: Parts) -> i32 {
-        self.slacks(parts).map(|(slack, jitter)| jitter.weigh(slack)).min().expect("there is a stage")
-    }
-
-    /// How much longer each stage could take, and still have this weighed slack.
-    pub fn spares(&self, parts: Parts, weighed: i32) -> [i32; 3] {
-        let mut spares = [0; 3];
-        spares
-            .iter_mut()
-            .zip(self.slacks(parts))
-            .for_each(|(spare, (slack, jitter))| *spare = slack - jitter.needs(weighed));
-        spares
+    /// How much longer it could take, and still have this weighed slack.
+    pub fn spare(&self, weighed: i32) -> i32 {
+        self.limit - self.time - self.jitter.needs(weighed)
     }
 }

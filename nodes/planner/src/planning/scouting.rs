@@ -6,10 +6,10 @@ use alibi_base::Peer;
 use alibi_protocol::advice::{GOOD_US, Request};
 
 use super::bounds::capped;
-use super::field::{Field, Shape};
+use super::field::Field;
 use super::scene::{First, Scene};
 use super::score::SAFE_SLACK;
-use super::search::Search;
+use super::search::{Search, Start};
 use super::setting::Setting;
 use super::whereabouts::{Basis, fixes};
 use crate::map::{MANY_PLACES, NEVER, Outlook, Spot, TICK_US, Ticks};
@@ -148,11 +148,11 @@ impl<'a> Scouts<'a> {
 fn promising(sure: &Scene, lucky: First, slack: i32) -> Vec<usize> {
     let lucky = sure.with_first(lucky);
     let search = Search::new(&lucky);
-    let shapes = Vec::from_iter(sure.setting.likely_classes().flat_map(|class| search.fitting(class, slack)));
-    if shapes.is_empty() {
+    let starts = Vec::from_iter(sure.setting.likely_classes().flat_map(|class| search.fitting(class, slack)));
+    if starts.is_empty() {
         return Vec::new();
     }
-    let (rooms, margin) = (rooms(&search.field, &shapes, slack), (GOOD_US / TICK_US - slack).max(0));
+    let (rooms, margin) = (rooms(&search.field, &starts, slack), (GOOD_US / TICK_US - slack).max(0));
     let odds = |place: usize| {
         let doubt = i32::from(sure.first[place]) - i32::from(lucky.first[place]);
         (rooms[place] - margin) as f32 / doubt.max(LEAST_DOUBT) as f32
@@ -162,26 +162,22 @@ fn promising(sure: &Scene, lucky: First, slack: i32) -> Vec<usize> {
     places.into_iter().map(|(_, place)| place).collect()
 }
 
-/// How much slower the first link to each place could be, in one of these shapes.
-fn rooms(field: &Field, shapes: &[Shape], slack: i32) -> Vec<i32> {
+/// How much slower the first link to each place could be, in one of these starts.
+fn rooms(field: &Field, starts: &[Start], slack: i32) -> Vec<i32> {
     let scene = field.scene;
-    // By the middle's place: what the first stage takes from there on, less all that it may take.
+    // By the second relay's place: what the first stage takes from there on, less all that it may take.
     let mut onward = vec![NEVER; scene.first.len()];
-    for shape in shapes {
-        let most = capped(shape.least[0] + shape.stages.spares(shape.least, slack)[0]);
-        match shape.landmarks {
-            [Some(middle), _] => {
-                let time = middle.delay(scene.toward.traffic).saturating_sub(most);
-                onward[middle.place] = onward[middle.place].min(time);
-            }
-            [None, exit] => {
-                let fitting =
-                    field.after_middles(exit).map(|time| if time > most { NEVER } else { time.saturating_sub(most) });
-                onward.iter_mut().zip(fitting).for_each(|(least, time): (&mut Ticks, _)| *least = time.min(*least));
-            }
+    for Start { first, .. } in starts {
+        let most = capped(first.time + first.spare(slack) - scene.setting.delay(first.to));
+        if first.volunteers == 1 {
+            onward[first.to.place] = onward[first.to.place].min(-most);
+        } else {
+            let fitting =
+                field.after_middles(first).map(|time| if time > most { NEVER } else { time.saturating_sub(most) });
+            onward.iter_mut().zip(fitting).for_each(|(least, time): (&mut Ticks, _)| *least = time.min(*least));
         }
     }
     let after_entry = scene.setting.map.extend(scene.toward.outlook, &onward, MANY_PLACES);
     let room = |(&entry, after): (&Ticks, Ticks)| if entry < NEVER { -i32::from(entry) - i32::from(after) } else { -1 };
-    field.ends[0].iter().zip(after_entry).map(room).collect()
+    field.entries.iter().zip(after_entry).map(room).collect()
 }

@@ -2,16 +2,15 @@
 
 use std::cell::OnceCell;
 
-use alibi_proof::Disc;
 use alibi_protocol::advice::{Cause, Request};
 use foldhash::HashSet;
 
 use super::Planning;
-use super::bounds::{Bounds, countries_touched};
+use super::bounds::{Bounds, countries_touched, disc};
 use super::scene::First;
-use super::score::{Class, Deviations, Stages};
+use super::score::{Class, Deviations, Stage};
 use super::whereabouts::Whereabouts;
-use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
+use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
@@ -22,9 +21,6 @@ const OWN_JITTER_UNSEEN: f32 = 0.75;
 const BELIEVED_DELAY_US: f32 = 300.0;
 /// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
 const TELLING_AREAS: usize = 8;
-
-/// More than the first stage's allowance for her travel and a cell of the border set, by which two limits may disagree.
-const DISAGREEMENT: i32 = 400 / TICK_US;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -37,7 +33,7 @@ pub(super) struct Setting<'a> {
     pub supply: &'a Supply,
     /// Those that can take a circuit. One in a forbidden region ends no stage that could prove.
     pub landmarks: Vec<&'a Node>,
-    deviations: Deviations,
+    pub deviations: Deviations,
     client_links_us: OnceCell<Vec<[f32; 3]>>,
     least_ipv6_delays: OnceCell<Vec<Ticks>>,
 }
@@ -51,7 +47,8 @@ impl<'a> Setting<'a> {
         her: Whereabouts,
         endpoint: &'a Node,
     ) -> Result<Self, Cause> {
-        let bounds = Bounds::new(&planning.geometry, &request.goal.policy, disc(endpoint)).map_err(Cause::BadPolicy)?;
+        let bounds = Bounds::new(&planning.geometry, &map.sites, &request.goal.policy, disc(endpoint))
+            .map_err(Cause::BadPolicy)?;
         let usable = |node: &&Node| {
             node.entry.is_steady() && node.is_available(traffic) && !request.shunned.contains(&node.id())
         };
@@ -89,12 +86,12 @@ impl<'a> Setting<'a> {
     /// The classes that could meet the policy. A lone anchor's country is in both the first stage and the last, so
     /// never-twice takes two landmarks.
     pub fn classes(&self) -> &'static [Class] {
-        if self.is_twice() { &[Class::Pair] } else { &Class::ALL }
+        if self.is_twice() { Class::SEVERAL } else { &Class::ALL }
     }
 
     /// The classes that an estimate looks at. A landmark as the only exit is the costliest, and seldom the only way.
     pub fn likely_classes(&self) -> impl Iterator<Item = Class> {
-        self.classes().iter().copied().filter(|&class| self.map.is_sparse() || class != Class::Exit)
+        self.classes().iter().copied().filter(|&class| self.map.is_sparse() || class != Class::ONLY_EXIT)
     }
 
     /// The slack with which a circuit of one stage would be as safe, for this client.
@@ -102,38 +99,23 @@ impl<'a> Setting<'a> {
         self.deviations.over(4, 1).needs(weighed)
     }
 
-    /// The limits on a circuit with this middle and this exit, where those are landmarks. Any one set of them suffices.
-    pub fn stages(&self, [middle, exit]: [Option<&Node>; 2]) -> impl Iterator<Item = Stages> + use<> {
-        let mut from = None;
-        let ends = [middle, exit, Some(self.endpoint)]
-            .map(|to| to.map(disc).map(|to| self.bounds.stage(from.replace(to), to)));
-        let (once, echo) = (Stages::new(ends, self.deviations), self.request.echo);
-        let ways = middle.zip(exit).and_then(|(first, last)| self.bounds.ways(disc(first), disc(last)));
-        let ways = ways.into_iter().flat_map(move |ways| (0..ways.len()).map(move |way| once.within(ways[way])));
-        ways.chain((!self.is_twice()).then_some(once)).map(move |stages| if echo { stages.echoed() } else { stages })
+    /// Her first stage under this limit, before it is timed.
+    pub fn first_stage(&self, volunteers: usize, to: &'a Node, limit: i32) -> Stage<'a> {
+        let jitter = self.deviations.over(volunteers + 1, 1);
+        Stage { to, volunteers, time: 0, limit: limit - if self.request.echo { jitter.echo_cost() } else { 0 }, jitter }
     }
 
-    /// No first stage that ends at this anchor is allowed more.
-    pub fn most_first(&self, anchor: &Node) -> i32 {
-        self.bounds.most_first(disc(anchor))
+    /// A first stage, and a last from this landmark, in each way that they could meet never-twice. Any one suffices.
+    pub fn ways(&self, first: Stage<'a>, landmark: &Node, last: Stage<'a>) -> impl Iterator<Item = [Stage<'a>; 2]> {
+        let ways = self.bounds.ways(disc(first.to), disc(landmark)).unwrap_or_default();
+        let within = |stage: Stage<'a>, most: i32| Stage { limit: stage.limit.min(most), ..stage };
+        let cost = if self.request.echo { first.jitter.echo_cost() } else { 0 };
+        (0..ways.len()).map(move |way| [within(first, ways[way][0] - cost), within(last, ways[way][1])])
     }
 
-    /// Whether the stage between two anchors misses never-once by no more than `over`, in this time.
-    pub fn may_join(&self, one: &Node, other: &Node, time: Ticks, over: i32) -> bool {
-        let within = |limit: i32| time < NEVER && i32::from(time) - over <= limit;
-        // A detour need only go from either end to the region and back, which spares most searches of the borders.
-        let excursion = self.bounds.stage(None, disc(one)).min(self.bounds.stage(None, disc(other)));
-        within(i32::from(floor(&one.spot, &other.spot)) + excursion + DISAGREEMENT)
-            && within(self.bounds.stage(Some(disc(one)), disc(other)))
-    }
-
-    /// Whether straight fibre would meet never-once on any way at all.
-    pub fn has_a_way(&self) -> bool {
-        let starts = |to: &Node| i32::from(floor(&self.her.spot, &to.spot)) < self.bounds.stage(None, disc(to));
-        let joins = |one: &Node, other: &Node| self.may_join(one, other, floor(&one.spot, &other.spot), 0);
-        let exits = Vec::from_iter(self.landmarks.iter().filter(|exit| joins(exit, self.endpoint)));
-        let finishes = |middle: &Node| exits.iter().any(|exit| middle.id() == exit.id() || joins(middle, exit));
-        starts(self.endpoint) || self.landmarks.iter().any(|middle| starts(middle) && finishes(middle))
+    /// What a node adds to each of its links. An endpoint's hold is not timed.
+    pub fn delay(&self, node: &Node) -> i32 {
+        if std::ptr::eq(node, self.endpoint) { 0 } else { node.delay(self.traffic).into() }
     }
 
     /// Whether a relay may be in any circuit for this request.
@@ -229,7 +211,7 @@ impl<'a> Setting<'a> {
 
     /// The same, were every link that she has not pinged straight fibre.
     pub fn straight_links(&self) -> First {
-        self.with_pings(self.map.places.all().iter().map(|place| floor(&self.her.spot, &place.spot)).collect())
+        self.with_pings(self.map.places.all().iter().map(|place| self.her.spot.least_ticks(&place.spot)).collect())
     }
 
     fn with_pings(&self, mut first: Vec<Ticks>) -> First {
@@ -246,13 +228,4 @@ impl<'a> Setting<'a> {
         }
         First::new(first)
     }
-}
-
-/// No link between two spots is faster than this.
-fn floor(from: &Spot, to: &Spot) -> Ticks {
-    ticks(LEAST_PACE * from.floor_us(to))
-}
-
-fn disc(anchor: &Node) -> Disc {
-    anchor.entry.surveyed().expect("an anchor is surveyed")
 }

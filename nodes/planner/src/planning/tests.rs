@@ -1,4 +1,4 @@
-//! Plans against brute force over all triples, and against plans made from nothing.
+//! Plans against brute force over all circuits, and against plans made from nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,12 +8,12 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::score::{Class, GRADES, Grade};
+use super::score::{Class, GRADES, Grade, Stage};
 use super::*;
 use crate::tests::{
     ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, unsteady_landmark, volunteer,
 };
-use alibi_protocol::advice::{Heard, RelayId, Timing};
+use alibi_protocol::advice::{Heard, Hops, RelayId, Timing};
 
 const CITIES: [(f64, f64); 12] = [
     (38.7, -9.1),
@@ -33,9 +33,9 @@ const FORBIDDEN: [&[&str]; 10] =
     [&[], &["IR"], &["EG"], &["CN"], &["RU"], &["CH"], &["GB"], &["DE"], &["TR", "BY"], &["AT"]];
 
 /// Each circuit's RTT and slack.
-type Circuits = BTreeMap<[RelayId; 3], (i32, i32)>;
+type Circuits = BTreeMap<Hops<RelayId>, (i32, i32)>;
 /// The same, with the risk of its best grade.
-type Graded = BTreeMap<[RelayId; 3], ((i32, i32), f32)>;
+type Graded = BTreeMap<Hops<RelayId>, ((i32, i32), f32)>;
 
 fn city(random: &mut StdRng) -> (f64, f64) {
     CITIES[random.random_range(0..CITIES.len())]
@@ -76,8 +76,9 @@ fn any_request(random: &mut StdRng) -> Request {
 }
 
 fn risk(route: &Forecast) -> f32 {
-    let [_, middle, exit] = route.hops.map(|node| usize::from(node.entry.is_anchor()));
-    let holds = |grade: &&Grade| grade.class == Class::ALL[middle + 2 * exit] && grade.slack <= route.weighed_slack;
+    let [middle, exit] = [1, 2].map(|hop| usize::from(route.hops[hop].entry.is_anchor()));
+    let class = Class::ALL[if route.hops.len() > 3 { route.hops.len() } else { middle + 2 * exit }];
+    let holds = |grade: &&Grade| grade.class == class && grade.slack <= route.weighed_slack;
     GRADES.iter().find(holds).unwrap().risk
 }
 
@@ -86,7 +87,8 @@ fn setting<'a>(planning: &'a Planning, map: &'a Map, request: &'a Request) -> Se
     Setting::new(planning, Traffic::Present, map, request, her, endpoint).unwrap()
 }
 
-/// Every ordered triple that is predicted to prove and has no relay in a forbidden region.
+/// Every circuit that is predicted to prove and has no relay in a forbidden region: of any three relays, and of up to six
+/// with no two volunteers in a row.
 fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Graded {
     let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
     let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
@@ -94,9 +96,17 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
     let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
     let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
     let least = if outlook == Outlook::Sure { LEAST_SLACK } else { FAIR_SLACK };
-    let nodes = || nodes.iter().copied();
-    let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
-    let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
+    let (mut circuits, mut open) = (Vec::new(), Vec::from_iter(nodes.iter().map(|&node| vec![node])));
+    while let Some(hops) = open.pop() {
+        let has_anchor = |pair: &[&Node]| pair.iter().any(|node| node.entry.is_anchor());
+        if hops.len() <= 3 || hops.len() <= 6 && !hops[0].entry.is_anchor() && hops.windows(2).all(has_anchor) {
+            let is_late = scene.stages(&hops).iter().rev().skip(1).any(|stage| stage.time > stage.limit);
+            let others = nodes.iter().filter(|node| !is_late && hops.iter().all(|hop| hop.id() != node.id()));
+            open.extend(others.map(|&next| [&hops[..], &[next]].concat()));
+            circuits.extend(Some(hops).filter(|hops| hops.len() >= 3));
+        }
+    }
+    let provable = circuits.into_iter().filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
     provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
 }
 
@@ -111,10 +121,19 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
         let terms = Terms::new(Borders::current(), &goal.policy, &anchors).unwrap();
         assert!(hops.iter().all(|hop| hop.is_steady() || !hop.is_anchor()));
         let request = Request { echo: false, ..request.clone() };
-        let landmarks = [1, 2].map(|hop| map.find(&hops[hop].key).filter(|it| it.entry.is_anchor()));
-        for stages in setting(planning, map, &request).stages(landmarks) {
+        let setting = setting(planning, map, &request);
+        let nodes = Vec::from_iter(hops.iter().map(|hop| map.find(&hop.key).unwrap()));
+        let once = Scene::new(&setting, Outlook::Sure).stages(&nodes);
+        let ways: Vec<Vec<Stage>> = match once[..] {
+            [first, ref inner @ .., last] if goal.policy.never_twice => {
+                let ways = setting.ways(first, inner.last().unwrap().to, last);
+                ways.map(|[first, last]| [&[first], inner, &[last]].concat()).collect()
+            }
+            _ => vec![once.clone()],
+        };
+        for stages in ways {
             // Its limits are in time, and none could be two ticks longer.
-            let limits_us = Vec::from_iter(stages.slacks([0; 3]).map(|(limit, _)| (limit * TICK_US) as u32));
+            let limits_us = Vec::from_iter(stages.iter().map(|stage| (stage.limit * TICK_US) as u32));
             let is_late = |times_us: &[u32]| {
                 matches!(
                     terms.judge(&Timings::summed(times_us), 0).reason(),
@@ -130,14 +149,14 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
                 assert!(is_late(&times_us));
             }
         }
-        let ids = [0, 1, 2].map(|hop| RelayId::from(&hops[hop].key));
+        let ids = nodes.iter().map(|node| node.id()).collect();
         (ids, (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
     };
     plan.routes.iter().map(circuit).collect()
 }
 
 #[test]
-fn plans_match_brute_force_over_all_triples() {
+fn plans_match_brute_force_over_all_circuits() {
     match_brute_force(false);
 }
 
@@ -163,9 +182,9 @@ fn match_brute_force(ipv6_only: bool) {
         let offered = planned(&planning, &map, &request, random);
         assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
         assert!(offered.iter().all(|(ids, times)| all.get(ids).map(|it| it.0) == Some(*times)), "seed {seed}");
-        let least_risk = |ids: &mut dyn Iterator<Item = &[RelayId; 3]>| ids.map(|ids| all[ids].1).fold(1.0, f32::min);
+        let least_risk = |ids: &mut dyn Iterator<Item = &Hops<RelayId>>| ids.map(|ids| all[ids].1).fold(1.0, f32::min);
         assert!(least_risk(&mut offered.keys()) <= least_risk(&mut all.keys()) + 0.002, "seed {seed}");
-        let is_direct = |ids: &[RelayId; 3]| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
+        let is_direct = |ids: &Hops<RelayId>| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
         refused += u32::from(all.is_empty());
         twice += u32::from(request.goal.policy.never_twice && !offered.is_empty());
         direct += u32::from(offered.keys().any(is_direct));
@@ -189,17 +208,17 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
     assert!(drawn.is_superset(&ample));
 }
 
-/// What a plan is drawn from: for each outlook and grade, the least times by way of each choice of landmarks.
+/// What a plan is drawn from: for each outlook and grade, the least times by way of each first landmark.
 fn fastest(planning: &Planning, map: &Map, request: &Request) -> BTreeSet<impl Ord + std::fmt::Debug + use<>> {
     let mut found = BTreeSet::new();
     let setting = setting(planning, map, request);
     for (number, outlook) in [Outlook::Sure, Outlook::Hopeful].into_iter().enumerate() {
         let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
         let search = Search::new(&scene);
-        for grade in GRADES.iter() {
-            for shape in search.fitting(grade.class, grade.slack) {
-                let landmarks = shape.landmarks.map(|hop| hop.map(Node::id));
-                found.insert((number, grade.slack, landmarks, shape.least, shape.weighed_slack));
+        for grade in GRADES.iter().filter(|grade| setting.classes().contains(&grade.class)) {
+            for course in search.courses(grade) {
+                let Stage { to, time, limit, .. } = course.first;
+                found.insert((number, grade.class.number(), grade.slack, to.id(), time, limit, course.onward.least));
             }
         }
     }

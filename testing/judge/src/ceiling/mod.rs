@@ -1,5 +1,5 @@
-//! The ceilings: how many round trips would prove on the best three live relays, with queues empty and jitter at its
-//! mean. That of one RTT takes every relay as a waypoint at its true position. The staged one goes by the product's rule.
+//! The ceilings: how many round trips would prove on the best live relays, with queues empty and jitter at its mean.
+//! That of one RTT takes three, each a waypoint at its true position. The staged one goes by the product's rule.
 //!
 //! Whatever is in doubt favours a higher ceiling: every radius is zero, a region is a bare outline and 30 km, nothing
 //! is hijacked or lost, the three relays may share an operator, and a stopped client or endpoint is taken to run. In
