@@ -57,6 +57,7 @@ fn from_cold(map: &Map, settings: Settings, requests: &[Request]) -> Duration {
     }
     let total = new.iter().chain(&known).sum();
     println!("all {} plans from cold: {total:.1?} of CPU; the longest answer has {longest} bytes", requests.len());
+    println!("  {} searches of the borders", planning.border_searches());
     for (name, mut times) in [("new", new), ("known", known)] {
         times.sort_unstable();
         let [median, p99] = [50, 99].map(|percent| times.get(times.len() * percent / 100).copied().unwrap_or_default());

@@ -22,6 +22,9 @@ struct Arguments {
     /// For `sites`: how many of the first landmarks stay where they are.
     #[arg(long, default_value_t = 0)]
     keep: usize,
+    /// For `sites`: how many landmarks to add.
+    #[arg(long, default_value_t = 0)]
+    add: usize,
     #[arg(long, default_value = "fenwater")]
     world: String,
     #[arg(long, default_value_t = 1.0)]

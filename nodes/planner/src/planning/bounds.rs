@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use alibi_base::{Hash, InUse};
 use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage, Terms};
@@ -39,6 +40,8 @@ pub(super) struct Geometry {
     limits: InUse<Hash, (Hash, Arc<SiteTable>)>,
     /// The shortest way that touches a part, between a stage's ends. The first stage has only one.
     lengths: InUse<(Part, Option<Point>, Point), AtLeast>,
+    /// How many of those it has worked out.
+    pub searches: AtomicU64,
     /// By the first landmark, the last, and the endpoint.
     ways: InUse<(Hash, [Disc; 3]), Ways>,
     /// The countries that hold an endpoint.
@@ -50,6 +53,7 @@ impl Geometry {
         Self {
             limits: InUse::new(KEPT_SETS),
             lengths: InUse::new(KEPT_LENGTHS),
+            searches: AtomicU64::new(0),
             ways: InUse::new(KEPT_WAYS),
             countries: InUse::new(KEPT_BUREAUS),
         }
@@ -126,7 +130,7 @@ impl Excluded {
 
     fn length(&self, geometry: &Geometry, part: Part, from: Option<Point>, to: Point) -> AtLeast {
         let length = geometry.lengths.get_or_insert_with(&(part, from, to), || {
-            metrics::counter!("alibi_planner_border_searches_total").increment(1);
+            geometry.searches.fetch_add(1, Relaxed);
             let regions = Borders::current().regions(&match part {
                 Part::Country(country) => Policy::new([country], false),
                 Part::Areas(_) => Policy { areas: self.areas.clone(), ..Policy::new([], false) },

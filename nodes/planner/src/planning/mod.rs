@@ -107,6 +107,11 @@ impl Planning {
         Answer::Refused(Refusal { cause, bureaus })
     }
 
+    /// How often it has searched the borders for a stage's limit, which is the costly part of planning.
+    pub fn border_searches(&self) -> u64 {
+        self.geometry.searches.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     fn has_time_to_advise(&self, now_s: u32) -> bool {
         let mut advised = self.advised.lock();
         *advised = (now_s, if advised.0 == now_s { advised.1.saturating_add(1) } else { 0 });

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_proof::{Borders, Terms, Timings};
 use alibi_records::snapshot::{Entry, Kind};
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::score::{Class, GRADES, Grade, Stage};
 use super::*;
+use crate::tests::long::{FAR_CITIES, crooked, survey_all};
 use crate::tests::{
     ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, unsteady_landmark, volunteer,
 };
@@ -191,6 +192,36 @@ fn match_brute_force(ipv6_only: bool) {
         by_landmark += u32::from(!all.is_empty() && !all.keys().any(is_direct));
     }
     assert!(refused > 50 && by_landmark > 20 && direct > 50 && twice > 20, "{refused} {by_landmark} {direct} {twice}");
+}
+
+#[test]
+fn plans_over_crooked_links_match_brute_force_and_are_no_longer_than_they_must_be() {
+    let mut by_length = [0; 7];
+    for seed in 0..1500 {
+        let (planning, random) = (Planning::new(Settings::default()), &mut StdRng::seed_from_u64(seed));
+        let mut cities = FAR_CITIES;
+        cities.shuffle(random);
+        let mut map = map_of([&endpoint(ENDPOINT, "bureau", cities[0])]);
+        (0..9).for_each(|number| map.list(&landmark(number, cities[number as usize])));
+        (20..).zip([1, 1, 1, 8, 9, 10, 11]).for_each(|(number, city)| map.list(&volunteer(number, cities[city])));
+        survey_all(&mut map, crooked(seed));
+        let never = ["IN", "DZ", "CO", "CD", "CN", "PG"].into_iter().choose_multiple(random, 2);
+        let request = Request::new(goal(cities[1], &never, seed % 4 == 0));
+        let (all, offered) =
+            (brute_force(&planning, &map, &request, Outlook::Sure), planned(&planning, &map, &request, random));
+        if all.is_empty() {
+            by_length[0] += 1;
+            continue;
+        }
+        assert!(!offered.is_empty(), "seed {seed}");
+        assert!(offered.iter().all(|(ids, times)| all.get(ids).map(|it| it.0) == Some(*times)), "seed {seed}");
+        let roomy = all.iter().filter(|(_, ((_, slack), _))| *slack >= ROOMY_SLACK);
+        if let Some(fewest) = roomy.map(|(ids, _)| ids.len()).min() {
+            assert!(offered.keys().all(|ids| ids.len() <= fewest), "seed {seed}");
+            by_length[fewest] += 1;
+        }
+    }
+    assert!([0, 3, 4, 5, 6].iter().all(|&length| by_length[length] >= 5), "{by_length:?}");
 }
 
 #[test]

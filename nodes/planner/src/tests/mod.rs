@@ -2,6 +2,7 @@
 
 mod finding;
 mod learning;
+pub(crate) mod long;
 mod slander;
 
 use alibi_base::{Hash, PublicKey};

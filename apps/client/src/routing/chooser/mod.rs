@@ -21,7 +21,7 @@ use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
 pub use self::memory::Memory;
-use self::pings::{MOVED_US, Pings};
+use self::pings::{MOVED_US, Pings, Recheck};
 pub use self::step::{Choice, Ending, Standpoint, Step};
 pub use self::suspects::Suspects;
 
@@ -175,12 +175,16 @@ impl Chooser {
             Some(step @ Step::Scout(_)) => return step,
             _ => {}
         }
-        if self.pings.end_recheck(self.jitter_us(standpoint)) {
+        match self.pings.recheck(now, self.jitter_us(standpoint)) {
             // The plan, and every failure since, were for another place.
-            (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default();
-        } else if let Some(nearest) = self.pings.begin_recheck(now) {
-            self.scouts = nearest.clone();
-            return Step::Scout(nearest);
+            Some(Recheck::Moved) => {
+                (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default()
+            }
+            Some(Recheck::Ping(nearest)) => {
+                self.scouts = nearest.clone();
+                return Step::Scout(nearest);
+            }
+            None => {}
         }
         let drawn = if self.tries_left > 0 || standpoint.cut_off { self.draw(standpoint) } else { None };
         // Scouting shows her address to more relays, which a standby is not worth.

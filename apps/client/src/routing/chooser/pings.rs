@@ -36,6 +36,13 @@ pub(super) struct Pings {
     next_recheck: Stamp,
 }
 
+pub(super) enum Recheck {
+    /// They have all seen her address before.
+    Ping(Vec<Peer>),
+    /// Only the recheck's own times are kept.
+    Moved,
+}
+
 #[derive(Debug)]
 struct Pinged {
     relay: RelayId,
@@ -62,27 +69,38 @@ impl Pings {
         self.note(peer, rtt_us);
     }
 
-    /// The relays to ping again, if the times are doubted. They have all seen her address before.
-    pub fn begin_recheck(&mut self, now: Stamp) -> Option<Vec<Peer>> {
-        (std::mem::take(&mut self.are_doubted) && self.next_recheck <= now && !self.relays.is_empty()).then_some(())?;
-        self.next_recheck = now + BETWEEN_RECHECKS;
-        let mut times_us = Vec::from_iter(self.relays.iter().map(|known| known.least_us));
-        times_us.sort_unstable();
-        let most_us = times_us[RECHECKED.min(times_us.len()) - 1];
-        let nearest = self.relays.extract_if(.., |known| known.least_us <= most_us).take(RECHECKED);
-        self.rechecked = nearest.map(|known| (known.peer, known.least_us)).collect();
-        Some(self.rechecked.iter().map(|&(peer, _)| peer).collect())
+    /// The next step in seeing whether she has moved, if the times are doubted. One relay that answers as before shows that
+    /// she has not, so the nearest is asked first and alone.
+    pub fn recheck(&mut self, now: Stamp, jitter_us: u32) -> Option<Recheck> {
+        let noise_us = MOVED_US.max(jitter_us.saturating_mul(MOVED_JITTERS));
+        let change_us = |(peer, then_us): &(Peer, u32)| Some(self.least_us_to((&peer.key).into())?.abs_diff(*then_us));
+        let has_changed = self.rechecked.iter().filter_map(change_us).min().map(|least_us| least_us > noise_us);
+        let wanted = match self.rechecked.len() {
+            0 if std::mem::take(&mut self.are_doubted) && self.next_recheck <= now && !self.relays.is_empty() => {
+                self.next_recheck = now + BETWEEN_RECHECKS;
+                1
+            }
+            1 if has_changed != Some(false) => RECHECKED - 1,
+            _ => 0,
+        };
+        let nearest = Vec::from_iter(std::iter::from_fn(|| self.set_nearest_aside()).take(wanted));
+        if !nearest.is_empty() {
+            return Some(Recheck::Ping(nearest));
+        }
+        let rechecked = std::mem::take(&mut self.rechecked);
+        has_changed?.then(|| {
+            self.relays.retain(|known| rechecked.iter().any(|(peer, _)| *peer == known.peer));
+            Recheck::Moved
+        })
     }
 
-    /// Returns whether a recheck has just shown that she has moved. Only its own times are then kept.
-    pub fn end_recheck(&mut self, jitter_us: u32) -> bool {
-        let (rechecked, noise_us) = (std::mem::take(&mut self.rechecked), jitter_us.saturating_mul(MOVED_JITTERS));
-        let change_us = |(peer, then_us): &(Peer, u32)| Some(self.least_us_to((&peer.key).into())?.abs_diff(*then_us));
-        let has_moved = rechecked.iter().filter_map(change_us).min() > Some(MOVED_US.max(noise_us));
-        if has_moved {
-            self.relays.retain(|known| rechecked.iter().any(|(peer, _)| *peer == known.peer));
-        }
-        has_moved
+    fn set_nearest_aside(&mut self) -> Option<Peer> {
+        let others =
+            self.relays.iter().enumerate().filter(|it| self.rechecked.iter().all(|(peer, _)| *peer != it.1.peer));
+        let (nearest, _) = others.min_by_key(|(_, known)| known.least_us)?;
+        let Pinged { peer, least_us, .. } = self.relays.remove(nearest);
+        self.rechecked.push((peer, least_us));
+        Some(peer)
     }
 
     pub fn least_us_to(&self, relay: RelayId) -> Option<u32> {

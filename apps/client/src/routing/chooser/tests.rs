@@ -289,14 +289,16 @@ fn old_pings_are_dropped_once_her_nearest_relays_all_answer_at_other_times() {
         let mut choice = client.build().unwrap();
         client.chooser.pinged(&mut choice, 0, 60_000);
         client.chooser.ended(client.now, &choice, Ending::Late { by_us: 50_000, far: true });
-        let Step::Scout(mut again) = client.chooser.next(client.now, client.standpoint) else { panic!("no recheck") };
-        again.sort_by_key(|scout| scout.address);
-        assert_eq!(again, scouts[..3]);
-        again.iter().zip(now_us).for_each(|(scout, rtt_us)| client.chooser.scouted(scout.address, rtt_us));
+        for nearest in [0..1, 1..3].into_iter().take(if now_us[0] == 3_000 { 1 } else { 2 }) {
+            let again = client.chooser.next(client.now, client.standpoint);
+            assert_eq!(again, Step::Scout(scouts[nearest.clone()].to_vec()));
+            nearest.for_each(|scout| client.chooser.scouted(scouts[scout].address, now_us[scout]));
+        }
         let Step::Ask(request) = client.chooser.next(client.now, client.standpoint) else { panic!("it kept the plan") };
         request.pings.len()
     };
     assert_eq!((pings_after([55_000, 60_000, 58_000]), pings_after([55_000, 4_200, 58_000])), (3, 9));
+    assert_eq!(pings_after([3_000, 60_000, 58_000]), 9);
 }
 
 #[test]
