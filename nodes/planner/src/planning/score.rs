@@ -1,9 +1,10 @@
 //! The one score of a circuit: the share of its round trips that it risks, by its tightest stage, its landmarks and its length.
 
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use crate::map::{Node, TICK_US, ticks};
-use alibi_protocol::advice::LEAST_US;
+use alibi_protocol::advice::{FEWEST_HOPS, LEAST_US};
 
 /// Slack is weighed against the jitter of a whole circuit on quiet links, with no landmark.
 const USUAL_JITTER_US: f32 = 566.0;
@@ -33,6 +34,7 @@ pub(super) const SAFE_SLACK: i32 = 3_000 / TICK_US;
 pub(super) const GOOD_SLACK: i32 = 1_900 / TICK_US;
 /// It is worth a gamble on links that nobody has measured.
 pub(super) const FAIR_SLACK: i32 = 1_200 / TICK_US;
+pub(super) const LEAST_LONG_SLACK: i32 = 900 / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 
 /// How a circuit's relays lie about its first anchor.
@@ -67,6 +69,11 @@ impl Class {
         Self { head: 1, tail, second: None, risk: LONG_RISK.0 + LONG_RISK.1 * (tail - 2) as f32 }
     }
 
+    /// The weighed slacks that its grades may ask for. A long circuit with less is often tight in several stages at once.
+    pub fn slacks(self) -> RangeInclusive<i32> {
+        if self.relays() > FEWEST_HOPS { LEAST_LONG_SLACK..=ROOMY_SLACK } else { LEAST_SLACK..=MOST_SLACK }
+    }
+
     pub fn relays(self) -> usize {
         self.head + usize::from(self != Self::DIRECT) + self.tail
     }
@@ -88,7 +95,7 @@ pub(super) struct Grade {
 pub(super) static GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| {
     let grade = |class: Class, slack| Grade { class, slack, risk: class.risk + risk(slack) };
     let grades = LEVELS_US.iter().flat_map(|level_us| Class::ALL.map(|class| grade(class, level_us / TICK_US)));
-    let mut grades = Vec::from_iter(grades.filter(|grade| grade.class.tail <= 1 || grade.slack <= ROOMY_SLACK));
+    let mut grades = Vec::from_iter(grades.filter(|grade| grade.class.slacks().contains(&grade.slack)));
     grades.sort_by(|a, b| a.risk.total_cmp(&b.risk));
     grades
 });

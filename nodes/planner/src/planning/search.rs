@@ -10,7 +10,7 @@ use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
 use super::scene::{Forecast, Scene};
-use super::score::{Class, GOOD_SLACK, GRADES, Grade, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
+use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
 use crate::map::{NEVER, Node};
 
 const WANTED_ROUTES: usize = 5;
@@ -48,7 +48,10 @@ impl<'s, 'a> Search<'s, 'a> {
     }
 
     fn starts(&self, class: Class) -> &[Start<'a>] {
-        self.starts[class.number()].get_or_init(|| self.starts_in(&self.scene.graph, class))
+        self.starts[class.number()].get_or_init(|| {
+            let starts = self.starts_in(&self.scene.graph, class).into_iter();
+            starts.filter(|start| start.reach.slack >= *class.slacks().start()).collect()
+        })
     }
 
     fn starts_in(&self, graph: &Graph<'a>, class: Class) -> Vec<Start<'a>> {
@@ -126,11 +129,12 @@ impl<'s, 'a> Search<'s, 'a> {
     /// By how much the circuit that comes nearest misses its limits.
     pub fn shortfall(&self) -> Option<i32> {
         let Scene { setting, toward, .. } = *self.scene;
-        let most = self.field.firsts(1).iter().map(Stage::weighed_slack).max().unwrap_or(0).min(0);
+        let most = self.field.firsts(1).iter().map(Stage::weighed_slack).max().unwrap_or(0).min(LEAST_LONG_SLACK);
         let graph_over = |slack: i32| Graph::new(setting, toward.outlook, slack + 1..=most.max(slack + 1));
         let (mut best, mut graph) = (None, graph_over(-i32::from(NEVER)));
         for class in setting.likely_classes() {
-            let slack = self.starts_in(&graph, class).iter().map(|start| start.reach.slack).max();
+            let slack =
+                self.starts_in(&graph, class).iter().map(|start| start.reach.slack - class.slacks().start()).max();
             if let Some(slack) = slack.filter(|_| slack > best) {
                 (best, graph) = (Some(slack), graph_over(slack));
             }

@@ -46,12 +46,12 @@ pub(crate) fn crooked(seed: u64) -> impl Fn(Point, Point) -> f64 {
     }
 }
 
-/// Towns on a line from Africa to the bureau, which Algeria lies beside. Only neighbours have a straight link.
-const CHAIN: [(f64, f64); 7] = [(5.3, -4.0), (8.5, -13.2), (14.7, -17.5), (28.5, -16.3), (37.7, -25.7), LISBON, PARIS];
+/// Towns in a row, with the bureau in the last. Only neighbours have a straight link.
+const CHAIN: [(f64, f64); 7] = [(0., -60.), (0., -40.), (0., -20.), (0., 0.), (0., 20.), (0., 40.), (0., 60.)];
 
 /// With so many landmarks in each town before the last, numbered from 100 times the town's own number.
 fn chain(landmarks: [u32; 6]) -> Map {
-    let mut map = map_of([&endpoint(ENDPOINT, "paris", PARIS)]);
+    let mut map = map_of([&endpoint(ENDPOINT, "bureau", CHAIN[6])]);
     for ((first, town), count) in (0..).step_by(100).zip(CHAIN).zip(landmarks) {
         (first..first + count).for_each(|number| map.list(&landmark(number, town)));
         (first + 50..first + 54).for_each(|number| map.list(&volunteer(number, town)));
@@ -65,8 +65,11 @@ fn survey_chain(map: &mut Map) {
     survey_all(map, |one, other| if number(one).abs_diff(number(other)) <= 1 { 1.0 } else { 5.0 });
 }
 
+/// She forbids two far countries, and an area 1,500 km north of each town.
 fn from(town: usize) -> Request {
-    Request::new(goal(CHAIN[town], &["DZ", "ML"], false))
+    let mut goal = goal(CHAIN[town], &["RU", "CN"], false);
+    goal.policy.areas = CHAIN.map(|(_, lon)| Disc::new(point((13.5, lon)), 1000)).into();
+    Request::new(goal)
 }
 
 fn circuits(planning: &Planning, map: &Map, request: &Request, random: &mut StdRng) -> Vec<Vec<Entry>> {
@@ -85,12 +88,12 @@ fn a_circuit_is_as_long_as_it_must_be_and_never_past_six() {
 
 #[test]
 fn load_spreads_over_every_landmark_and_volunteer_of_a_long_way() {
-    let (map, planning) = (chain([0, 3, 3, 3, 3, 0]), Planning::new(Settings::default()));
+    let (map, planning) = (chain([3; 6]), Planning::new(Settings::default()));
     let (mut uses, random) = (BTreeMap::<PublicKey, u32>::new(), &mut StdRng::seed_from_u64(1));
     for _ in 0..1200 {
         circuits(&planning, &map, &from(1), random)[0].iter().for_each(|hop| *uses.entry(hop.key).or_default() += 1);
     }
-    for numbers in [100..103, 200..203, 300..303, 400..403, 150..154, 550..554] {
+    for numbers in [100..103, 200..203, 300..303, 400..403, 500..503, 150..154] {
         let counts = Vec::from_iter(numbers.map(|number| uses.get(&key(number)).copied().unwrap_or(0)));
         assert!(counts.iter().all(|&count| 3 * count > 2 * counts.iter().max().unwrap()), "{counts:?}");
     }
@@ -108,14 +111,15 @@ fn the_borders_are_searched_again_only_for_a_landmark_that_has_moved() {
     };
     let from_cold = searches(&map, &from(1));
     [150, 250, 300].iter().for_each(|&number| map.unlist(&key(number)));
-    map.list(&volunteer(151, MADRID));
+    map.list(&volunteer(151, CHAIN[4]));
     assert_eq!(searches(&map, &from(1)), 0);
 
-    let mut stricter = from(1);
-    stricter.goal.policy.margin_ppm += 100;
-    assert_eq!(searches(&map, &stricter), 0);
+    let mut other_set = from(1);
+    other_set.goal.policy.never.pop_first();
+    other_set.goal.policy.margin_ppm += 100;
+    assert_eq!(searches(&map, &other_set), 0);
 
-    map.list(&landmark(301, (28.1, -16.7)));
+    map.list(&landmark(301, (0.3, 0.3)));
     survey_chain(&mut map);
     assert!((1..=from_cold / 3).contains(&searches(&map, &from(1))), "of {from_cold}");
 }

@@ -520,14 +520,14 @@ impl Chooser {
             wait => self.jittered(wait),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
-        let rests_on_pings = pings_met_queues
-            || matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
+        let blames_her_link =
+            matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
         self.pending = Some(Step::Refuse { refusal, until: now + wait });
-        if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
+        if pings_met_queues || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();
         }
-        // She may travel while the refusal stands.
-        self.pings.are_doubted = wait > LONGEST_DOUBTED_REFUSAL;
+        // She may travel while the refusal stands, or her link may recover.
+        self.pings.are_doubted = blames_her_link || wait > LONGEST_DOUBTED_REFUSAL;
         self.tries_left = 0;
     }
 

@@ -19,6 +19,8 @@ const BETWEEN_RECHECKS: Duration = Duration::from_secs(5);
 /// She has, if each one's time has changed by more than this and by this many times her jitter.
 pub(super) const MOVED_US: u32 = 2_000;
 const MOVED_JITTERS: u32 = 3;
+/// Or if it has fallen by more than this and than her jitter.
+const QUICKER_US: u32 = 500;
 
 #[derive(Debug, Default)]
 pub(super) struct Pings {
@@ -72,9 +74,17 @@ impl Pings {
     /// The next step in seeing whether she has moved, if the times are doubted. One relay that answers as before shows that
     /// she has not, so the nearest is asked first and alone.
     pub fn recheck(&mut self, now: Stamp, jitter_us: u32) -> Option<Recheck> {
-        let noise_us = MOVED_US.max(jitter_us.saturating_mul(MOVED_JITTERS));
-        let change_us = |(peer, then_us): &(Peer, u32)| Some(self.least_us_to((&peer.key).into())?.abs_diff(*then_us));
-        let has_changed = self.rechecked.iter().filter_map(change_us).min().map(|least_us| least_us > noise_us);
+        let has_changed = |&(peer, then_us): &(Peer, u32)| {
+            let now_us = self.least_us_to((&peer.key).into())?;
+            // The earlier time was picked for being low, so jitter seldom gives a lower.
+            let noise_us = if now_us < then_us {
+                QUICKER_US.max(jitter_us)
+            } else {
+                MOVED_US.max(jitter_us.saturating_mul(MOVED_JITTERS))
+            };
+            Some(now_us.abs_diff(then_us) > noise_us)
+        };
+        let has_changed = self.rechecked.iter().filter_map(has_changed).min();
         let wanted = match self.rechecked.len() {
             0 if std::mem::take(&mut self.are_doubted) && self.next_recheck <= now && !self.relays.is_empty() => {
                 self.next_recheck = now + BETWEEN_RECHECKS;
@@ -90,6 +100,7 @@ impl Pings {
         let rechecked = std::mem::take(&mut self.rechecked);
         has_changed?.then(|| {
             self.relays.retain(|known| rechecked.iter().any(|(peer, _)| *peer == known.peer));
+            (self.apart_us, self.pairs) = (0, 0);
             Recheck::Moved
         })
     }
