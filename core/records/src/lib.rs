@@ -5,6 +5,7 @@
 mod confirmation;
 mod disowned;
 pub mod inquiry;
+pub mod item;
 pub mod masthead;
 pub mod merkle;
 mod network;

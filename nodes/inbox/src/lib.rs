@@ -9,6 +9,7 @@ mod files;
 mod item;
 pub mod mail;
 mod partial;
+mod released;
 pub mod roll;
 mod server;
 mod store;

@@ -18,6 +18,7 @@ mod machine;
 mod node;
 mod orders;
 mod reading;
+mod released_mark;
 mod restoring;
 mod retention;
 mod seat;
@@ -28,6 +29,7 @@ mod submitter;
 mod upkeep;
 
 pub use alibi_records::receipts::Filter;
+pub use alibi_replica::Witnesses;
 pub use attempts::FindAttempts;
 pub use head::Head;
 pub use node::{Config, Server, create, run};

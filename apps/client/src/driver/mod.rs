@@ -1,7 +1,9 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
 mod keeping;
+mod knocking;
 mod timers;
+mod transport;
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,23 +12,27 @@ use std::path::Path;
 use std::time::Duration;
 
 use alibi_base::{Private, PublicKey, Stamp, codec};
-use alibi_net::clock;
-use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
+use alibi_net::udp::{Socket, Waker};
+use alibi_net::{clock, tcp};
 use alibi_onion::LinkId;
 use alibi_proof::{Point, Policy};
 use alibi_records::Network;
+use alibi_records::receipts::SessionId;
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::keeping::{Keeping, KeptClaim};
 use self::timers::Timers;
-use crate::engine::{Action, Core, DriverState};
+use self::transport::{Came, Transport};
+use crate::engine::{Action, Core, DriverState, Wiring};
 use crate::platform::address;
 use crate::platform::family::Stranded;
+use crate::platform::nat64::Nat64;
 use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 
+pub use self::knocking::knock;
 pub use self::timers::ClientId;
 
 /// How often a busy client looks whether the machine has another address.
@@ -39,10 +45,7 @@ const STALL: Duration = Duration::from_millis(250);
 const REUSED_BYTES: i32 = 1 << 20;
 
 pub struct Driver {
-    socket: Socket,
-    inbox: Inbox,
-    arrivals: Arrivals,
-    outbox: Outbox,
+    transport: Transport,
     shared: DriverState,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
@@ -91,8 +94,8 @@ impl Source {
         if let Self::Given(address) = self { Some(*address) } else { None }
     }
 
-    /// The machine's address, if it is time to look and it has one.
-    fn look(&mut self, now: Stamp) -> Option<IpAddr> {
+    /// The machine's address, if it is time to look and it has one. It also follows her network's way to IPv4 relays.
+    fn look(&mut self, now: Stamp, nat64: &mut Nat64, is_cut_off: bool) -> Option<IpAddr> {
         let Self::Machine { relay, toward: Some(toward), looked, stranded } = self else { return None };
         if now.at_most_since(*looked) < ADDRESS_LOOK_EVERY {
             return None;
@@ -101,6 +104,9 @@ impl Source {
         let other = relay.filter(|_| source.is_none()).map(address::toward).filter(|&it| address::source(it).is_some());
         if stranded.has_lasted(other.is_some(), now) {
             *toward = other.unwrap_or(*toward);
+        }
+        if let (Some(source), Some(SocketAddr::V4(_))) = (source, relay) {
+            nat64.follow(source, is_cut_off, now);
         }
         *looked = now;
         source
@@ -118,12 +124,9 @@ impl Driver {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
-        shared.store_failing = true;
+        (shared.store_failing, shared.has_tcp) = (true, tcp::is_carried());
         Ok(Self {
-            socket,
-            inbox: Inbox::default(),
-            arrivals: Arrivals::new()?,
-            outbox: Outbox::default(),
+            transport: Transport::new(socket)?,
             shared,
             seats: Vec::new(),
             listeners: HashMap::default(),
@@ -141,7 +144,7 @@ impl Driver {
 
     /// Lets another thread end a wait in [`Self::poll`].
     pub fn waker(&self) -> io::Result<Waker> {
-        self.socket.waker()
+        self.transport.socket.waker()
     }
 
     /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
@@ -152,7 +155,9 @@ impl Driver {
             None => Source::machine(profile.contacts.an_address()),
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
-        let core = Core::new(profile, &kept, source.given().or_else(|| source.look(now)), now, &mut self.shared);
+        let address = source.given().or_else(|| source.look(now, &mut self.transport.nat64, true));
+        let mut core = Core::new(profile, &kept, address, now, &mut self.shared);
+        core.see_nat64(self.transport.nat64.prefix.is_some());
         self.seats.push(Seat { core, source, stirred: false, tells_of_kept: false });
         self.carry_out(id);
         self.timers.set(id, now.raw_ns, now.raw_ns);
@@ -242,8 +247,8 @@ impl Driver {
     }
 
     /// See [`Core::seek_attempts`].
-    pub(crate) fn seek_attempts(&mut self, client: ClientId) {
-        self.order(client, |core, _, _| core.seek_attempts());
+    pub(crate) fn seek_attempts(&mut self, client: ClientId, known: Vec<SessionId>) {
+        self.order(client, |core, _, _| core.seek_attempts(known));
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].
@@ -311,32 +316,25 @@ impl Driver {
             self.seats[client.0 as usize].core.prefetch();
             self.turn(client);
         }
+        self.transport.send(&mut self.shared);
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
         Ok(())
     }
 
     fn receive(&mut self, wait: Duration) -> io::Result<()> {
-        if !self.socket.receive(&mut self.inbox, Some(wait))? {
-            return Ok(());
-        }
-        let reading = self.arrivals.read();
-        for datagram in self.inbox.datagrams() {
-            let Some((&link, &client)) =
-                LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
-            else {
-                continue;
-            };
+        self.transport.receive(wait, |link, came, arrived| {
+            let Some(&client) = self.listeners.get(&link) else { return true };
             let seat = &mut self.seats[client.0 as usize];
             seat.core.prefetch();
-            let arrived = reading.arrival(&datagram);
-            if !seat.core.receive(link, datagram.bytes, arrived) {
-                self.outbox.decline(&datagram);
-            }
             if !std::mem::replace(&mut seat.stirred, true) {
                 self.stirred.push(client);
             }
-        }
-        Ok(())
+            match came {
+                Came::Udp(datagram) => return seat.core.receive(link, datagram, arrived),
+                Came::Tcp(heard) => seat.core.receive_by_tcp(link, heard, arrived),
+            }
+            true
+        })
     }
 
     fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut DriverState)) {
@@ -360,17 +358,21 @@ impl Driver {
             self.look_at_store();
         }
         let now = self.note_stall();
+        let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
         let local = source.given();
-        core.see_address(source.look(now));
+        core.see_address(source.look(now, &mut transport.nat64, core.is_cut_off()));
+        core.see_nat64(transport.nat64.prefix.is_some());
         core.advance(now, &mut self.shared);
-        let due = core.transmit(clock::now(), &mut self.shared, &mut |packet| {
-            self.outbox.push(packet.to, local, packet.tag, packet.bytes);
-        });
+        // The port may be serving another client.
+        self.shared.wirings.retain(|wiring| is_alone || !matches!(wiring, Wiring::NewPort));
+        transport.rewire(&mut self.shared);
+        let mut due = core.transmit(clock::now(), &mut self.shared, &mut |packet| transport.push(packet, local, now));
         // Holding packets for a batch would lengthen their RTTs, and could let payload leave after its circuit's stop.
-        if !self.outbox.is_empty() {
-            self.socket.send(&mut self.outbox);
+        transport.send(&mut self.shared);
+        if local.is_none() && core.is_timing() {
+            due = transport.radio.keep_awake(now).map_or(due, |next| next.min(due));
         }
         self.carry_out(client);
         self.timers.set(client, due.raw_ns, now.raw_ns);
