@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::score::{Class, GRADES, Grade, Stage};
+use super::score::{Class, GRADES, Grade, LEAST_LONG_SLACK, Stage};
 use super::*;
 use crate::tests::long::{FAR_CITIES, crooked, survey_all};
 use crate::tests::{
@@ -107,7 +107,8 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
             circuits.extend(Some(hops).filter(|hops| hops.len() >= 3));
         }
     }
-    let provable = circuits.into_iter().filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
+    let has_room = |it: &Forecast| it.weighed_slack >= least.max(if it.hops.len() > 3 { LEAST_LONG_SLACK } else { 0 });
+    let provable = circuits.into_iter().filter_map(|hops| scene.forecast(hops)).filter(has_room);
     provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
 }
 
