@@ -12,7 +12,7 @@ const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so not
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
     with the same key, and give that to --permit-from.";
 
-const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that they rest on, ask \
+const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that a proof rests on, ask \
     an editor for a new disowned.toml, and give that to --disowned.";
 
 #[derive(clap::Args)]
@@ -59,12 +59,6 @@ impl Verify {
             write!(out, " Lines that FAIL: {failed}.")?;
         }
         writeln!(out)?;
-        match (as_of, bundle) {
-            (None, _) if !checked.passed() => {}
-            (Some(time), _) => writeln!(out, "Checked against the anchors that the operator had disowned by {time}.")?,
-            (None, Some(_)) => writeln!(out, "That is as of the bundle's sealing. {NO_LIST}")?,
-            (None, None) => writeln!(out, "That is as of the day on which each was saved. {NO_LIST}")?,
-        }
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
         }
@@ -78,6 +72,12 @@ impl Verify {
             }
         } else if *failed == 0 {
             writeln!(out, "This is a plain export. Only a bundle shows that no receipt is missing.")?;
+        }
+        match (as_of, bundle) {
+            (None, _) if !checked.passed() => {}
+            (Some(time), _) => writeln!(out, "Checked against the anchors that the operator had disowned by {time}.")?,
+            (None, Some(_)) => writeln!(out, "All this is as of the bundle's sealing. {NO_LIST}")?,
+            (None, None) => writeln!(out, "All this is as of the day on which each receipt was saved. {NO_LIST}")?,
         }
         Ok(checked.passed())
     }
