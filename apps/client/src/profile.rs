@@ -26,7 +26,8 @@ pub struct Profile {
     /// The Unproved round trips after which the whole session sends no more.
     pub stop_after: Option<u32>,
     pub story: Option<String>,
-    /// The file that the session carries, by which the log can later find it among the attempts at that.
+    /// The file that the session carries, by which the log can later find it among the attempts at that. Such a
+    /// session must carry no content but its [`Upload`](crate::transfer::upload::Upload), since audits rely on that one's keys.
     pub item: Option<ItemTag>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,

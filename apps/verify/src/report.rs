@@ -99,6 +99,11 @@ pub struct Report {
     pub by_released_rule: u64,
     /// The Unproved round trips by kind, tolerated or not, the worst of each first.
     pub misses: BTreeMap<Miss, Finding>,
+    /// How many of those exposed no content, since they carried pieces of items whose keys never left.
+    pub keyed: BTreeMap<Miss, u64>,
+    /// The files and other items that sessions name, and those with no receipt that may have exposed content.
+    pub items: u64,
+    pub items_with_content_proved: u64,
     pub sessions: u64,
     pub reporters: u64,
     /// The first and last day of the receipts.
@@ -127,6 +132,12 @@ impl Report {
             (true, 0) => "passed".into(),
             (true, tolerated) => format!("passed only within a tolerance, with {tolerated} Unproved"),
         }
+    }
+
+    /// Whether the editor accepts so many misses of this kind.
+    pub(crate) fn tolerates(&self, kind: Miss, count: u64) -> bool {
+        let accepted = self.keyed.get(&kind).filter(|_| self.tolerance.accepts_proved_content);
+        self.tolerance.allows(kind, count.saturating_sub(accepted.copied().unwrap_or(0)), self.receipts())
     }
 
     pub(crate) fn note(&mut self, fault: Fault, count: u64, example: impl FnOnce() -> String) {
@@ -165,6 +176,16 @@ impl fmt::Display for Report {
         if self.by_released_rule > 0 {
             writeln!(f, "           {}", released_rule(self.by_released_rule))?;
         }
+        if self.items > 0 {
+            let (items, proved, keyed) = (self.items, self.items_with_content_proved, self.keyed.values().sum::<u64>());
+            writeln!(f, "Items      {items}, and all the content of {proved} went by Proved round trips")?;
+            if keyed > 0 {
+                writeln!(
+                    f,
+                    "           {keyed} of the Unproved exposed no content, since their pieces' keys never left"
+                )?;
+            }
+        }
         writeln!(f, "Sessions   {}\nReporters  {}", self.sessions, self.reporters)?;
         if let Some((first, last)) = self.days {
             writeln!(f, "Saved      {first} to {last}")?;
@@ -180,7 +201,7 @@ impl fmt::Display for Report {
         };
         self.faults.iter().try_for_each(|(fault, finding)| section(fault.headline(), finding, ""))?;
         for (&kind, finding) in &self.misses {
-            let tolerated = self.tolerance.allows(kind, finding.count, self.receipts());
+            let tolerated = self.tolerates(kind, finding.count);
             section(kind.title(), finding, if tolerated { ", tolerated" } else { "" })?;
         }
         writeln!(f, "\nThe receipts do not show:")?;

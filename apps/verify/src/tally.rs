@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Context, Day, Filter, SessionId, UNKNOWN_COUNT, same_story,
+    Body, Circuit, Claim, ClaimId, Context, Day, Filter, ItemMark, SessionId, UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
 
@@ -34,6 +34,7 @@ struct Kind {
     outcome: Outcome,
     reason: Option<Reason>,
     trusts_position: bool,
+    hides_content: bool,
 }
 
 struct Failure {
@@ -45,6 +46,7 @@ struct Failure {
 
 struct Session {
     reporter: PublicKey,
+    item: Option<ItemMark>,
     receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
@@ -73,7 +75,9 @@ impl Tally {
             self.avoided(circuit, outcome);
         }
         let trusts_position = verdict.is_proved() && circuit.context().position().is_some();
-        let kind = Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason(), trusts_position };
+        let hides_content = !circuit.context().may_expose_content(verdict);
+        let kind =
+            Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason(), trusts_position, hides_content };
         match self.session(circuit).receipts.enter(claim.seq, kind) {
             Entered::New => {}
             Entered::Known => return false,
@@ -125,7 +129,8 @@ impl Tally {
     fn session(&mut self, circuit: &Circuit) -> &mut Session {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
             let (receipts, counts, opened, has_receipts) = Default::default();
-            Session { reporter: circuit.context().session.client, receipts, counts, opened, has_receipts }
+            let item = circuit.context().session.attempt().map(|(item, _)| item);
+            Session { reporter: circuit.context().session.client, item, receipts, counts, opened, has_receipts }
         })
     }
 
@@ -140,11 +145,14 @@ impl Tally {
     pub fn report(self) -> Report {
         let Self { mut report, mut worst, all_avoided, sessions, awaited_stories, awaited_reporters, .. } = self;
         let mut failures: BTreeMap<Outcome, u64> = BTreeMap::new();
-        for (Kind { outcome, reason, trusts_position, .. }, count) in
+        for (Kind { outcome, reason, trusts_position, hides_content, .. }, count) in
             sessions.values().flat_map(|session| session.receipts.counts())
         {
             *reason.map_or(&mut report.proved, |reason| report.unproved.entry(reason).or_default()) += count;
             report.by_released_rule += if trusts_position { count } else { 0 };
+            if let (Outcome::Missed(kind), true) = (outcome, hides_content) {
+                *report.keyed.entry(kind).or_default() += count;
+            }
             match outcome {
                 Outcome::Proved => {}
                 Outcome::Rechecked => report.rechecked += count,
@@ -170,6 +178,13 @@ impl Tally {
                 Some(_) => {}
             }
         }
+        let mut items = BTreeMap::new();
+        for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
+            *items.entry(item).or_insert(true) &=
+                session.receipts.counts().all(|(kind, _)| kind.leaves_content_proved());
+        }
+        report.items = items.len() as u64;
+        report.items_with_content_proved = items.into_values().map(u64::from).sum();
         report.sessions = sessions.len() as u64;
         report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
         if report.receipts() == 0 {
@@ -180,6 +195,12 @@ impl Tally {
             stories.chain(reporters).for_each(|which| report.note(Fault::NoReceipts, 1, || which));
         }
         report
+    }
+}
+
+impl Kind {
+    fn leaves_content_proved(self) -> bool {
+        self.outcome.holds() || self.hides_content && matches!(self.outcome, Outcome::Missed(_))
     }
 }
 
@@ -214,7 +235,7 @@ impl Failures {
         let finding = Finding { count: self.count, examples: self.worst.iter().map(describe).collect() };
         match outcome {
             Outcome::Missed(kind) => {
-                if !report.tolerance.allows(kind, self.count, report.receipts()) {
+                if !report.tolerates(kind, self.count) {
                     report.note(Fault::Unproved, self.count, || format!("{}: {}", kind.title(), self.count));
                 }
                 report.misses.insert(kind, finding);

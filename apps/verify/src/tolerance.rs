@@ -13,7 +13,13 @@ const MILLION: u32 = 1_000_000;
 
 /// The default accepts none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tolerance(BTreeMap<Miss, Limit>);
+pub struct Tolerance {
+    #[serde(flatten)]
+    limits: BTreeMap<Miss, Limit>,
+    /// Those that exposed no content are accepted, and count toward no limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_proved_content: bool,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -25,16 +31,17 @@ pub enum Limit {
 
 impl Tolerance {
     pub fn is_none(&self) -> bool {
-        self.0.is_empty()
+        *self == Self::default()
     }
 
     pub fn allows(&self, kind: Miss, count: u64, receipts: u64) -> bool {
-        self.0.get(&kind).is_some_and(|limit| match *limit {
-            Limit::Count(most) => count <= most,
-            Limit::PerMillion(share) => {
-                u128::from(count) * u128::from(MILLION) <= u128::from(receipts) * u128::from(share)
-            }
-        })
+        count == 0
+            || self.limits.get(&kind).is_some_and(|limit| match *limit {
+                Limit::Count(most) => count <= most,
+                Limit::PerMillion(share) => {
+                    u128::from(count) * u128::from(MILLION) <= u128::from(receipts) * u128::from(share)
+                }
+            })
     }
 }
 
@@ -53,7 +60,7 @@ impl FromStr for Tolerance {
                 return Err(BadInput(format!("{} is given twice", kind.name())));
             }
         }
-        Ok(Self(limits))
+        Ok(Self { limits, accepts_proved_content: false })
     }
 }
 
@@ -73,7 +80,8 @@ impl fmt::Display for Tolerance {
             Limit::Count(most) => format!("{}={most}", kind.name()),
             Limit::PerMillion(share) => format!("{}={}%", kind.name(), f64::from(share) / 1e4),
         };
-        f.write_str(&self.0.iter().map(part).collect::<Vec<_>>().join(", "))
+        let keyed = self.accepts_proved_content.then(|| "any that exposed no content".into());
+        f.write_str(&self.limits.iter().map(part).chain(keyed).collect::<Vec<_>>().join(", "))
     }
 }
 

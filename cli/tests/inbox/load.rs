@@ -41,16 +41,16 @@ pub fn file(address: &str, bytes: Vec<u8>) -> io::Result<Item> {
     let (mut connection, (size, sha256)) = (TcpStream::connect(address)?, measure(&bytes[..])?);
     let manifest = Manifest { name: "año 1.bin".into(), size, sha256 };
     connection.set_nodelay(true)?;
-    connection.write_all(MARK)?;
+    let mut sealer = alibi_stream::keyed::Sealer::new(MARK);
     let mut ask = |ask: Ask| {
         let mut length = [0; 4];
-        connection.write_all(&frame(&ask)).and_then(|()| connection.read_exact(&mut length))?;
+        connection.write_all(&sealer.seal_openly(&frame(&ask))).and_then(|()| connection.read_exact(&mut length))?;
         let mut answer = vec![0; u32::from_be_bytes(length) as usize];
         connection.read_exact(&mut answer).map(|()| codec::decode::<Answer>(&answer).unwrap())
     };
     loop {
         match ask(Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() })? {
-            Answer::Stored(path) => return Ok(Item { path, bytes }),
+            Answer::Stored(folder) => return Ok(Item { path: manifest.path_in(&folder), bytes }),
             Answer::Checking(_) => {}
             Answer::Missing { pieces, .. } => {
                 for index in pieces.into_iter().flatten() {

@@ -7,6 +7,7 @@ mod common;
 mod ends;
 mod files;
 mod json;
+mod keys;
 mod programs;
 mod proxy;
 mod strangers;

@@ -28,6 +28,14 @@ impl Verdict {
     }
 }
 
+impl Reason {
+    /// Whether a client always finds this out by itself, and so never took such a round trip for Proved.
+    pub fn is_seen_by_the_client(self) -> bool {
+        use Reason::{LegTooSlow, LostCell, StaleLease, Suspended, TimedOut, TooFast, TooSlow};
+        matches!(self, TooSlow | LegTooSlow | TooFast | StaleLease | LostCell | TimedOut | Suspended)
+    }
+}
+
 macro_rules! reasons {
     ($($variant:ident $name:literal $text:literal,)*) => {
         /// Why a round trip is Unproved. Receipts store its position in this list, so new ones go last.

@@ -1,5 +1,6 @@
 //! What a file's sender and the inbox say. An upload's connection starts with [`MARK`], and then carries asks one
-//! way and their answers, in order, the other. An ask may be repeated at any time, on any connection.
+//! way, in pieces that each have a key, and their answers, in order, the other. No answer shows the file's contents or name.
+//! An ask may be repeated at any time, on any connection.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -17,6 +18,9 @@ pub const MAX_NAME_BYTES: usize = 3 * 255;
 pub const PIECE_BYTES: u64 = 32_640;
 /// No text starts with these bytes. The last is the protocol's version.
 pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x04";
+/// How the name of a stored file begins.
+pub const FILE_PREFIX: &str = "file-";
+const SHOWN_NAME_BYTES: usize = 160;
 pub const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
@@ -77,7 +81,7 @@ pub enum Answer {
     Unknown,
     /// It has every piece, and has read this many bytes to check the hash.
     Checking(u64),
-    /// The file is in a majority of the stores with the manifest's hash, at this path in the inbox.
+    /// The file is in a majority of the stores with the manifest's hash, in this folder of the inbox.
     Stored(String),
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,
@@ -90,6 +94,11 @@ impl Manifest {
         UploadId(*Hash::of("alibi upload", &(secret, self)).0.first_chunk().expect("a hash is longer than an id"))
     }
 
+    /// Where the file lies, once it is stored in this folder.
+    pub fn path_in(&self, folder: &str) -> String {
+        format!("{folder}/{}", file_name(&self.name))
+    }
+
     pub fn pieces(&self) -> u64 {
         self.size.div_ceil(PIECE_BYTES)
     }
@@ -99,6 +108,13 @@ impl Manifest {
         let offset = |index: u64| index.saturating_mul(PIECE_BYTES).min(self.size);
         offset(pieces.start)..offset(pieces.end)
     }
+}
+
+/// A name that still tells an editor what the file is, and that no shell or file system reads as anything else.
+pub fn file_name(sent: &str) -> String {
+    let tame: String = sent.chars().map(|c| if c.is_alphanumeric() || "._-".contains(c) { c } else { '_' }).collect();
+    // A long name keeps its end, which has the extension.
+    format!("{FILE_PREFIX}{}", &tame[tame.ceil_char_boundary(tame.len().saturating_sub(SHOWN_NAME_BYTES))..])
 }
 
 /// An ask or an answer, after its length.

@@ -11,6 +11,7 @@
 mod far;
 #[cfg(feature = "fuzzing")]
 pub mod fuzz;
+pub mod keyed;
 mod near;
 mod owner;
 mod queue;
@@ -19,7 +20,7 @@ mod reassembly;
 use std::time::Duration;
 
 pub use far::{Bell, Streams};
-pub use near::{Carrier, Program, Stream, StreamError};
+pub use near::{Carrier, Program, Proof, Stream, StreamError};
 pub use owner::{FarEnd, Guests, Stranger};
 
 /// The most that a request or a reply adds to its bytes.

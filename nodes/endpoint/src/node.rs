@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::thread;
 
 use alibi_base::Home;
-use alibi_log::{Submitter, Witnesses};
 use alibi_directory::{Follower, Marker};
+use alibi_log::{Submitter, Witnesses};
 use alibi_net::udp::{self, Socket};
 use alibi_net::{clock, suspend};
 use alibi_onion::NodeKeys;

@@ -15,10 +15,10 @@ use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
 use crate::item::Name;
-use crate::partial::{self, FILE_PREFIX, MANIFEST, file_name, unless_gone};
+use crate::partial::{self, MANIFEST, unless_gone};
 use crate::store::{Folders, make_folder, refusal, set_aside, sync};
 use crate::stores::Stores;
-use alibi_protocol::upload::{Answer, Manifest, UploadId, measure};
+use alibi_protocol::upload::{Answer, FILE_PREFIX, Manifest, UploadId, file_name, measure};
 
 /// A longer wait for a check would eat into the round trip's proof, so the sender asks again.
 const WAIT: Duration = Duration::from_millis(150);
@@ -55,7 +55,7 @@ impl Check {
         match unless_gone(checked) {
             Ok(Some(Ok(file))) => {
                 let kept = stores.keep_file(&name, manifest.clone(), file, self.read_bytes.clone());
-                kept.map_or_else(refusal, |()| Answer::Stored(Folders::shown(id, manifest)))
+                kept.map_or_else(refusal, |()| Answer::Stored(name.to_string()))
             }
             Ok(Some(Err(answer))) => answer,
             // It was moved or deleted meanwhile, and the next offer finds out how things stand.

@@ -7,7 +7,6 @@ use alibi_base::Hash;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::partial::file_name;
 use alibi_protocol::upload::{Manifest, UploadId};
 
 pub const MESSAGES: &str = "messages";
@@ -81,7 +80,7 @@ impl Name {
 
     /// Where its bytes are.
     pub(crate) fn path(&self, manifest: &Manifest) -> String {
-        if self.is(FILES) { format!("{self}/{}", file_name(&manifest.name)) } else { self.to_string() }
+        if self.is(FILES) { manifest.path_in(&self.0) } else { self.to_string() }
     }
 }
 

@@ -8,6 +8,7 @@ mod check;
 mod files;
 mod item;
 pub mod mail;
+mod opening;
 mod partial;
 mod released;
 pub mod roll;

@@ -56,7 +56,7 @@ impl Store {
             match self.answer(upload::Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() }, &visit) {
                 upload::Answer::Checking(_) => {}
                 upload::Answer::Missing { pieces, .. } => return Ok(Answer::Lacks(pieces[0].start * PIECE_BYTES)),
-                upload::Answer::Stored(path) => return Ok(Answer::Stored(path)),
+                upload::Answer::Stored(folder) => return Ok(Answer::Stored(manifest.path_in(&folder))),
                 other => return Err(refusal(other)),
             }
         };

@@ -11,14 +11,12 @@ use alibi_base::files;
 use serde::Deserialize;
 
 use crate::store::make_folder;
-use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES};
+use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES, file_name};
 
 /// It is written last, so a folder without one holds nothing.
 pub const MANIFEST: &str = "manifest.toml";
 /// One byte for each piece, set once the piece is on disk. A mark that a power loss takes only costs a resend.
 pub const MARKS: &str = "pieces";
-pub const FILE_PREFIX: &str = "file-";
-const SHOWN_NAME_BYTES: usize = 160;
 
 #[derive(Deserialize)]
 pub struct Begun {
@@ -115,11 +113,4 @@ fn unmarked(marks: &[u8]) -> Vec<Range<u64>> {
         (run[0] == 0).then(|| end - run.len() as u64..end)
     });
     runs.collect()
-}
-
-/// A name that still tells an editor what the file is, and that no shell or file system reads as anything else.
-pub fn file_name(sent: &str) -> String {
-    let tame: String = sent.chars().map(|c| if c.is_alphanumeric() || "._-".contains(c) { c } else { '_' }).collect();
-    // A long name keeps its end, which has the extension.
-    format!("{FILE_PREFIX}{}", &tame[tame.ceil_char_boundary(tame.len().saturating_sub(SHOWN_NAME_BYTES))..])
 }

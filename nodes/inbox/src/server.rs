@@ -6,14 +6,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_stream::keyed::Piece;
 use alibi_stream::{Guests, Stranger};
 use anyhow::Context;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, RwLock, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
+use crate::opening::{Asks, Unread};
 use crate::{Store, Visit, roll};
 use alibi_protocol::mail;
 use alibi_protocol::upload::{Ask, MARK, frame, read_frame};
@@ -71,7 +73,7 @@ pub fn serve(
                 }
             }
             if room.available_permits() == 0 {
-                crowd.0.notify_one();
+                crowd.room.notify_one();
             }
             let place = room.clone().acquire_owned().await.expect("it is never closed");
             let (store, crowd, roll_calls) = (store.clone(), crowd.clone(), roll_calls.clone());
@@ -93,16 +95,20 @@ async fn sweep(store: Arc<Store>) {
     }
 }
 
-/// Calls on the connection that has been silent longest to make room.
+/// What all connections share.
 #[derive(Default)]
-struct Crowd(Notify);
+struct Crowd {
+    /// Calls on the one that has been silent longest to make room.
+    room: Notify,
+    unread: Unread,
+}
 
 impl Crowd {
     /// Waits for a peer for up to `limit`, or until its place is needed.
     async fn wait<T>(&self, limit: Duration, peer: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let needed = async {
             sleep(GRACE).await;
-            self.0.notified().await;
+            self.room.notified().await;
         };
         tokio::select! {
             biased;
@@ -118,14 +124,14 @@ fn is_a_call(heard: &[u8]) -> bool {
     rest.unwrap_or(heard).starts_with(mail::MARK) || rest.is_some_and(|rest| !mail::MARK.starts_with(rest))
 }
 
-/// Reads an upload's first ask and what has come behind that. A message, or the start of a call, is left in `heard`.
-async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Ask, Vec<u8>)>> {
+/// Reads an upload's first piece and what has come behind that. A message, or the start of a call, is left in `heard`.
+async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Piece, Vec<u8>)>> {
     let mut request = connection.take(MAX_REQUEST_BYTES + 1);
     while request.read_buf(heard).await? > 0 && !is_a_call(heard) {
         if let Some(mut rest) = heard.strip_prefix(MARK)
-            && let Ok(ask) = read_frame(&mut rest).await
+            && let Ok(piece) = read_frame(&mut rest).await
         {
-            return Ok(Some((ask, rest.to_vec())));
+            return Ok(Some((piece, rest.to_vec())));
         }
     }
     Ok(None)
@@ -189,7 +195,7 @@ async fn answer_mail(
 
 async fn take_upload(
     mut connection: TcpStream,
-    (mut ask, unread): (Ask, Vec<u8>),
+    (first, unread): (Piece, Vec<u8>),
     store: Arc<Store>,
     crowd: &Crowd,
 ) -> io::Result<()> {
@@ -197,13 +203,20 @@ async fn take_upload(
     let ((reader, mut writer), (begun, mut answers)) = (connection.split(), mpsc::channel(WRITES));
     let (mut reader, visit) = (unread.as_slice().chain(reader), Arc::new(Visit::default()));
     let read = async {
+        let (mut asks, writing) = (Asks::new(crowd.unread.clone()), Arc::new(RwLock::new(())));
+        asks.add(first)?;
         loop {
-            let (store, visit) = (store.clone(), visit.clone());
-            begun
-                .send(tokio::task::spawn_blocking(move || store.answer(ask, &visit)))
-                .await
-                .map_err(io::Error::other)?;
-            ask = crowd.wait(UPLOAD_TIMEOUT, read_frame(&mut reader)).await?;
+            let Some(ask) = asks.next().await? else {
+                asks.add(crowd.wait(UPLOAD_TIMEOUT, read_frame(&mut reader)).await?)?;
+                continue;
+            };
+            // So the sender can ask how it ended right behind her last piece.
+            if matches!(ask, Ask::Offer { .. }) {
+                drop(writing.write().await);
+            }
+            let (store, visit, turn) = (store.clone(), visit.clone(), writing.clone().read_owned().await);
+            let answer = tokio::task::spawn_blocking(move || (store.answer(ask, &visit), turn).0);
+            begun.send(answer).await.map_err(io::Error::other)?;
         }
     };
     let write = async {

@@ -12,7 +12,7 @@ use anyhow::Context;
 use crate::files::{Files, Visit};
 use crate::item::{FILES, Name};
 use crate::stores::{Parcels, Stores};
-use alibi_protocol::upload::{Answer, Ask, Manifest, UploadId};
+use alibi_protocol::upload::{Answer, Ask, UploadId};
 
 pub const FORMAT: &str = "1";
 /// Only an inbox's own folder has this.
@@ -45,11 +45,6 @@ impl Folders {
 
     pub fn stored(&self, id: UploadId) -> PathBuf {
         self.files().join(id.to_string())
-    }
-
-    /// A stored file's path, as its sender is told it.
-    pub fn shown(id: UploadId, manifest: &Manifest) -> String {
-        Name::of_file(id).path(manifest)
     }
 }
 

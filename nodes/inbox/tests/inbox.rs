@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{Hash, codec};
 use alibi_inbox::{Guests, Store, Visit, serve};
 use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, measure};
+use alibi_stream::keyed::Sealer;
 use tokio::runtime::Runtime;
 
 struct Inbox {
@@ -35,10 +36,13 @@ impl Inbox {
 
     fn ask(&self, ask: &Ask) -> Answer {
         let mut connection = TcpStream::connect(self.address).unwrap();
-        connection.write_all(MARK).unwrap();
+        let mut sealer = Sealer::new(MARK);
         let answers = std::iter::repeat_with(|| {
             let mut length = [0; 4];
-            connection.write_all(&frame(ask)).and_then(|()| connection.read_exact(&mut length)).unwrap();
+            connection
+                .write_all(&sealer.seal_openly(&frame(ask)))
+                .and_then(|()| connection.read_exact(&mut length))
+                .unwrap();
             let mut answer = vec![0; u32::from_be_bytes(length) as usize];
             connection.read_exact(&mut answer).unwrap();
             codec::decode(&answer).unwrap()
@@ -46,8 +50,12 @@ impl Inbox {
         answers.take(400).find(|answer| !matches!(answer, Answer::Checking(_))).unwrap()
     }
 
+    /// It gives a stored file's whole path.
     fn offer(&self, manifest: &Manifest) -> Answer {
-        self.ask(&Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() })
+        match self.ask(&Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() }) {
+            Answer::Stored(folder) => Answer::Stored(manifest.path_in(&folder)),
+            other => other,
+        }
     }
 
     fn piece(&self, manifest: &Manifest, index: u64, bytes: &[u8]) -> Answer {
@@ -213,7 +221,7 @@ fn the_outcome_of_a_check_is_told_only_to_those_who_waited_for_it() {
     drop(writer);
     let outcome =
         |visit| std::iter::repeat_with(|| offer(visit)).find(|it| !matches!(it, Answer::Checking(_))).unwrap();
-    fs::write(folder.path().join(stored(outcome(&witness))), "edited").unwrap();
+    fs::write(folder.path().join(manifest.path_in(&stored(outcome(&witness)))), "edited").unwrap();
     assert!(matches!(outcome(&later), Answer::Missing { held_bytes: 0, .. }));
     stored(offer(&waits));
 }

@@ -8,6 +8,7 @@ use alibi_places::{PolicyText, describe, locate};
 use alibi_protocol::Invitation;
 use alibi_protocol::upload::{Answer, Ask, measure};
 use alibi_records::receipts::Day;
+use alibi_stream::keyed::{Opener, Piece};
 use alibi_verify::{Trust, verify_file};
 use serde_json::Value;
 
@@ -35,11 +36,20 @@ pub fn inbox(input: &[u8]) -> bool {
     for ask in asks {
         if let Answer::Stored(path) = store.answer(ask.clone(), &visit) {
             let Ask::Offer { manifest, .. } = ask else { panic!("only an offer is answered so") };
-            let path = fs::canonicalize(folder.path().join(path)).unwrap();
+            let path = fs::canonicalize(folder.path().join(manifest.path_in(&path))).unwrap();
             assert!(path.starts_with(folder.path().canonicalize().unwrap().join("files")));
             assert_eq!(measure(fs::File::open(path).unwrap()).unwrap(), (manifest.size, manifest.sha256));
         }
     }
+    true
+}
+
+/// No more can be read, or is held, than has come.
+pub fn pieces(input: &[u8]) -> bool {
+    let Some(pieces) = values::<Piece>(input) else { return false };
+    let (count, mut opener) = (pieces.len(), Opener::default());
+    let readable: usize = pieces.into_iter().map_while(|piece| opener.take(piece)).map(|bytes| bytes.len()).sum();
+    assert!(readable + opener.held_bytes() <= input.len() + 100 * count);
     true
 }
 

@@ -73,6 +73,7 @@ pub const TARGETS: &[Target] = &[
     },
     Target { name: "calls", run: messages::calls, seeds: samples::calls },
     Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
+    Target { name: "pieces", run: files::pieces, seeds: samples::pieces },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {

@@ -197,6 +197,13 @@ pub fn uploads() -> Vec<Vec<u8>> {
     vec![codec::encode(&(&offer, piece, &offer))]
 }
 
+/// One piece, another behind it, the first again, and both keys.
+pub fn pieces() -> Vec<Vec<u8>> {
+    let piece = |keys: &[(u64, [u8; 32])], offset: u64, bytes: &[u8]| codec::encode(&(keys, offset, bytes));
+    let keys = piece(&[(4, [1; 32]), (0, [2; 32])], 8, b"");
+    vec![[piece(&[], 0, b"news"), piece(&[], 4, b"more"), piece(&[], 0, b"anew"), keys].concat()]
+}
+
 /// A receipt, and a bundle without its borders and its long policies.
 pub fn exports() -> Vec<Vec<u8>> {
     let short = |file| text(file).split_inclusive('\n').filter(|line| line.len() < 5000).take(4).collect::<String>();

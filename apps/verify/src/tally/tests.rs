@@ -1,5 +1,5 @@
 use alibi_proof::{Borders, Disc, Policy, Timing, Timings, released};
-use alibi_records::receipts::{Anchor, Basis, Circuits, Hop, Link, Session, Times};
+use alibi_records::receipts::{Anchor, Basis, Circuits, Hop, ItemTag, Link, Session, Times};
 use alibi_records::snapshot::{CircuitKey, SnapshotId};
 
 use super::*;
@@ -72,4 +72,27 @@ fn stage_times_answer_never_twice_although_the_reporter_did_not_ask() {
     let audit = |first_us| audit(&context, twice.clone(), Timings::summed(&[first_us, 40_000, 6_000]).into());
     assert!(audit(3_000).passed() && audit(3_000).rechecked == 1, "{}", audit(3_000));
     assert!(!audit(30_000).passed() && audit(30_000).to_string().contains("could have seen both"), "{}", audit(30_000));
+}
+
+#[test]
+fn only_an_unproved_piece_whose_key_never_left_is_accepted_for_its_content_and_it_still_counts() {
+    let audit = |accepts, item: Option<u8>, never_twice, reason| {
+        let mut context = context(STAGES);
+        (context.session.item, context.policy.never_twice) = (item.map(|byte| ItemTag([byte; 16])), never_twice);
+        let (circuit, mut question) = (Circuits::default().add(&context).unwrap(), Question::default());
+        question.tolerance.accepts_proved_content = accepts;
+        let (mut tally, snapshot) = (Tally::new(question), SnapshotId { number: 1, hash: None });
+        let claim = Claim { seq: 0, snapshot, lease_age_ms: 0, measured: Err(reason) };
+        tally.receipt(&circuit, Day(1), &claim, Verdict::Unproved(reason));
+        tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+        let report = tally.report();
+        assert_eq!(serde_json::from_str::<Report>(&serde_json::to_string(&report).unwrap()).unwrap(), report);
+        assert!(report.to_string().contains("0 Proved, 1 Unproved") && report.outcome() != "passed", "{report}");
+        (report.passed(), report.items_with_content_proved)
+    };
+    assert_eq!(audit(true, Some(1), false, Reason::LostCell), (true, 1));
+    assert_eq!(audit(false, Some(1), false, Reason::LostCell), (false, 1));
+    assert_eq!(audit(true, None, false, Reason::LostCell), (false, 0));
+    assert_eq!(audit(true, Some(1), true, Reason::LostCell), (false, 0));
+    assert_eq!(audit(true, Some(1), false, Reason::SnapshotLost), (false, 0));
 }

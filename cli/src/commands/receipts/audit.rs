@@ -37,6 +37,10 @@ pub struct Audit {
     /// narrow, long and doubtful. The report and the bundle show it [default: none]
     #[arg(long, value_name = "KIND=LIMIT,...")]
     tolerate: Option<Tolerance>,
+    /// Pass with any number of Unproved round trips that exposed no content: those of files and other items, under
+    /// never-once alone. The report and the bundle show it
+    #[arg(long)]
+    accept_proved_content: bool,
     /// Let a reporter's folder read her own receipts. That goes straight to the log, and not through a circuit
     #[arg(long)]
     show_my_address: bool,
@@ -112,8 +116,9 @@ impl Audit {
         if reading.scope != *filter {
             eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);
         }
-        let question =
-            Question { scope: reading.scope.clone(), policy, tolerance: self.tolerate.clone().unwrap_or_default() };
+        let mut tolerance = self.tolerate.clone().unwrap_or_default();
+        tolerance.accepts_proved_content = self.accept_proved_content;
+        let question = Question { scope: reading.scope.clone(), policy, tolerance };
         let begin = |out| {
             let permit = reading.permit.clone().ok_or(BadInput::new("only an editor seals a bundle; use --export"))?;
             anyhow::Ok(Bundle::begin(out, network, &question, permit)?)

@@ -32,9 +32,24 @@ pub struct SendFile {
     #[arg(long, value_name = "NAME", default_value = "inbox")]
     service: String,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
     pub json: Json,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Accept {
+    /// Exit 0 if all of the content went by Proved round trips, however many others were Unproved
+    #[arg(long)]
+    accept_proved_content: bool,
+}
+
+impl Accept {
+    pub fn passes(self, all_proved: bool, content_proved: bool) -> bool {
+        all_proved || self.accept_proved_content && content_proved
+    }
 }
 
 /// Writes where the file was stored to standard output, and the rest to standard error.
@@ -77,20 +92,19 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "Stored as {path}, and its hash is checked")
             .context("delivered, but where it is stored could not be written")?;
     }
-    if account.unproved > 0 {
-        eprintln!(
-            "Those bytes were encrypted, and may or may not have crossed a forbidden country. Sending the file again \
-             cannot undo that, and an audit of this story will fail on them."
-        );
-    }
-    anyhow::ensure!(saved && account.is_all_proved(), "delivered, but not all of it is Proved and saved");
+    anyhow::ensure!(
+        saved && asked.accept.passes(account.is_all_proved(), account.content_proved),
+        "delivered, but not all of it is Proved and saved"
+    );
     Ok(ExitCode::SUCCESS)
 }
 
-fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
+/// Gives both facts about an item: how much was Unproved, and whether any of its content was.
+pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     let mut bytes = json!(account);
     bytes["record_lost"] = account.gap.is_some().into();
     json.note(json!({ "bytes": bytes, "earlier": others }));
+    json.note(json!({ "content_proved": account.content_proved, "unproved_round_trips": account.unproved_trips }));
     let Attempts { sessions, proved, unproved, missing, founded, .. } = others.unwrap_or_default();
     if sessions > 0 {
         let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
@@ -121,6 +135,17 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     if account.gap.is_none() && account.unknown > 0 {
         let unknown = HumanCount(account.unknown);
         eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
+    }
+    match (account.content_proved, account.is_all_proved()) {
+        (true, true) => eprintln!("All of its content went by Proved round trips"),
+        (true, false) => eprintln!(
+            "All of its content went by Proved round trips. The others may have crossed a forbidden country, but their \
+             pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
+        ),
+        (false, _) => eprintln!(
+            "Some of its content may have gone by Unproved round trips. It was encrypted, and may or may not have crossed a \
+             forbidden country. Sending it again cannot undo that"
+        ),
     }
 }
 

@@ -1,9 +1,10 @@
 //! What the network remembers of the sessions in which a reporter has tried to send one item.
 
 use alibi_base::PublicKey;
+use alibi_proof::Verdict;
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{Day, ItemTag, Session, SessionId, short_hash};
+use crate::receipts::{Context, Day, ItemTag, Session, SessionId, short_hash};
 
 /// The most attempts at one item that can be counted.
 pub const MOST_ATTEMPTS: usize = 1_000;
@@ -30,6 +31,8 @@ pub struct Attempts {
     pub proved: u64,
     pub unproved: u64,
     pub missing: u64,
+    /// An Unproved one [may have exposed content](Context::may_expose_content).
+    pub is_exposed: bool,
     /// Some of their records were pruned, or were too many to count.
     pub is_partial: bool,
     /// A shard that may have more did not answer.
@@ -47,5 +50,24 @@ impl ItemMark {
 impl Session {
     pub fn attempt(&self) -> Option<Attempt> {
         Some((ItemMark::new(&self.client, self.item?), self.id()))
+    }
+}
+
+impl Context {
+    /// An item's pieces each have a key, which leaves only if the client finds the piece's round trip Proved. That is no help
+    /// under never-twice, where the harm is in seeing the traffic at all.
+    pub fn may_expose_content(&self, verdict: Verdict) -> bool {
+        let is_keyed = self.session.item.is_some() && !self.policy.never_twice;
+        verdict.reason().is_some_and(|reason| !is_keyed || !reason.is_seen_by_the_client())
+    }
+}
+
+impl Attempts {
+    /// Whether all of the item's content that they carried went by Proved round trips.
+    ///
+    /// A client that was killed sent no key for a piece that it had not found Proved, so its unsaved claims are no objection.
+    /// Receipts that the log has saved and cannot show are one, since it may have overruled them.
+    pub fn is_content_proved(&self) -> bool {
+        !(self.is_exposed || self.is_partial || self.is_unanswered || self.lost > 0)
     }
 }

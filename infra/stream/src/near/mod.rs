@@ -11,10 +11,11 @@ use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::keyed::{Sealer, Ticket};
 use crate::{EXPIRY, FarEnd, PIECE_BYTES, end_cleanly, reset_on_drop};
 
 /// An idle stream makes one round trip this often, so that the endpoint keeps it.
@@ -22,6 +23,9 @@ const KEEP_ALIVE: Duration = Duration::from_secs(EXPIRY.as_secs() * 2 / 5);
 const BUSY_WAIT: Duration = Duration::from_secs(1);
 /// A close reads like a half-close, so the kernel is asked this often whether the program is still there.
 const LOOK_GAP: Duration = Duration::from_millis(500);
+
+/// Comes once a round trip is Proved. It fails if that is Unproved.
+pub type Proof = oneshot::Receiver<()>;
 
 /// What makes a stream's round trips.
 pub trait Carrier: Clone + Send + Sync + 'static {
@@ -40,6 +44,22 @@ pub trait Carrier: Clone + Send + Sync + 'static {
 
     /// Sends the request until it has a reply, or there is no hope of one.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Self::Error>> + Send;
+
+    /// The same, with a proof that may come later. There is none if the request left more than once, or the carrier knows of no verdicts.
+    fn call_to_prove(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<(Reply, Option<Proof>), Self::Error>> + Send {
+        async { Ok((self.call(request).await?, None)) }
+    }
+}
+
+/// An exchange that has had its reply.
+struct Exchanged {
+    number: u64,
+    slice: Slice,
+    ticket: Option<Ticket>,
+    proof: Option<Proof>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,7 +105,7 @@ impl<C: Carrier> Stream<C> {
     pub async fn carry(&self, mut program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
         let has_left = |writer: &WriteHalf<'_>| FarEnd::has_left(writer.as_ref());
-        program.finished = self.pump(reader, writer, end_cleanly, has_left, nudge).await?;
+        program.finished = self.pump(reader, writer, end_cleanly, has_left, None, nudge).await?;
         Ok(())
     }
 
@@ -96,7 +116,18 @@ impl<C: Carrier> Stream<C> {
     /// The same for a program inside this process.
     pub async fn carry_pipe(&self, pipe: DuplexStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = tokio::io::split(pipe);
-        self.pump(reader, writer, async |writer| writer.shutdown().await, |_| false, nudge).await.map(drop)
+        self.pump(reader, writer, async |writer| writer.shutdown().await, |_| false, None, nudge).await.map(drop)
+    }
+
+    /// The same, but all that the program writes goes in [`keyed`](crate::keyed) pieces, after the `preamble`.
+    pub async fn carry_keyed(
+        &self,
+        preamble: &'static [u8],
+        pipe: DuplexStream,
+        nudge: &Notify,
+    ) -> Result<(), StreamError<C::Error>> {
+        let ((reader, writer), sealer) = (tokio::io::split(pipe), Some(Sealer::new(preamble)));
+        self.pump(reader, writer, async |writer| writer.shutdown().await, |_| false, sealer, nudge).await.map(drop)
     }
 
     /// Returns whether the program was given all that the service sent, and its end.
@@ -106,9 +137,12 @@ impl<C: Carrier> Stream<C> {
         mut writer: W,
         mut end: impl AsyncFnMut(&mut W) -> io::Result<()>,
         has_left: impl Fn(&W) -> bool,
+        sealer: Option<Sealer>,
         nudge: &Notify,
     ) -> Result<bool, StreamError<C::Error>> {
         let (mut state, mut exchanges, mut shut) = (State::default(), JoinSet::new(), false);
+        let (is_keyed, mut verdicts) = (sealer.is_some(), JoinSet::new());
+        state.sealer = sealer;
         let mut keep_alive = pin!(sleep_until(Instant::now() + KEEP_ALIVE));
         let (mut look, mut look_gap, mut is_left) = (pin!(sleep(LOOK_GAP)), LOOK_GAP, false);
         // It outlives a turn of the loop, or the stream would keep losing its place in the queue.
@@ -130,7 +164,15 @@ impl<C: Carrier> Stream<C> {
                 return Ok(false);
             }
             let piece = self.carrier.piece_bytes();
-            awaited_turn = awaited_turn.or_else(|| state.wanted(piece).map(|bytes| Box::pin(self.carrier.turn(bytes))));
+            let turn = |bytes| async move {
+                // Keys leave a few bytes over from each piece. A program on this task first gets to add to those.
+                let is_short = is_keyed && bytes < piece;
+                if is_short {
+                    yield_now().await;
+                }
+                (self.carrier.turn(bytes).await, if is_short { bytes } else { usize::MAX })
+            };
+            awaited_turn = awaited_turn.or_else(|| state.wanted(piece).map(turn).map(Box::pin));
             let room = PIECE_BYTES - state.unsent.len();
             let mut input = (&mut reader).take(room as u64);
             state.unsent.reserve(room);
@@ -138,8 +180,15 @@ impl<C: Carrier> Stream<C> {
                 // An exchange starts last, so that it carries all there is to say.
                 biased;
                 Some(ended) = exchanges.join_next() => {
-                    let (number, slice) = ended.expect("an exchange does not panic")?;
+                    let Exchanged { number, slice, ticket, proof } = ended.expect("an exchange does not panic")?;
                     state.finish_exchange(number, slice).then_some(()).ok_or(StreamError::Garbled)?;
+                    if let Some(ticket) = ticket {
+                        verdicts.spawn(async { (ticket, async { proof?.await.ok() }.await.is_some()) });
+                    }
+                }
+                Some(verdict) = verdicts.join_next() => {
+                    let (ticket, is_proved) = verdict.expect("a wait does not panic");
+                    state.sealer.as_mut().expect("a ticket is a sealer's").judge(ticket, is_proved);
                 }
                 count = writer.write(state.down.front()), if !state.down.front().is_empty() => state.down.take(count?),
                 count = input.read_buf(&mut state.unsent), if room > 0 && !state.up_ended => {
@@ -154,27 +203,36 @@ impl<C: Carrier> Stream<C> {
                     }
                     look.as_mut().reset(Instant::now() + look_gap);
                 }
-                Some(mut turn) = async { Some(awaited_turn.as_mut()?.await) } => {
+                Some((mut turn, granted)) = async { Some(awaited_turn.as_mut()?.await) } => {
                     awaited_turn = None;
-                    if state.wanted(piece).is_some() {
+                    if state.wanted(piece).is_some_and(|bytes| bytes <= granted) {
                         keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
                         let unasked = state.unasked(piece);
                         let room = if unasked < piece { self.carrier.spare_room(&mut turn) } else { 0 };
                         let exchange = state.start_exchange(self.token, piece, room.clamp(unasked, piece));
-                        exchanges.spawn(self.clone().exchange(exchange, turn));
+                        exchanges.spawn(self.clone().exchange(exchange, state.ticket.take(), turn));
                     }
                 }
             }
         }
     }
 
-    async fn exchange(self, exchange: Exchange, _turn: C::Turn) -> Result<(u64, Slice), StreamError<C::Error>> {
+    async fn exchange(
+        self,
+        exchange: Exchange,
+        ticket: Option<Ticket>,
+        _turn: C::Turn,
+    ) -> Result<Exchanged, StreamError<C::Error>> {
+        let mut is_first = true;
         loop {
-            match self.step(Step::Exchange(exchange.clone())).await {
-                Ok(Reply::Slice(slice)) => return Ok((exchange.number, slice)),
-                Ok(_) => return Err(StreamError::Garbled),
-                Err(StreamError::Endpoint(Failure::Busy | Failure::NoDirectory)) => {}
-                Err(error) => return Err(error),
+            let request = Request::Stream { id: self.id, step: Step::Exchange(exchange.clone()) };
+            match self.carrier.call_to_prove(request).await.map_err(StreamError::Carrier)? {
+                (Reply::Slice(slice), proof) => {
+                    return Ok(Exchanged { number: exchange.number, slice, ticket, proof: proof.filter(|_| is_first) });
+                }
+                (Reply::Failed(Failure::Busy | Failure::NoDirectory), _) => is_first = false,
+                (Reply::Failed(failure), _) => return Err(failure.into()),
+                _ => return Err(StreamError::Garbled),
             }
             sleep(BUSY_WAIT).await;
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use alibi_protocol::service::{Exchange, Slice, Standing, Token};
 
+use crate::keyed::{Sealer, Ticket};
 use crate::reassembly::Reassembly;
 use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES};
 
@@ -19,6 +20,10 @@ pub struct State {
     /// The endpoint may have news, or may not know the circuit in use.
     pub nudged: bool,
     pub down: Reassembly,
+    /// What the program's bytes pass through, if each exchange's are to have a key of their own.
+    pub sealer: Option<Sealer>,
+    /// For the piece in the exchange that was started last.
+    pub ticket: Option<Ticket>,
     sent: u64,
     last_sent: bool,
     /// The total of the slices that have come.
@@ -39,10 +44,10 @@ impl State {
         if self.next_number - self.floor() >= MAX_EXCHANGES {
             return None;
         }
-        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.unsent.len() >= piece || self.up_ended;
+        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.waiting(piece) >= piece || self.up_ended;
         let up = if eager { self.sendable(piece) } else { 0 };
         let down = self.unasked(piece);
-        let end_untold = self.up_ended && self.unsent.is_empty() && !self.last_sent;
+        let end_untold = self.has_said_all() && !self.last_sent;
         let room_untold = self.far.stalled && self.down.taken() > self.consumed_told;
         // An exchange in flight is sent until it is answered, and may bring the news itself.
         let asks = self.nudged && self.in_flight.is_empty();
@@ -54,8 +59,17 @@ impl State {
         self.far.produced.saturating_sub(self.received + self.room_in_flight).min(piece as u64) as usize
     }
 
+    /// How many bytes, up to a `piece`, wait to leave.
+    fn waiting(&self, piece: usize) -> usize {
+        self.sealer.as_ref().map_or(self.unsent.len().min(piece), |sealer| sealer.wanted(self.unsent.len(), piece))
+    }
+
+    fn has_said_all(&self) -> bool {
+        self.up_ended && self.unsent.is_empty() && self.sealer.as_ref().is_none_or(Sealer::is_idle)
+    }
+
     fn sendable(&self, piece: usize) -> usize {
-        let count = self.unsent.len().min(piece);
+        let count = self.waiting(piece);
         let fits = self.sent + count as u64 <= self.far.limit.max(LEAST_WINDOW_BYTES);
         if fits && !self.far.broken { count } else { 0 }
     }
@@ -66,13 +80,18 @@ impl State {
 
     pub fn start_exchange(&mut self, token: Token, piece: usize, room: usize) -> Exchange {
         let (number, floor, offset) = (self.next_number, self.floor(), self.sent);
-        let bytes: Vec<u8> = self.unsent.drain(..self.sendable(piece)).collect();
+        let count = self.sendable(piece);
+        let (bytes, ticket) = match self.sealer.as_mut().filter(|_| count > 0) {
+            Some(sealer) => sealer.seal(&mut self.unsent, count),
+            None => (self.unsent.drain(..count).collect(), None),
+        };
+        self.ticket = ticket;
         let room = room as u16;
         self.in_flight.insert(number, room);
         self.room_in_flight += u64::from(room);
         self.next_number += 1;
         self.sent += bytes.len() as u64;
-        self.last_sent = self.up_ended && self.unsent.is_empty();
+        self.last_sent = self.has_said_all();
         self.far.stalled &= self.down.taken() == self.consumed_told;
         (self.consumed_told, self.nudged) = (self.down.taken(), false);
         Exchange { token, number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent, room }

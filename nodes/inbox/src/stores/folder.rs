@@ -16,9 +16,9 @@ use super::member::{BUFFER_BYTES, verify};
 use crate::abandoned::{self, SAFE};
 use crate::files::{RESERVED_BYTES, free_bytes};
 use crate::item::{FILES, MESSAGES, Name};
-use crate::partial::{MANIFEST, file_name, unless_gone};
+use crate::partial::{MANIFEST, unless_gone};
 use crate::store::{make_folder, set_aside, sync};
-use alibi_protocol::upload::Manifest;
+use alibi_protocol::upload::{Manifest, file_name};
 
 /// Holds copies of files while they are being made.
 const INCOMING: &str = "incoming";

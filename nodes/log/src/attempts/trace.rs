@@ -16,6 +16,7 @@ const MOST_RANGES: usize = 100_000;
 pub struct Trace {
     sessions: BTreeMap<SessionId, Claimed>,
     ranges: usize,
+    is_exposed: bool,
     is_partial: bool,
     is_unanswered: bool,
     founded: Option<Day>,
@@ -50,7 +51,11 @@ impl Trace {
 
     /// Takes the records of these sessions in the segment that starts at this leaf.
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
-        match view.follow(segment, sessions, |session, stored| self.take(session, &stored.body, &stored.verdicts)) {
+        let followed = view.follow(segment, sessions, |session, context, stored| {
+            self.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
+            self.take(session, &stored.body, &stored.verdicts);
+        });
+        match followed {
             Err(ReadError::Pruned(_)) => self.is_partial = true,
             other => other?,
         }
@@ -76,6 +81,7 @@ impl Trace {
     /// Takes a shard's own trace, or `None` if it gave none.
     pub fn add(&mut self, shards: Option<Self>) {
         let Some(shards) = shards else { return self.is_unanswered = true };
+        self.is_exposed |= shards.is_exposed;
         self.is_partial |= shards.is_partial;
         for (session, Claimed { count, saved, unproved, .. }) in shards.sessions {
             let claimed = self.sessions.entry(session).or_default();
@@ -91,9 +97,9 @@ impl Trace {
     }
 
     pub fn total(&self) -> Attempts {
+        let Self { is_exposed, is_partial, founded, .. } = *self;
         let is_unanswered = self.is_unanswered && !self.is_whole();
-        let mut total =
-            Attempts { is_partial: self.is_partial, is_unanswered, founded: self.founded, ..Attempts::default() };
+        let mut total = Attempts { is_exposed, is_partial, is_unanswered, founded, ..Attempts::default() };
         for claimed in self.sessions.values() {
             total.sessions += 1;
             total.unclosed += u64::from(claimed.missing().is_none());

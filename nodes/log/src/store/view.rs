@@ -9,7 +9,7 @@ use std::sync::Arc;
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{SessionId, with_encoding};
+use alibi_records::receipts::{Context, SessionId, with_encoding};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -102,7 +102,7 @@ impl View {
         &self,
         leaf: u64,
         sessions: BTreeSet<SessionId>,
-        mut take: impl FnMut(SessionId, &Stored),
+        mut take: impl FnMut(SessionId, &Context, &Stored),
     ) -> Result<(), ReadError> {
         let search = self.search(self.segment_of(leaf)?)?;
         let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
@@ -112,11 +112,13 @@ impl View {
         {
             let records = search.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
             for stored in records.iter().filter(|stored| taken.contains(&stored.context)) {
-                let owner = match owners.entry(stored.context) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(place) => *place.insert(search.context(stored.context)?.session.id()),
+                let (owner, context) = match owners.entry(stored.context) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(place) => {
+                        place.insert(search.context(stored.context).map(|it| (it.session.id(), it))?)
+                    }
                 };
-                take(owner, stored);
+                take(*owner, context, stored);
             }
         }
         Ok(())

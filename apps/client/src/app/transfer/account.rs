@@ -24,6 +24,12 @@ pub struct Account {
     /// `unknown` then has the whole file, any of which may have left more than once.
     #[serde(skip)]
     pub gap: Option<Gap>,
+    /// Whether every byte that anyone could read went by a Proved round trip.
+    #[serde(skip)]
+    pub content_proved: bool,
+    /// Those that are known. An earlier release counted only bytes.
+    #[serde(skip)]
+    pub unproved_trips: u64,
 }
 
 /// Why the attempts cannot all be counted.
@@ -45,7 +51,13 @@ pub enum Gap {
 
 impl Account {
     /// `tally` is this attempt's.
-    pub(super) fn new(size: u64, tally: &Tally, earlier: Option<Attempts>, untagged: &Counts) -> Self {
+    pub(super) fn new(
+        size: u64,
+        tally: &Tally,
+        earlier: Option<Attempts>,
+        untagged: &Counts,
+        never_twice: bool,
+    ) -> Self {
         let gap = match earlier {
             _ if untagged.record_lost => Some(Gap::Unrecorded),
             Some(Attempts { is_partial: true, .. }) => Some(Gap::Partial),
@@ -56,12 +68,18 @@ impl Account {
         };
         let (Attempts { unproved, missing, .. }, bytes) = (earlier.unwrap_or_default(), untagged.bytes);
         let sum = |own, untagged: u64, trips| (with_envelopes(own) + untagged).saturating_add(most_bytes(trips));
-        Self {
+        let mut account = Self {
             proved: sum(tally.proved, bytes.proved, 0),
             unproved: sum(tally.unproved, bytes.unproved, unproved),
             unknown: sum(tally.pending, bytes.unknown + gap.map_or(0, |_| size.max(1)), missing),
             gap,
-        }
+            content_proved: false,
+            unproved_trips: tally.unproved.trips.saturating_add(unproved),
+        };
+        let had_keys = !untagged.record_lost && (bytes.unproved, bytes.unknown) == (0, 0);
+        let keys_sufficed = !never_twice && !tally.is_overruled && earlier.is_some_and(|it| it.is_content_proved());
+        account.content_proved = account.is_all_proved() || had_keys && keys_sufficed;
+        account
     }
 
     /// Whether every round trip of every attempt is known to be Proved and saved.
@@ -84,7 +102,30 @@ mod tests {
     use super::*;
 
     fn is_all_proved(earlier: Option<Attempts>) -> bool {
-        Account::new(0, &Tally::default(), earlier, &Counts::default()).is_all_proved()
+        Account::new(0, &Tally::default(), earlier, &Counts::default(), false).is_all_proved()
+    }
+
+    #[test]
+    fn unproved_round_trips_leave_the_content_proved_only_if_their_keys_are_known_to_have_stayed_here() {
+        let tally = Tally { unproved: Count { trips: 2, ..Count::default() }, ..Tally::default() };
+        let (killed, none) =
+            (Attempts { sessions: 1, unclosed: 1, unproved: 3, ..Attempts::default() }, Counts::default());
+        let account = Account::new(9, &tally, Some(killed), &none, false);
+        assert!(account.content_proved && account.unproved_trips == 5 && !account.is_all_proved());
+        assert!(Account::new(9, &Tally::default(), Some(Attempts::default()), &none, true).content_proved);
+
+        let mut keyless = Counts::default();
+        keyless.bytes.unknown = 1;
+        for account in [
+            Account::new(9, &tally, Some(killed), &none, true),
+            Account::new(9, &Tally { is_overruled: true, ..tally }, Some(killed), &none, false),
+            Account::new(9, &tally, Some(Attempts { is_exposed: true, ..killed }), &none, false),
+            Account::new(9, &tally, Some(Attempts { lost: 1, ..killed }), &none, false),
+            Account::new(9, &tally, None, &none, false),
+            Account::new(9, &tally, Some(killed), &keyless, false),
+        ] {
+            assert!(!account.content_proved, "{account:?}");
+        }
     }
 
     #[test]

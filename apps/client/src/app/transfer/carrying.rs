@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_protocol::service::{Reply, Request, Step};
-use alibi_stream::Carrier;
+use alibi_stream::{Carrier, Proof};
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{Instant, sleep};
 
@@ -17,18 +17,18 @@ const RETRY_WAIT: Duration = Duration::from_millis(500);
 
 impl Line {
     /// Sends a step until it has a reply, or there is no hope of one.
-    async fn persist(&self, request: Request) -> Result<Reply, NoReply> {
+    async fn persist(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
         // A program that is only connecting is better told at once that payload cannot leave.
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
         let (give_up, mut lost) = (Instant::now() + PATIENCE, 0);
         let why = loop {
             match self.attempt(request.clone()).await {
-                Ok(reply) => {
+                Ok((reply, proof)) => {
                     // Only a slice is the same for a repeat.
                     if let Reply::Slice(slice) = &reply {
                         self.were_not_lost(lost * request.room().saturating_sub(slice.bytes.len() as u64));
                     }
-                    return Ok(reply);
+                    return Ok((reply, Some(proof).filter(|_| lost == 0)));
                 }
                 Err(why) if self.is_over(&why) || Instant::now() > give_up => break why,
                 Err(NoReply::Lost) => lost += 1,
@@ -64,6 +64,10 @@ impl Carrier for Line {
     }
 
     async fn call(&self, request: Request) -> Result<Reply, NoReply> {
+        Ok(self.persist(request).await?.0)
+    }
+
+    async fn call_to_prove(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
         self.persist(request).await
     }
 }

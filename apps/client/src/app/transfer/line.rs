@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::{Client, NoReply, Refusal, Status, Trip, Unfinished};
 use alibi_proof::Verdict;
 use alibi_protocol::service::{Reply, Request};
+use alibi_stream::Proof;
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -123,7 +124,7 @@ impl Line {
     }
 
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
-    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<Reply, NoReply>> + use<> {
+    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<(Reply, Proof), NoReply>> + use<> {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
         let ((answer, reply), room) = (oneshot::channel(), request.room());
@@ -141,7 +142,13 @@ impl Line {
         self.0.tally.send_modify(|tally| tally.unproved.received_bytes -= bytes);
     }
 
-    async fn follow(&self, trip: Trip, mut count: Count, room: u64, answer: oneshot::Sender<Result<Reply, NoReply>>) {
+    async fn follow(
+        &self,
+        trip: Trip,
+        mut count: Count,
+        room: u64,
+        answer: oneshot::Sender<Result<(Reply, Proof), NoReply>>,
+    ) {
         let (began, piece_bytes) = (Instant::now(), self.piece_bytes() as u64);
         let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
@@ -155,7 +162,8 @@ impl Line {
         if replied && is_bulk {
             self.change_pace(|pace| pace.replied(began.elapsed()));
         }
-        answer.send(reply).ok();
+        let (prove, proof) = oneshot::channel();
+        answer.send(reply.map(|reply| (reply, proof))).ok();
         if refused {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
@@ -174,12 +182,14 @@ impl Line {
         }
         // Only the log can say Proved, but the client's own word is enough for Unproved.
         if verdict.is_proved() {
+            prove.send(()).ok();
             let Ok((_, saved)) = trip.saved.await else { return };
             verdict = saved;
         }
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;
             *if verdict.is_proved() { &mut tally.proved } else { &mut tally.unproved } += count;
+            tally.is_overruled |= verdict.reason().is_some_and(|reason| !reason.is_seen_by_the_client());
             tally.last_reason = verdict.reason().or(tally.last_reason);
         });
     }

@@ -20,6 +20,8 @@ pub struct Tally {
     pub unproved: Count,
     /// In flight, or waiting for the log.
     pub pending: Count,
+    /// The log found a round trip Unproved that the client may have taken for Proved.
+    pub is_overruled: bool,
     pub last_reason: Option<Reason>,
 }
 

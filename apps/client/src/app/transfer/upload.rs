@@ -1,6 +1,7 @@
 //! Sending a file to a bureau's inbox.
 //!
-//! The file goes in a stream, whose round trips are as small as her link needs. The inbox alone says which pieces it
+//! The file and its name go in a [`keyed`](alibi_stream::keyed) stream, whose round trips are as small as her link needs.
+//! The inbox alone says which pieces it
 //! lacks, so an upload outlives its stream, and a restart of the sender, the endpoint or the inbox.
 
 use std::fs::File;
@@ -50,6 +51,7 @@ pub struct Upload {
     service: String,
     /// Her choice of bureaus and service, as her record names it.
     choice: String,
+    never_twice: bool,
     record: Mutex<Record>,
     untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
@@ -82,8 +84,8 @@ impl Upload {
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
             profile.bureaus = Bureaus::one(bureau);
         }
-        let (record, untagged) = (record.into(), untagged.into());
-        Ok(Self { file, manifest, secret, service, choice, record, untagged, held_bytes: OnceLock::new() })
+        let (record, untagged, never_twice) = (record.into(), untagged.into(), profile.policy.never_twice);
+        Ok(Self { file, manifest, secret, service, choice, never_twice, record, untagged, held_bytes: OnceLock::new() })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -142,7 +144,7 @@ impl Upload {
         // Another inbox would not know.
         let recorded = record.change(|kept| kept.lacks_an_attempt |= is_unexplained || untagged.record_lost);
         untagged.record_lost = record.kept().lacks_an_attempt;
-        let account = Account::new(self.manifest.size, tally, others, &untagged);
+        let account = Account::new(self.manifest.size, tally, others, &untagged, self.never_twice);
         (account, recorded.context("cannot record what was sent"))
     }
 
@@ -176,7 +178,7 @@ impl Upload {
         let outcome = tokio::select! {
             // A stream that fails closes the pipe, and knows better why.
             biased;
-            Err(why) = stream.carry_pipe(theirs, &nudge) => Err(why.into()),
+            Err(why) = stream.carry_keyed(MARK, theirs, &nudge) => Err(why.into()),
             outcome = self.converse(ours, told) => outcome,
             never = news.pass_on(stream.id(), &nudge) => never,
         };
@@ -185,13 +187,11 @@ impl Upload {
     }
 
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
-        let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
-        inbox.write_all(MARK).await?;
         let questions = self.untagged.lock().questions(self.manifest.id(&self.secret));
         for uploads in questions.chunks(RECALLED_AT_ONCE) {
             inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
         }
-        inbox.write_all(&offer).await?;
+        inbox.write_all(&self.offer()).await?;
         let mut wait = Duration::ZERO;
         loop {
             match next_answer(&mut inbox).await? {
@@ -199,9 +199,9 @@ impl Upload {
                     uploads.into_iter().for_each(|upload| self.untagged.lock().hear(upload));
                     continue;
                 }
-                Answer::Stored(path) => {
+                Answer::Stored(folder) => {
                     self.held_bytes.get_or_init(|| self.manifest.size);
-                    return Ok(path);
+                    return Ok(self.manifest.path_in(&folder));
                 }
                 Answer::Checking(bytes) => {
                     // Each question costs a receipt, so a check that stands still is asked ever less often.
@@ -212,13 +212,19 @@ impl Upload {
                 Answer::Missing { pieces, held_bytes } => {
                     self.held_bytes.get_or_init(|| held_bytes);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
+                    continue;
                 }
                 other => return Err(other.into()),
             }
-            inbox.write_all(&offer).await?;
+            inbox.write_all(&self.offer()).await?;
         }
     }
 
+    fn offer(&self) -> Vec<u8> {
+        frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() })
+    }
+
+    /// The next offer goes right behind them.
     async fn send_pieces(
         &self,
         inbox: &mut DuplexStream,
@@ -237,7 +243,7 @@ impl Upload {
                 read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
                 writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
             }
-            Ok(())
+            Ok(writer.write_all(&self.offer()).await?)
         };
         let read = async {
             told.send_replace(Progress::Held(held_bytes));
@@ -337,6 +343,7 @@ mod tests {
             secret: Hash::ZERO,
             service: String::new(),
             choice: String::new(),
+            never_twice: false,
             record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
             untagged: Mutex::default(),
             held_bytes: OnceLock::new(),

@@ -5,6 +5,7 @@ mod causes;
 mod clock;
 mod clocks;
 mod entries;
+mod exposure;
 mod history;
 mod home;
 mod instances;

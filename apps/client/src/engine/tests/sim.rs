@@ -118,6 +118,8 @@ pub struct Sim {
     /// The same, on their way back.
     pub diversion_back: Duration,
     pub detour: Detour,
+    /// The tag of each packet that took one.
+    pub detoured: BTreeSet<u64>,
     /// A relay, and the range of milliseconds that each packet to it takes longer.
     pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
@@ -219,6 +221,7 @@ impl Sim {
             diversion: Duration::ZERO,
             diversion_back: Duration::ZERO,
             detour: Box::new(|_, _, _| Some(Duration::ZERO)),
+            detoured: BTreeSet::new(),
             slow: None,
             dead: BTreeSet::new(),
             false_warnings: false,
@@ -425,6 +428,7 @@ impl Sim {
         for (to, bytes, tag) in sent.0 {
             self.packet_count += 1;
             let Some(detour) = (self.detour)(from, to, tag != 0) else { continue };
+            self.detoured.extend((!detour.is_zero()).then_some(tag));
             let delay =
                 LINK + detour + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
