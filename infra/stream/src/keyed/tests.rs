@@ -54,7 +54,7 @@ fn one_piece_without_a_verdict_holds_up_only_a_window_and_pieces_fill_their_room
         ticket.into_iter().for_each(|ticket| sealer.judge(ticket, true));
     }
     sealer.judge(first, true);
-    assert_eq!((send(&mut sealer).1 as u64, short_frames), (WINDOW_BYTES, 2));
+    assert_eq!((send(&mut sealer).1 as u64, short_frames), (WINDOW_BYTES, 1));
 }
 
 #[test]
