@@ -223,6 +223,7 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
     fs::write(network.path("alibi-network/orders"), orders).unwrap();
     let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--give-up-lost-orders"]).ok();
     network.start_listed(&told);
+    network.confirm_members();
     network.survey(&ANCHORS);
     await_service(network);
     assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0);

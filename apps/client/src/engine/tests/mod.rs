@@ -4,6 +4,7 @@ mod bureau;
 mod causes;
 mod clock;
 mod clocks;
+mod connections;
 mod entries;
 mod exposure;
 mod history;
@@ -16,6 +17,7 @@ mod sim;
 mod storms;
 mod trouble;
 mod uploads;
+mod ways;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
