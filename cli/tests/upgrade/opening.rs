@@ -13,6 +13,7 @@ use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbo
 #[test]
 fn all_that_a_release_stored_opens_whole() {
     let _alone = take_stored_ip();
+    an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses();
     let archives: Vec<_> = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!archives.is_empty());
     for archive in archives {
@@ -40,6 +41,28 @@ fn all_that_a_release_stored_opens_whole() {
         let is_same_format = orders.as_ref().is_some_and(|old| old[0] == now.unwrap()[0]);
         assert!(is_same_format || kept.ok() == orders, "the way back");
     }
+}
+
+fn an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses() {
+    let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
+    let archive = format!("{STORED}/alibi-0.6.0.tar.gz");
+    assert!(Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status().unwrap().success());
+    network.run(&["admin", "add-witnesses"]).ok();
+    for home in fs::read_dir(network.home_of("")).unwrap().map(Result::unwrap) {
+        let (name, data) = (home.file_name().into_string().unwrap(), home.path().join("data"));
+        if name.starts_with("log-") {
+            let members = alibi_replica::examine(&data).unwrap().members;
+            fs::remove_dir_all(&data).and_then(|()| alibi_replica::create(&data, &members)).unwrap();
+        }
+        network.start_node(&name);
+    }
+    eventually("the directory", || network.run(&["admin", "members"]).out.find("edna").ok_or(()));
+    // Unlike edna, she remembers no checkpoint.
+    network.add_editor("newcomer");
+    eventually("the loss is reported", || match network.run(&["audit", "--home", "newcomer"]) {
+        audit if audit.out.contains("may have lost receipts") => Ok(()),
+        other => Err(other),
+    });
 }
 
 fn exports_verify(network: &Network) {

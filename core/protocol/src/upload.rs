@@ -1,5 +1,6 @@
 //! What a file's sender and the inbox say. An upload's connection starts with [`MARK`], and then carries asks one
-//! way and their answers, in order, the other. An ask may be repeated at any time, on any connection.
+//! way, in pieces that each have a key, and their answers, in order, the other. No answer shows the file's contents or name.
+//! An ask may be repeated at any time, on any connection.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -17,6 +18,9 @@ pub const MAX_NAME_BYTES: usize = 3 * 255;
 pub const PIECE_BYTES: u64 = 32_640;
 /// No text starts with these bytes. The last is the protocol's version.
 pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x04";
+/// How the name of a stored file begins.
+pub const FILE_PREFIX: &str = "file-";
+const SHOWN_NAME_BYTES: usize = 160;
 pub const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
@@ -44,6 +48,24 @@ pub enum Ask {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
+    /// What does the inbox know of these uploads of releases up to 0.6.0, and which of them had these contents?
+    Recall { sha256: Hash, uploads: Vec<Counted> },
+}
+
+/// An earlier release's upload, with the attempts and the bytes that its sender's home has counted.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counted {
+    pub id: UploadId,
+    pub attempts: Vec<u32>,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recalled {
+    pub id: UploadId,
+    pub has_contents: bool,
+    /// The inbox knows of an attempt, or holds bytes, that her home has not counted.
+    pub has_more: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,16 +81,22 @@ pub enum Answer {
     Unknown,
     /// It has every piece, and has read this many bytes to check the hash.
     Checking(u64),
-    /// The file is in a majority of the stores with the manifest's hash, at this path in the inbox.
+    /// The file is in a majority of the stores with the manifest's hash, in this folder of the inbox.
     Stored(String),
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,
     Refused(String),
+    Recalled(Vec<Recalled>),
 }
 
 impl Manifest {
     pub fn id(&self, secret: &Hash) -> UploadId {
         UploadId(*Hash::of("alibi upload", &(secret, self)).0.first_chunk().expect("a hash is longer than an id"))
+    }
+
+    /// Where the file lies, once it is stored in this folder.
+    pub fn path_in(&self, folder: &str) -> String {
+        format!("{folder}/{}", file_name(&self.name))
     }
 
     pub fn pieces(&self) -> u64 {
@@ -80,6 +108,13 @@ impl Manifest {
         let offset = |index: u64| index.saturating_mul(PIECE_BYTES).min(self.size);
         offset(pieces.start)..offset(pieces.end)
     }
+}
+
+/// A name that still tells an editor what the file is, and that no shell or file system reads as anything else.
+pub fn file_name(sent: &str) -> String {
+    let tame: String = sent.chars().map(|c| if c.is_alphanumeric() || "._-".contains(c) { c } else { '_' }).collect();
+    // A long name keeps its end, which has the extension.
+    format!("{FILE_PREFIX}{}", &tame[tame.ceil_char_boundary(tame.len().saturating_sub(SHOWN_NAME_BYTES))..])
 }
 
 /// An ask or an answer, after its length.

@@ -2,9 +2,11 @@
 //!
 //! A [`Server`] keeps a register for each group, and [`Witnesses`] reads and writes a quorum of them. A witness
 //! understands nothing of a group's head. Whether one value is another's ancestor is left to the group.
+//! Witnesses also remember every attempt at an item.
 
 mod calls;
 mod client;
+mod items;
 mod joining;
 mod quorum;
 mod registers;
@@ -20,7 +22,7 @@ pub use writer::{Proposal, Writer};
 const REREAD_EVERY: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The most bytes that a group's head may take.
-pub const MAX_HEAD: usize = 16 << 10;
+pub const MAX_HEAD: usize = 64 << 10;
 
 /// Too few witnesses answered in time. A write may still have reached some.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -11,20 +11,19 @@ use alibi_base::files;
 use serde::Deserialize;
 
 use crate::store::make_folder;
-use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES};
+use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES, file_name};
 
 /// It is written last, so a folder without one holds nothing.
 pub const MANIFEST: &str = "manifest.toml";
 /// One byte for each piece, set once the piece is on disk. A mark that a power loss takes only costs a resend.
 pub const MARKS: &str = "pieces";
-pub const FILE_PREFIX: &str = "file-";
-const SHOWN_NAME_BYTES: usize = 160;
 
-/// Earlier releases wrote a `tag` beside the manifest's fields, which this passes over.
 #[derive(Deserialize)]
-struct Begun {
+pub struct Begun {
     #[serde(flatten)]
-    manifest: Manifest,
+    pub manifest: Manifest,
+    /// How earlier releases named the first attempt.
+    pub tag: Option<u32>,
 }
 
 /// The pieces that the upload lacks. `None` unless all its parts are there.
@@ -70,7 +69,7 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 
 pub fn write_piece(folder: &Path, index: u64, bytes: &[u8]) -> io::Result<Answer> {
     let open = |name: &str| File::options().read(true).write(true).open(folder.join(name));
-    let (marks, Begun { manifest }) = (open(MARKS)?, read_begun(folder)?);
+    let (marks, Begun { manifest, .. }) = (open(MARKS)?, read_begun(folder)?);
     let span = manifest.span(index..index.saturating_add(1));
     if span.is_empty() || span.end - span.start != bytes.len() as u64 {
         return Ok(Answer::Refused("a piece does not fit the file".into()));
@@ -96,7 +95,7 @@ pub fn await_writers(folder: &Path) -> io::Result<()> {
 }
 
 /// One that makes no sense is as good as gone. One that the disk cannot read is not.
-fn read_begun(folder: &Path) -> io::Result<Begun> {
+pub fn read_begun(folder: &Path) -> io::Result<Begun> {
     toml::from_slice(&fs::read(folder.join(MANIFEST))?).or(Err(ErrorKind::NotFound.into()))
 }
 
@@ -114,11 +113,4 @@ fn unmarked(marks: &[u8]) -> Vec<Range<u64>> {
         (run[0] == 0).then(|| end - run.len() as u64..end)
     });
     runs.collect()
-}
-
-/// A name that still tells an editor what the file is, and that no shell or file system reads as anything else.
-pub fn file_name(sent: &str) -> String {
-    let tame: String = sent.chars().map(|c| if c.is_alphanumeric() || "._-".contains(c) { c } else { '_' }).collect();
-    // A long name keeps its end, which has the extension.
-    format!("{FILE_PREFIX}{}", &tame[tame.ceil_char_boundary(tame.len().saturating_sub(SHOWN_NAME_BYTES))..])
 }

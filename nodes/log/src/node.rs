@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, runtime};
+use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, Writer, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -119,11 +119,13 @@ impl Server {
         Seat::in_roster(&directory, key).await;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
-        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
+        let writer = Writer::new(witnesses.clone(), group, &signing_key);
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer);
         let mut tasks = JoinSet::new();
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
+        tasks.spawn(upkeep::compare_snapshots(replica.clone(), directory.clone()));
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));

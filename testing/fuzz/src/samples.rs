@@ -137,7 +137,11 @@ pub fn ups() -> Vec<Vec<u8>> {
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run });
-    let attempts = Up::Attempts { item: alibi_records::receipts::ItemTag([1; 16]), own: RECEIPT.context.session.id() };
+    let attempts = Up::Attempts {
+        item: alibi_records::receipts::ItemTag([1; 16]),
+        own: RECEIPT.context.session.id(),
+        known: Vec::new(),
+    };
     vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims), codec::encode(&attempts)]
 }
 
@@ -191,6 +195,13 @@ pub fn uploads() -> Vec<Vec<u8>> {
     let piece = Ask::Piece { id: manifest.id(&Hash::ZERO), index: 0, bytes: b"news".into() };
     let offer = Ask::Offer { secret: Hash::ZERO, manifest };
     vec![codec::encode(&(&offer, piece, &offer))]
+}
+
+/// One piece, another behind it, the first again, and both keys.
+pub fn pieces() -> Vec<Vec<u8>> {
+    let piece = |keys: &[(u64, [u8; 32])], offset: u64, bytes: &[u8]| codec::encode(&(keys, offset, bytes));
+    let keys = piece(&[(4, [1; 32]), (0, [2; 32])], 8, b"");
+    vec![[piece(&[], 0, b"news"), piece(&[], 4, b"more"), piece(&[], 0, b"anew"), keys].concat()]
 }
 
 /// A receipt, and a bundle without its borders and its long policies.

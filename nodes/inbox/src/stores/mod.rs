@@ -28,6 +28,7 @@ use serde::Deserialize;
 use self::bucket::Bucket;
 use self::folder::Folder;
 use self::medium::Finish;
+pub use self::member::KEPT;
 use self::member::Member;
 pub use self::parcels::Parcels;
 pub use self::survey::Survey;
