@@ -48,6 +48,14 @@ pub fn connect(proxy: &str, name: &str) -> TcpStream {
     connection
 }
 
+/// All that comes back for these bytes.
+fn by_http(proxy: &str, request: &str) -> String {
+    let (mut connection, mut answer) = (TcpStream::connect(proxy).unwrap(), String::new());
+    connection.write_all(request.as_bytes()).and_then(|()| connection.shutdown(Shutdown::Write)).unwrap();
+    connection.read_to_string(&mut answer).unwrap();
+    answer
+}
+
 /// Whether `bytes` come back whole. `midway` runs once a tenth of them have.
 fn echoes(connection: &TcpStream, bytes: &[u8], midway: impl FnOnce()) -> bool {
     let (mut reader, mut writer, mut heard) = (connection, connection, vec![0; bytes.len() / 10]);
@@ -91,7 +99,15 @@ fn listed_services_are_reached_and_all_else_is_refused_with_its_cause() {
     assert!(proxy.says("which is an address").contains("socks5h://"));
     unlisted.set_nonblocking(true).unwrap();
     assert_eq!(unlisted.accept().unwrap_err().kind(), ErrorKind::WouldBlock, "something connected to it");
-    TcpStream::connect(&address).unwrap().write_all(b"CONNECT echo:80 HTTP/1.1\r\n\r\n").unwrap();
+
+    assert_eq!(by_http(&address, "CONNECT echo:80 HTTP/1.1\r\n\r\nearly"), "HTTP/1.1 200 OK\r\n\r\nearly");
+    let passed = by_http(&address, "GET http://echo/a HTTP/1.1\r\n\r\nGET http://dead/secret HTTP/1.1\r\n\r\n");
+    assert_eq!(passed, "GET /a HTTP/1.1\r\nHost: echo\r\nConnection: close\r\n\r\n");
+    for (target, status) in [("http://nowhere/", "403"), ("http://dead/", "502"), ("/", "400")] {
+        assert_eq!(by_http(&address, &format!("GET {target} HTTP/1.1\r\n\r\n")).split(' ').nth(1), Some(status));
+    }
+    proxy.says("refused nowhere:80");
+    TcpStream::connect(&address).unwrap().write_all(b"\x04\x01\x00\x50\x00\x00\x00\x01\x00echo\x00").unwrap();
     proxy.says("did not speak SOCKS5");
     network.run(&["proxy", "--home", REPORTER, "--listen", "0.0.0.0:0"]).fails(2, "not a loopback address");
 

@@ -42,6 +42,17 @@ pub const TARGETS: &[Target] = &[
         run: tcp_frame,
         seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 16][..], &[9; 16]].concat()],
     },
+    Target {
+        name: "http-to-proxy",
+        run: alibi_client::transfer::proxy::reads_as_http,
+        seeds: || {
+            let chunked =
+                "PUT http://a:1/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\nA: b\r\n\r\nGET";
+            ["CONNECT a:1 HTTP/1.1\r\n\r\n", "PUT http://a HTTP/1.0\r\nContent-Length: 1\r\n\r\nab", chunked]
+                .map(Vec::from)
+                .into()
+        },
+    },
     Target { name: "registration", run: messages::registration, seeds: samples::registrations },
     Target { name: "messages-to-endpoint", run: messages::to_endpoint, seeds: samples::ups },
     Target { name: "messages-to-client", run: messages::to_client, seeds: samples::downs },

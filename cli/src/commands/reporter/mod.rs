@@ -32,7 +32,7 @@ pub enum Command {
     Send(send::Send),
     /// Send a file, or resume sending it; exits 0 only if all of it was delivered, Proved and saved
     SendFile(send_file::SendFile),
-    /// Run a SOCKS5 proxy to the bureau's services, for curl, git, ssh or a browser
+    /// Run a SOCKS5 and HTTP proxy to the bureau's services, for curl, git, ssh or a browser
     Proxy(proxy::Proxy),
     /// Check whether you can send, and say what would work if not
     Doctor(doctor::Doctor),

@@ -40,7 +40,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
     tell(&first);
     eprintln!("Timing:  {}", doctor::timing_in_words(timing));
-    eprintln!("Listening at socks5h://{}; Ctrl-C closes the session", listener.local_addr()?);
+    eprintln!("Listening at socks5h://{0}; for HTTP, http://{0}. Ctrl-C closes the session", listener.local_addr()?);
     let warning = tokio::spawn(warn_of_unproved(line.clone()));
     let until = async {
         tokio::select! {

@@ -10,7 +10,7 @@ use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, To
 use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
-use tokio::net::tcp::WriteHalf;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -82,10 +82,20 @@ impl<C: Carrier> Stream<C> {
     ///
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
-    pub async fn carry(&self, mut program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+    pub async fn carry(&self, program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+        self.carry_through(program, |reader| Box::new(reader), nudge).await
+    }
+
+    /// The same, but the service gets what `filter` makes of the program's bytes.
+    pub async fn carry_through(
+        &self,
+        mut program: Program,
+        filter: impl for<'a> FnOnce(ReadHalf<'a>) -> Box<dyn AsyncRead + Unpin + Send + 'a>,
+        nudge: &Notify,
+    ) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
         let has_left = |writer: &WriteHalf<'_>| FarEnd::has_left(writer.as_ref());
-        program.finished = self.pump(reader, writer, end_cleanly, has_left, nudge).await?;
+        program.finished = self.pump(filter(reader), writer, end_cleanly, has_left, nudge).await?;
         Ok(())
     }
 

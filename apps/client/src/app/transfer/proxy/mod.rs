@@ -1,8 +1,12 @@
-//! A SOCKS5 proxy whose every connection is a stream to one of the bureau's services.
+//! A SOCKS5 and HTTP proxy whose every connection is a stream to one of the bureau's services.
 //!
 //! It has no code that resolves a name or connects anywhere: what a program asks for goes to the endpoint as text.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+mod http;
+mod socks;
+mod uplink;
+
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +15,8 @@ use alibi_base::BadInput;
 use alibi_protocol::service::Failure;
 use alibi_stream::{Guests, Program, Stranger, Stream, StreamError};
 use anyhow::Context;
-use fast_socks5::server::{AuthMethod, Socks5ServerProtocol, SocksServerError};
-use fast_socks5::util::target_addr::TargetAddr;
-use fast_socks5::{ReplyError, Socks5Command};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use fast_socks5::server::SocksServerError;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::task::JoinSet;
@@ -30,13 +32,45 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_CONNECTIONS: usize = 512;
 /// Connections beyond those, which are accepted so that they can be told why they are refused.
 const MAX_TURNED_AWAY: usize = 128;
-const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-/// Why a program's connection was refused or cut. SOCKS has only a code for it, so the reporter must be told.
+/// What a program has asked for.
+struct Asked {
+    host: String,
+    port: u16,
+    /// What it is told once the stream is open.
+    welcome: &'static [u8],
+    /// What the service gets first.
+    head: Vec<u8>,
+    /// What has been read of the program's further bytes, and how many of those are for the service.
+    early: Vec<u8>,
+    body: uplink::Body,
+}
+
+impl Asked {
+    fn target(&self) -> String {
+        format!("{}:{}", self.host.escape_debug(), self.port)
+    }
+}
+
+/// As much of a complaint as a program is told.
+enum Denial {
+    Unsupported,
+    Unlisted,
+    Address,
+    ServiceDown,
+    NoWay,
+    Other,
+}
+
+/// Why a program's connection was refused or cut. The program gets only a code, so the reporter must be told.
 #[derive(Debug, thiserror::Error)]
 pub enum Complaint {
-    #[error("a program did not speak SOCKS5 ({0}); set it to use socks5h://, not SOCKS4 or an HTTP proxy")]
+    #[error(
+        "a program did not speak SOCKS5 or HTTP ({0}); set it to use socks5h:// or http://, not SOCKS4 or https://"
+    )]
     NotSocks(#[from] SocksServerError),
+    #[error("refused an HTTP request: {0}")]
+    BadHttp(String),
     #[error("refused a connection: {0}")]
     Stranger(Stranger),
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
@@ -53,6 +87,23 @@ pub enum Complaint {
     Refused { target: String, cause: StreamError<NoReply> },
     #[error("the connection to {target} was cut: {cause}")]
     Cut { target: String, cause: StreamError<NoReply> },
+}
+
+impl Complaint {
+    fn denial(&self) -> Option<Denial> {
+        Some(match self {
+            Self::NotSocks(_) | Self::Stranger(_) | Self::Cut { .. } => return None,
+            Self::NotConnect | Self::BadHttp(_) => Denial::Unsupported,
+            Self::TooMany { .. } => Denial::Other,
+            Self::Address { .. } => Denial::Address,
+            Self::Refused { cause, .. } => match cause {
+                StreamError::Endpoint(Failure::Unlisted { .. } | Failure::UnlistedHere { .. }) => Denial::Unlisted,
+                StreamError::Endpoint(Failure::Unreachable) => Denial::ServiceDown,
+                StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => Denial::NoWay,
+                _ => Denial::Other,
+            },
+        })
+    }
 }
 
 /// Listens on loopback only, where the kernel says whose each connection is.
@@ -107,12 +158,7 @@ pub async fn serve(
 
 /// A program that has hung up is not served, since nothing says whose it was. But she may need to know how it spoke.
 async fn hear_out(mut program: Program) -> Result<(), Complaint> {
-    let greeting =
-        Socks5ServerProtocol::start(&mut program.connection).negotiate_auth(&[Login::Nothing, Login::Password]);
-    match timeout(HANDSHAKE_TIMEOUT, greeting).await {
-        Err(_) | Ok(Ok(_) | Err(SocksServerError::Io { .. })) => Ok(()),
-        Ok(Err(why)) => Err(why.into()),
-    }
+    hear(&mut program.connection).await.map_or(Ok(()), |(_, asked)| asked.map(drop))
 }
 
 async fn attend(
@@ -122,7 +168,7 @@ async fn attend(
     mut stopping: watch::Receiver<()>,
 ) -> Result<(), Complaint> {
     let (news, nudge) = (News::of(&line), Notify::new());
-    let (stream, target, _place) = match open(&mut program.connection, &line, &places).await {
+    let (stream, asked, _place) = match open(&mut program.connection, &line, &places).await {
         Ok(Some(opened)) => opened,
         Ok(None) => return Ok(()),
         Err(_) if stopping.has_changed().is_err() => return Ok(()),
@@ -133,8 +179,9 @@ async fn attend(
             return Err(complaint);
         }
     };
+    let target = asked.target();
     let ended = tokio::select! {
-        ended = stream.carry(program, &nudge) => Some(ended),
+        ended = stream.carry_through(program, |rest| Box::new(asked.uplink(rest)), &nudge) => Some(ended),
         _ = stopping.changed() => None,
         never = news.pass_on(stream.id(), &nudge) => never,
     };
@@ -146,95 +193,68 @@ async fn attend(
     }
 }
 
-/// Answers a program's SOCKS request. `None` if it went away before it had the answer.
+#[derive(Clone, Copy)]
+enum Dialect {
+    Socks,
+    Http,
+}
+
+/// Reads what a program wants. `None` if it went away, or took too long.
+async fn hear(connection: &mut TcpStream) -> Option<(Dialect, Result<Asked, Complaint>)> {
+    let hearing = async {
+        let mut first = [0];
+        connection.peek(&mut first).await.ok()?;
+        Some(match first[0].is_ascii_alphabetic() {
+            true => (Dialect::Http, http::hear(connection).await.transpose()?),
+            false => (Dialect::Socks, socks::hear(connection).await.transpose()?),
+        })
+    };
+    timeout(HANDSHAKE_TIMEOUT, hearing).await.ok()?
+}
+
+/// Answers a program's request. `None` if it went away before it had the answer.
 async fn open<'a>(
     connection: &mut TcpStream,
     line: &Line,
     places: &'a Semaphore,
-) -> Result<Option<(Stream<Line>, String, SemaphorePermit<'a>)>, Complaint> {
+) -> Result<Option<(Stream<Line>, Asked, SemaphorePermit<'a>)>, Complaint> {
     connection.set_nodelay(true).ok();
-    let handshake = async {
-        let (login, connection) =
-            Socks5ServerProtocol::start(connection).negotiate_auth(&[Login::Nothing, Login::Password]).await?;
-        login.accept(connection).await.map_err(|source| SocksServerError::Io { source, context: "logging in" })?;
-        Socks5ServerProtocol::skip_auth_this_is_not_rfc_compliant(connection).read_command().await
-    };
-    let (socks, command, target) = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-        Err(_) | Ok(Err(SocksServerError::Io { .. })) => return Ok(None),
-        Ok(request) => request?,
-    };
-    let (host, port) = match target {
-        TargetAddr::Domain(name, port) => (name, port),
-        TargetAddr::Ip(address) => (address.ip().to_string(), address.port()),
-    };
-    let (target, is_address) = (format!("{}:{port}", host.escape_debug()), host.parse::<IpAddr>().is_ok());
-    let (code, complaint) = match (command, places.try_acquire()) {
-        (Socks5Command::TCPConnect, Err(_)) => (ReplyError::GeneralFailure, Complaint::TooMany { target }),
-        (Socks5Command::TCPConnect, Ok(place)) => match Stream::open(line.clone(), &host, port).await {
+    let Some((dialect, asked)) = hear(connection).await else { return Ok(None) };
+    let complaint = match (asked, places.try_acquire()) {
+        (Err(complaint), _) => complaint,
+        (Ok(asked), Err(_)) => Complaint::TooMany { target: asked.target() },
+        (Ok(asked), Ok(place)) => match Stream::open(line.clone(), &asked.host, asked.port).await {
             Ok(stream) => {
-                if socks.reply_success(NOWHERE).await.is_ok() {
-                    return Ok(Some((stream, target, place)));
+                if connection.write_all(asked.welcome).await.is_ok() {
+                    return Ok(Some((stream, asked, place)));
                 }
                 // A socket tells of a reset only once, and after that reads like one that has ended in good order.
                 stream.close(false).await.ok();
                 return Ok(None);
             }
             Err(StreamError::Endpoint(Failure::Unlisted { listed } | Failure::UnlistedHere { listed }))
-                if is_address =>
+                if asked.host.parse::<IpAddr>().is_ok() =>
             {
-                (ReplyError::AddressTypeNotSupported, Complaint::Address { target, listed })
+                Complaint::Address { target: asked.target(), listed }
             }
-            Err(cause) => (socks_code(&cause), Complaint::Refused { target, cause }),
+            Err(cause) => Complaint::Refused { target: asked.target(), cause },
         },
-        _ => (ReplyError::CommandNotSupported, Complaint::NotConnect),
     };
-    socks.reply_error(&code).await.ok();
+    let refusal = complaint.denial().map(match dialect {
+        Dialect::Socks => socks::refusal,
+        Dialect::Http => http::refusal,
+    });
+    connection.write_all(&refusal.unwrap_or_default()).await.ok();
     Err(complaint)
 }
 
-/// How a program logs in, by SOCKS's numbers. Some offer only a user name and password, which Tor ignores too.
-#[derive(Clone, Copy, PartialEq)]
-enum Login {
-    Nothing = 0,
-    Password = 2,
-}
-
-impl<T> AuthMethod<T> for Login {
-    type StartingState = (Self, T);
-
-    fn method_id(self) -> u8 {
-        self as u8
-    }
-
-    fn new(self, connection: T) -> (Self, T) {
-        (self, connection)
-    }
-}
-
-impl Login {
-    /// The library's own step refuses a name or password that is empty, or is not UTF-8.
-    async fn accept(self, connection: &mut TcpStream) -> std::io::Result<()> {
-        if self == Self::Password {
-            let version = connection.read_u8().await?;
-            for _name_then_password in 0..2 {
-                let length = connection.read_u8().await?;
-                connection.read_exact(&mut [0; 255][..length.into()]).await?;
-            }
-            connection.write_all(&[version, 0]).await?;
-        }
-        Ok(())
-    }
-}
-
-fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
-    match cause {
-        StreamError::Endpoint(Failure::Unlisted { .. } | Failure::UnlistedHere { .. }) => {
-            ReplyError::ConnectionNotAllowed
-        }
-        StreamError::Endpoint(Failure::Unreachable) => ReplyError::ConnectionRefused,
-        StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => ReplyError::NetworkUnreachable,
-        _ => ReplyError::GeneralFailure,
-    }
+/// For fuzzing: whether these bytes begin with an HTTP request that would be served. Its body ends in one place, however
+/// its bytes are cut up.
+#[doc(hidden)]
+pub fn reads_as_http(input: &[u8]) -> bool {
+    let [Ok(Some(mut whole)), Ok(Some(mut cut))] = [input; 2].map(http::parse) else { return false };
+    assert_eq!(whole.body.take(&whole.early), cut.early.chunks(3).map(|bytes| cut.body.take(bytes)).sum());
+    true
 }
 
 #[cfg(test)]
@@ -243,7 +263,8 @@ mod tests {
 
     #[test]
     fn a_bureau_without_the_directory_is_not_taken_for_one_with_too_many_connections() {
-        let code = |failure| socks_code(&StreamError::Endpoint(failure)).as_u8();
+        let refused = |failure| Complaint::Refused { target: String::new(), cause: StreamError::Endpoint(failure) };
+        let code = |failure| socks::refusal(refused(failure).denial().unwrap())[1];
         assert_eq!([Failure::Busy, Failure::NoDirectory].map(code), [1, 3]);
     }
 }
