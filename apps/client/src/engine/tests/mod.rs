@@ -6,6 +6,7 @@ mod clock;
 mod clocks;
 mod connections;
 mod entries;
+mod exposure;
 mod history;
 mod home;
 mod instances;
