@@ -55,7 +55,7 @@ impl Store {
             match self.files.offer(id, manifest.clone(), &visit).unwrap_or_else(crate::store::refusal) {
                 upload::Answer::Checking(_) => {}
                 upload::Answer::Missing { pieces, .. } => return Ok(Answer::Lacks(pieces[0].start * PIECE_BYTES)),
-                upload::Answer::Stored(path) => return Ok(Answer::Stored(path)),
+                upload::Answer::Stored(folder) => return Ok(Answer::Stored(manifest.path_in(&folder))),
                 other => return Err(refusal(other)),
             }
         };

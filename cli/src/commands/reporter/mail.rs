@@ -12,7 +12,7 @@ use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
 use super::json::Json;
-use super::send_file::Meter;
+use super::send_file::{Accept, Meter};
 use super::way_in::WayIn;
 use super::{HomeArgs, SessionArgs, running};
 use crate::commands::letters::{self, files_in_words, plain, time_in_words};
@@ -29,6 +29,8 @@ pub struct Post {
     /// Only seal it into your outbox; nothing is sent now
     #[arg(long)]
     later: bool,
+    #[command(flatten)]
+    accept: Accept,
     #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
@@ -69,6 +71,8 @@ pub struct Replies {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
     pub json: Json,
@@ -95,7 +99,10 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
     let facts = facts.context("another command has taken the item out of your outbox")?;
     json.note(json!({ "facts": facts }));
     terminal.tend_besides(&outbox, Some(&item)).await;
-    anyhow::ensure!(facts.all_proved, "delivered, but not all of it is Proved and saved");
+    anyhow::ensure!(
+        asked.accept.passes(facts.all_proved, facts.content_proved),
+        "delivered, but not all of it is Proved and saved"
+    );
     Ok(ExitCode::SUCCESS)
 }
 
@@ -156,7 +163,10 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let Some(last) = collected.troubles.pop() else {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
         let is_all_proved = collected.tallies.iter().all(|tally| tally.unproved.trips == 0);
-        anyhow::ensure!(is_all_proved, "fetched, but not every round trip was Proved");
+        anyhow::ensure!(
+            asked.accept.passes(is_all_proved, true),
+            "all of it came by Proved round trips, but others were Unproved"
+        );
         return Ok(ExitCode::SUCCESS);
     };
     collected.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
@@ -196,11 +206,10 @@ fn in_words(item: &Item) -> String {
 }
 
 fn facts_in_words(facts: &Facts) -> String {
-    let content = if facts.content_proved { "all" } else { "not all" };
-    format!(
-        "{content} of its content came by Proved round trips, and {} were Unproved",
-        HumanCount(facts.unproved_trips)
-    )
+    let content =
+        if facts.content_proved { "all of its content went" } else { "not all of its content is known to have gone" };
+    let (bound, count) = (if facts.is_count_whole { "" } else { "at least " }, HumanCount(facts.unproved_round_trips));
+    format!("{content} by Proved round trips; Unproved round trips: {bound}{count}")
 }
 
 /// Tells of the outbox's work on standard error.

@@ -103,7 +103,7 @@ impl View {
         &self,
         leaf: u64,
         sessions: BTreeSet<SessionId>,
-        mut take: impl FnMut(SessionId, &Stored),
+        mut take: impl FnMut(SessionId, &Context, &Stored),
     ) -> Result<(), ReadError> {
         let search = self.search(self.segment_of(leaf)?)?;
         let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
@@ -113,11 +113,13 @@ impl View {
         {
             let records = search.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
             for stored in records.iter().filter(|stored| taken.contains(&stored.context)) {
-                let owner = match owners.entry(stored.context) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(place) => *place.insert(search.context(stored.context)?.session.id()),
+                let (owner, context) = match owners.entry(stored.context) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(place) => {
+                        place.insert(search.context(stored.context).map(|it| (it.session.id(), it))?)
+                    }
                 };
-                take(owner, stored);
+                take(*owner, context, stored);
             }
         }
         Ok(())

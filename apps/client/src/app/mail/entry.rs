@@ -61,9 +61,11 @@ pub enum State {
 pub struct Facts {
     /// Every round trip was Proved and saved.
     pub all_proved: bool,
-    /// All of its content came by Proved round trips.
+    /// All of its content is known to have gone by Proved round trips.
     pub content_proved: bool,
-    pub unproved_trips: u64,
+    pub unproved_round_trips: u64,
+    /// Otherwise more may have been Unproved.
+    pub is_count_whole: bool,
 }
 
 impl Item {

@@ -48,7 +48,7 @@ pub struct Reply {
 #[derive(Debug, Default)]
 pub struct Collected {
     pub new: Vec<ItemId>,
-    /// Each bureau's round trips.
+    /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
     pub tallies: Vec<Tally>,
     /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,

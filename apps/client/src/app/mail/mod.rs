@@ -4,6 +4,7 @@ mod asking;
 mod entry;
 mod mailbox;
 mod outbox;
+mod proved;
 mod sending;
 
 use alibi_records::masthead::Masthead;

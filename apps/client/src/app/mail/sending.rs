@@ -35,9 +35,13 @@ pub enum Stuck {
 
 impl Sent {
     pub fn facts(&self) -> Facts {
-        let content_proved = self.account.is_all_proved();
-        let unproved_trips = self.tally.unproved.trips + self.earlier.unwrap_or_default().unproved;
-        Facts { all_proved: self.closed.is_ok() && self.account.is_all_proved(), content_proved, unproved_trips }
+        let (account, is_saved) = (&self.account, self.closed.is_ok());
+        Facts {
+            all_proved: is_saved && account.is_all_proved(),
+            content_proved: is_saved && account.content_proved,
+            unproved_round_trips: account.unproved_trips,
+            is_count_whole: is_saved && account.unknown == 0,
+        }
     }
 }
 

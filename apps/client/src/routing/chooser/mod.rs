@@ -21,7 +21,7 @@ use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
 pub use self::memory::Memory;
-use self::pings::{MOVED_US, Pings};
+use self::pings::{MOVED_US, Pings, Recheck};
 pub use self::step::{Choice, Ending, Standpoint, Step};
 pub use self::suspects::Suspects;
 
@@ -175,12 +175,16 @@ impl Chooser {
             Some(step @ Step::Scout(_)) => return step,
             _ => {}
         }
-        if self.pings.end_recheck(self.jitter_us(standpoint)) {
+        match self.pings.recheck(now, self.jitter_us(standpoint)) {
             // The plan, and every failure since, were for another place.
-            (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default();
-        } else if let Some(nearest) = self.pings.begin_recheck(now) {
-            self.scouts = nearest.clone();
-            return Step::Scout(nearest);
+            Some(Recheck::Moved) => {
+                (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default()
+            }
+            Some(Recheck::Ping(nearest)) => {
+                self.scouts = nearest.clone();
+                return Step::Scout(nearest);
+            }
+            None => {}
         }
         let drawn = if self.tries_left > 0 || standpoint.cut_off { self.draw(standpoint) } else { None };
         // Scouting shows her address to more relays, which a standby is not worth.
@@ -516,14 +520,14 @@ impl Chooser {
             wait => self.jittered(wait),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
-        let rests_on_pings = pings_met_queues
-            || matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
+        let blames_her_link =
+            matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
         self.pending = Some(Step::Refuse { refusal, until: now + wait });
-        if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
+        if pings_met_queues || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();
         }
-        // She may travel while the refusal stands.
-        self.pings.are_doubted = wait > LONGEST_DOUBTED_REFUSAL;
+        // She may travel while the refusal stands, or her link may recover.
+        self.pings.are_doubted = blames_her_link || wait > LONGEST_DOUBTED_REFUSAL;
         self.tries_left = 0;
     }
 
