@@ -26,7 +26,8 @@ pub struct Profile {
     /// The Unproved round trips after which the whole session sends no more.
     pub stop_after: Option<u32>,
     pub story: Option<String>,
-    /// The file that the session carries, by which the log can later find it among the attempts at that.
+    /// The file that the session carries, by which the log can later find it among the attempts at that. Such a
+    /// session must carry no content but its [`Upload`](crate::transfer::upload::Upload), since audits rely on that one's keys.
     pub item: Option<ItemTag>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,
@@ -35,8 +36,7 @@ pub struct Profile {
 /// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Bureaus {
-    /// On measured pings this proves 1.7 times as many round trips as one bureau. It is not the default, since only she
-    /// knows whether her message may go to another office. Use it when any will do. See `journal/any-bureau.md`.
+    /// The default. On measured pings it proves about twice as many round trips as one bureau.
     Any,
     Named(BTreeSet<String>),
 }

@@ -6,13 +6,13 @@
 use std::fmt;
 use std::io;
 
-use alibi_base::{Hash, PublicKey, codec};
+use alibi_base::{BadInput, Hash, PublicKey, codec};
 use alibi_records::receipts::{ItemTag, story_key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::upload::UploadId;
+use crate::upload::{Manifest, UploadId};
 
 /// The service that keeps a bureau's parcels.
 pub const SERVICE: &str = "inbox";
@@ -50,6 +50,17 @@ impl ItemId {
     /// Nobody can take another sender's id, and nobody who lacks the tag can tell whose an id is.
     pub fn new(sender: &PublicKey, tag: ItemTag) -> Self {
         Self(short_hash("alibi item id 1", &(sender, tag)))
+    }
+
+    /// The one of these that starts as typed, or that the typed path ends in. `which` describes them, for the error.
+    pub fn pick(typed: &str, ids: impl IntoIterator<Item = Self>, which: &str) -> Result<Self, BadInput> {
+        const LEAST_DIGITS: usize = 6;
+        let start = typed.trim().trim_end_matches('/').rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
+        match Vec::from_iter(ids.into_iter().filter(|id| id.to_string().starts_with(&start)))[..] {
+            [] => Err(BadInput(format!("{typed:?} is not the id of an item {which}"))),
+            [id] if start.len() >= LEAST_DIGITS => Ok(id),
+            _ => Err(BadInput(format!("{typed:?} is too little of an item's id; give more of it"))),
+        }
     }
 }
 
@@ -93,6 +104,11 @@ impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{}.sealed", KINDS[self.kind as usize].1, self.id, self.shelf)
     }
+}
+
+/// The id of a parcel that an editor has stored. No upload has such an id, so no reporter can leave a reply.
+pub fn editors_file(manifest: &Manifest) -> UploadId {
+    UploadId(short_hash("alibi editor's file 1", manifest))
 }
 
 impl Label {

@@ -11,6 +11,7 @@ pub mod calls;
 mod check;
 mod cosigning;
 mod days;
+pub mod deliveries;
 mod gate;
 mod head;
 mod intake;

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{SessionId, with_encoding};
+use alibi_records::receipts::{Body, Context, Day, SessionId, with_encoding};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -102,7 +103,7 @@ impl View {
         &self,
         leaf: u64,
         sessions: BTreeSet<SessionId>,
-        mut take: impl FnMut(SessionId, &Stored),
+        mut take: impl FnMut(SessionId, &Context, &Stored),
     ) -> Result<(), ReadError> {
         let search = self.search(self.segment_of(leaf)?)?;
         let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
@@ -112,14 +113,39 @@ impl View {
         {
             let records = search.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
             for stored in records.iter().filter(|stored| taken.contains(&stored.context)) {
-                let owner = match owners.entry(stored.context) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(place) => *place.insert(search.context(stored.context)?.session.id()),
+                let (owner, context) = match owners.entry(stored.context) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(place) => {
+                        place.insert(search.context(stored.context).map(|it| (it.session.id(), it))?)
+                    }
                 };
-                take(owner, stored);
+                take(*owner, context, stored);
             }
         }
         Ok(())
+    }
+
+    /// Hands over the context and day of each record with this body that the filter takes, in the first of these leaves.
+    /// Returns the first leaf that it has not searched. Nothing is found in what was pruned.
+    pub fn find(
+        &self,
+        body: &Body,
+        filter: &Filter,
+        leaves: Range<u64>,
+        mut take: impl FnMut(Context, Day),
+    ) -> Result<u64, ReadError> {
+        let segment = self.segment_of(leaves.start)?;
+        if segment.pruned.is_some() {
+            return Ok(segment.end());
+        }
+        let search = self.search(segment)?;
+        let Taken { contexts, mut tiles } = search.taken(filter)?;
+        tiles.retain(|first| leaves.contains(first));
+        let found = search.look(&tiles[..tiles.len().min(TILES_AT_ONCE)], &contexts, leaves.end)?;
+        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(_, stored)| stored.body == *body) {
+            take(search.context(stored.context)?, segment.day);
+        }
+        Ok(tiles.get(TILES_AT_ONCE).copied().unwrap_or(segment.end()))
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.
