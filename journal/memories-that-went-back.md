@@ -11,7 +11,7 @@ Three had one root. *No register* was read as *nothing to hold the group to*, wh
 | A directory that may have lost an order closes until the operator confirms the members. | A revocation that a restore undid. Proofs on a replaced snapshot. A revoked reporter or node that came back after `--give-up-lost-orders`. |
 | Claims need a reading of the register within 30 s, and a restore that leaves a host behind waits that long. | Claims that replaced hosts confirmed. |
 | The directory's head has those who joined since the last order. | A reporter that a restore lost, and her invitation that worked twice. |
-| Audits hold a shard to the last mark of release 0.6. | A loss just before the upgrade. |
+| Audits hold a shard to the marks of release 0.6: the directory's, and each endpoint's. | A loss just before the upgrade. |
 
 [The promises](../docs/promises.md#what-no-node-can-know) list what is left, each case as two histories that look alike.
 
@@ -32,6 +32,16 @@ None of these was built. Each lost on the argument shown.
 | Have every restore wait for the tenure. | A host that stays is stopped anyway, to get its new home. |
 | Have a forgotten reporter's client redeem her invitation again. | She would have to keep its secret, and whoever else had it could come first. |
 | Put the keys of those who joined into the head as they are. | Anyone can read a register. Each key is masked with a hash of her invitation's, in 40 bytes. |
+
+## Wrong guesses
+
+- The directory's mark looked enough for the upgrade. But 0.6 set it twice a second, and an endpoint wrote its own before each answer. Calling the rest a limit would have been false, since a surviving disk could tell.
+- A log replica first compared its stored snapshot in the background. By reading, waiting claims reach a new leader just as it catches up, and could be judged first. It now judges none until it has compared.
+
+## Measured
+
+The lab's `rewind` world, with seed 7120, 600 clients and 60 s, once on each side. Before: 252 round trips were Proved on a replaced snapshot, and one number named two snapshots.
+After: neither happened, and nothing was saved in the 30 s after the rewind.
 
 ## What the wait does not do
 

@@ -13,7 +13,7 @@ use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbo
 #[test]
 fn all_that_a_release_stored_opens_whole() {
     let _alone = take_stored_ip();
-    an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses();
+    ["directory-", "endpoint-"].into_iter().for_each(an_audit_reports_what_a_shard_lost_before_it_had_witnesses);
     let archives: Vec<_> = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!archives.is_empty());
     for archive in archives {
@@ -43,20 +43,24 @@ fn all_that_a_release_stored_opens_whole() {
     }
 }
 
-fn an_audit_reports_what_a_shard_lost_just_before_it_had_witnesses() {
+/// The directory and the endpoint both kept marks, and one of them loses its own `too`.
+fn an_audit_reports_what_a_shard_lost_before_it_had_witnesses(too: &str) {
     let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
     let archive = format!("{STORED}/alibi-0.6.0.tar.gz");
     assert!(Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status().unwrap().success());
+    fs::remove_file(network.path("alibi-network/orders")).unwrap();
     network.run(&["admin", "add-witnesses"]).ok();
     for home in fs::read_dir(network.home_of("")).unwrap().map(Result::unwrap) {
         let (name, data) = (home.file_name().into_string().unwrap(), home.path().join("data"));
-        if name.starts_with("log-") {
+        if name.starts_with(too) && data.join("marks").exists() {
+            fs::remove_dir_all(data.join("marks")).unwrap();
+        } else if name.starts_with("log-") || name.starts_with(too) {
             let members = alibi_replica::examine(&data).unwrap().members;
             fs::remove_dir_all(&data).and_then(|()| alibi_replica::create(&data, &members)).unwrap();
         }
         network.start_node(&name);
     }
-    eventually("the directory", || network.run(&["admin", "members"]).out.find("edna").ok_or(()));
+    eventually("the directory", || network.run(&["admin", "members"]).out.find("tower").ok_or(()));
     // Unlike edna, she remembers no checkpoint.
     network.add_editor("newcomer");
     eventually("the loss is reported", || match network.run(&["audit", "--home", "newcomer"]) {

@@ -59,18 +59,24 @@ pub enum Feed {
 /// From an endpoint or a log replica: how far it has seen the directory come.
 ///
 /// It was told only what the witnesses held. So a directory that lacks this, and was not restored since, has gone back
-/// together with them. It then closes, and replies [`Unavailable::Closed`].
+/// together with them. It then closes, and replies [`Unavailable::Closed`]. Otherwise it replies with the
+/// number below which a snapshot may have been signed on old disks.
 #[derive(Serialize, Deserialize)]
 pub struct Compare {
     pub position: u64,
     pub snapshot: Option<SnapshotId>,
 }
-call!(Compare, "directory.compare", (), 64);
+call!(Compare, "directory.compare", u64, 64);
 
-/// From a log replica: the last mark that release 0.6 kept of this shard.
+/// From a log replica: the marks that release 0.6 kept of this shard.
 #[derive(Serialize, Deserialize)]
-pub struct GetReleasedMark(pub u16);
-call!(GetReleasedMark, "directory.released-mark", Option<Vec<u8>>, 8);
+pub struct GetReleasedMarks(pub u16);
+call!(GetReleasedMarks, "directory.released-marks", Vec<Vec<u8>>, 8);
+
+/// From an endpoint: one of those that it kept itself.
+#[derive(Serialize, Deserialize)]
+pub struct KeepReleasedMark(pub u16, pub Vec<u8>);
+call!(KeepReleasedMark, "directory.keep-released-mark", (), 16 << 10);
 
 /// An old snapshot's head and anchors; `None` if there is none of that number.
 #[derive(Serialize, Deserialize)]

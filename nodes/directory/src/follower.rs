@@ -21,7 +21,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
 use crate::calls::{
-    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMark, GetSnapshot, Redeem, Remind, Report, SetFull,
+    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Redeem,
+    Remind, Report, SetFull,
 };
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
@@ -161,12 +162,17 @@ impl Follower {
 
     /// For log replicas: has the directory close if it has gone back behind a snapshot that this one has stored.
     pub async fn compare(&self, stored: SnapshotId) -> Result<(), Error> {
-        self.0.group().call(&Compare { position: 0, snapshot: Some(stored) }, TIMEOUT).await
+        self.0.group().call(&Compare { position: 0, snapshot: Some(stored) }, TIMEOUT).await.map(drop)
     }
 
-    /// For log replicas: the last mark that release 0.6 kept of a shard.
-    pub async fn released_mark(&self, shard: u16) -> Result<Option<Vec<u8>>, Error> {
-        self.0.group().call_any(&GetReleasedMark(shard), TIMEOUT).await
+    /// For log replicas: the marks that release 0.6 kept of a shard.
+    pub async fn released_marks(&self, shard: u16) -> Result<Vec<Vec<u8>>, Error> {
+        self.0.group().call_any(&GetReleasedMarks(shard), TIMEOUT).await
+    }
+
+    /// For endpoints: adds one to those.
+    pub async fn keep_released_mark(&self, shard: u16, mark: Vec<u8>) -> Result<(), Error> {
+        self.0.group().call(&KeepReleasedMark(shard, mark), TIMEOUT).await
     }
 
     /// Some consecutive deltas from this number on; none past the newest.
@@ -271,7 +277,11 @@ impl Following {
             let view = self.view.read();
             Compare { position: view.position, snapshot: view.snapshot() }
         };
-        if is_heard && call.position > 0 { self.group().call_any(&call, TIMEOUT).await } else { Ok(()) }
+        if is_heard && call.position > 0 {
+            let sound_from = self.group().call_any(&call, TIMEOUT).await?;
+            self.snapshots.lock().retain(|(signed, _)| signed.head.number >= sound_from);
+        }
+        Ok(())
     }
 
     /// Another call may have brought something newer meanwhile.

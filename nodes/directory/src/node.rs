@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::calls::{
     Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators,
-    GetReleasedMark, GetSnapshot, GetStandings, GetSurveys, IsClosed, Redeem, Register, Remind, Report, Resurvey,
-    SetFull, WriteNothing,
+    GetReleasedMarks, GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind,
+    Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
@@ -298,8 +298,11 @@ impl Server {
             server.tell(outcome).await?
         });
         self.serve(Callers::Gatekeepers, Self::compare);
-        self.serve(Callers::Gatekeepers, |server, _, GetReleasedMark(shard)| async move {
-            server.replica.local(|state| state.released_marks.get(&shard).cloned())
+        self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
+            server.replica.local(|state| state.released_marks.of(shard))
+        });
+        self.serve(Callers::Endpoints, |server, _, KeepReleasedMark(shard, mark)| async move {
+            server.replica.propose(&Command::KeepReleasedMark(shard, mark)).await.map(drop)
         });
         self.serve(Callers::Operator, |server, _, Confirm(order)| server.order(order.id, Command::Confirm(order)));
         self.serve(Callers::Operator, |server, _, IsClosed| async move {
@@ -356,7 +359,7 @@ impl Server {
         self.tell(feed).await?
     }
 
-    async fn compare(self, caller: PublicKey, Compare { position, snapshot }: Compare) -> Result<(), Unavailable> {
+    async fn compare(self, caller: PublicKey, Compare { position, snapshot }: Compare) -> Result<u64, Unavailable> {
         let (own, leapt_to) = self.replica.local(|state| (state.view.position, state.leapt_to))?;
         let mut has_it = position <= own;
         if let Some(id) = snapshot.filter(|id| id.number >= leapt_to) {
@@ -364,7 +367,7 @@ impl Server {
             has_it &= head.is_some_and(|signed| id.names(&signed.head));
         }
         if has_it {
-            return Ok(());
+            return self.replica.local(|state| state.sound_from);
         }
         let reached = own.max(position).max(snapshot.map_or(0, |id| id.number));
         let start = (reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64);

@@ -13,6 +13,7 @@ use alibi_proof::Point;
 use alibi_records::roster::{Role, Roster};
 use alibi_records::snapshot::SignedHead;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::state::Saved;
 use crate::trail::Trail;
@@ -39,6 +40,26 @@ pub type Word = (PublicKey, u64, Option<Hash>, Option<Keys>);
 pub type Testify = (PublicKey, SignedHead, u64, Keys, Option<Vec<(PublicKey, u32)>>, bool);
 pub type Tidemark = (u16, Option<Vec<u8>>, Vec<u8>);
 
+/// How far each shard had come under release 0.6, by the directory and by the endpoints.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ShardMarks {
+    own: BTreeMap<u16, Vec<u8>>,
+    pub endpoints: BTreeSet<(u16, Vec<u8>)>,
+}
+
+impl ShardMarks {
+    pub fn change(&mut self, (shard, expected, new): Tidemark) {
+        if self.own.get(&shard) == expected.as_ref() {
+            self.own.insert(shard, new);
+        }
+    }
+
+    pub fn of(&self, shard: u16) -> Vec<Vec<u8>> {
+        let endpoints = self.endpoints.iter().filter(|(of, _)| *of == shard).map(|(_, mark)| mark);
+        endpoints.chain(self.own.get(&shard)).cloned().collect()
+    }
+}
+
 /// Reads a save in one of formats 1 to 5.
 pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
     fn take<T: DeserializeOwned + Default>(is_there: bool, bytes: &mut &[u8]) -> io::Result<T> {
@@ -51,10 +72,11 @@ pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
     let _: Format2 = take(format >= 2, &mut bytes)?;
     let (leapt_to, _): Format3 = take(format >= 3, &mut bytes)?;
     let (_, _, _, unheard, _): Format4 = take(format >= 4, &mut bytes)?;
-    let (ledger, (_, revoked), _, released_marks, _, trail): Format5 = take(format >= 5, &mut bytes)?;
+    let (ledger, (_, revoked), _, own, _, trail): Format5 = take(format >= 5, &mut bytes)?;
     if !bytes.is_empty() {
         return Err(io::Error::other(format!("the directory's state is longer than format {format} allows")));
     }
+    let released_marks = ShardMarks { own, ..ShardMarks::default() };
     let trail = if format >= 5 { trail } else { Trail::from(leapt_to) };
     Ok(Saved { view, listing, founded, leapt_to, ledger, trail, revoked, unheard, released_marks, ..Saved::default() })
 }

@@ -1,6 +1,6 @@
 //! The state that the replicas agree on, and the commands that change it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -46,8 +46,7 @@ pub struct State {
     pub is_closed: bool,
     /// Snapshots below this number may have been signed on old disks, in the place of newer ones.
     pub sound_from: u64,
-    /// How far each shard had come under release 0.6.
-    pub released_marks: BTreeMap<u16, Vec<u8>>,
+    pub released_marks: released::ShardMarks,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -69,7 +68,7 @@ pub struct Saved {
     pub joinings: Joinings,
     pub is_closed: bool,
     pub sound_from: u64,
-    pub released_marks: BTreeMap<u16, Vec<u8>>,
+    pub released_marks: released::ShardMarks,
 }
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
@@ -131,6 +130,8 @@ pub enum Command {
     GoneBack(u64),
     /// The operator's word that the members are right, if the ledger admits it.
     Confirm(Order),
+    /// An endpoint's mark of this shard, from release 0.6.
+    KeepReleasedMark(u16, Vec<u8>),
 }
 
 impl Machine for State {
@@ -224,11 +225,8 @@ impl Machine for State {
                 self.order(order, Some(&[]))?;
                 self.is_closed &= self.trail.end() == before;
             }
-            Command::ReleasedTidemark((shard, expected, new)) => {
-                if self.released_marks.get(&shard) == expected.as_ref() {
-                    self.released_marks.insert(shard, new);
-                }
-            }
+            Command::ReleasedTidemark(change) => self.released_marks.change(change),
+            Command::KeepReleasedMark(shard, mark) => _ = self.released_marks.endpoints.insert((shard, mark)),
             Command::ReleasedLeap(start) => {
                 released::unstarted(&self.view.roster).iter().for_each(|replica| self.set_full(replica, false));
                 self.leap(start);

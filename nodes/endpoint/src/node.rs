@@ -54,6 +54,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let hold = registrar.hold();
         let confirmation = hold.confirmation.clone();
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
+        tokio::spawn(alibi_log::pass_on_marks(home.data(), directory.clone()));
         let marker = Marker::of(&identity, directory.clone());
         let backend = Arc::new(Backend {
             key: identity.public(),

@@ -49,7 +49,7 @@ pub enum Known {
 
 pub struct Checker {
     shard: u16,
-    directory: Follower,
+    pub directory: Follower,
     circuits: Circuits,
     shares: Shares,
     old: Arc<OldSnapshots>,

@@ -10,7 +10,7 @@ use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
 use alibi_replica::{Replica, Unavailable, Writer};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::batch::{Batcher, Pace};
@@ -18,7 +18,7 @@ use crate::calendar::Calendar;
 use crate::calls::{Submit, Trial};
 use crate::check::{Checked, Checker, Judged, Known};
 use crate::machine::{Append, Command, Log, Outcome};
-use crate::store::{Snapshots, needed_snapshots};
+use crate::store::{Rows, Snapshots, needed_snapshots};
 
 /// The most runs between arrival and answer: about a second of one core's signature checks.
 const MOST_WAITING: usize = 65_536;
@@ -59,12 +59,13 @@ struct Worker {
     calendar: Calendar,
     witnesses: Writer,
     cores: Semaphore,
+    compared: OnceCell<()>,
 }
 
 impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar, witnesses: Writer) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores });
+        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores, compared: OnceCell::new() });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -144,6 +145,13 @@ impl Intake {
             .ok_or(NotSaved::Unwitnessed)
     }
 
+    /// Does not wait for a claim to come, so that a directory on old disks closes as soon as it can.
+    pub async fn compare_snapshots(self) {
+        while self.worker.compare_snapshots().await.is_err() {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    }
+
     /// Keeps the lead from this replica while it could not judge a run under a new snapshot.
     pub async fn watch_directory(self) {
         loop {
@@ -180,7 +188,25 @@ impl Worker {
         }
     }
 
+    /// Has the directory check, once, that it still has the newest snapshot of this shard's latest claims. That is the
+    /// one memory of it which outlasts a power cut, beside its own disks and its witnesses'.
+    async fn compare_snapshots(&self) -> anyhow::Result<()> {
+        let compare = async || {
+            let latest =
+                |log: &Log| log.segments().iter().rfind(|it| it.pruned.is_none() && it.heads_bytes > 0).cloned();
+            if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
+                && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
+            {
+                self.checker.directory.compare(newest).await?;
+            }
+            Ok(())
+        };
+        self.compared.get_or_try_init(compare).await.copied()
+    }
+
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
+        let compared = timeout(WITNESS_TIME, self.compare_snapshots()).await;
+        compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
         let day = self.calendar.today().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
         let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));

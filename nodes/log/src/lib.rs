@@ -34,6 +34,7 @@ pub use attempts::FindAttempts;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
 pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};
+pub use released_mark::pass_on_marks;
 pub use restoring::{Loss, Restoring};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;

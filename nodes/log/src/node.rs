@@ -125,7 +125,7 @@ impl Server {
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
-        tasks.spawn(upkeep::compare_snapshots(replica.clone(), directory.clone()));
+        tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));

@@ -11,7 +11,7 @@ use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Phase, Replica, Unavailable};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
@@ -34,7 +34,6 @@ pub struct Reading {
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
     shares: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
-    released_mark: OnceCell<Option<Vec<u8>>>,
 }
 
 impl Reading {
@@ -57,7 +56,6 @@ impl Reading {
             dictionaries,
             turns,
             shares: Mutex::default(),
-            released_mark: OnceCell::new(),
         }
     }
 
@@ -83,8 +81,9 @@ impl Reading {
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         let days = Filter { from, to, ..Filter::default() };
         let (mut losses, size) = self.replica.read(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
-        let mark = self.released_mark.get_or_try_init(|| self.directory.released_mark(self.shard)).await;
-        if let Some(mark) = mark.or(Err(Unavailable::CatchingUp))?.as_deref().and_then(ReleasedMark::decode) {
+        let marks = self.directory.released_marks(self.shard).await.or(Err(Unavailable::CatchingUp))?;
+        for mark in marks {
+            let Ok(mark) = alibi_base::codec::decode::<ReleasedMark>(&mark) else { continue };
             match self.with_view(size, move |view| mark.losses(size, view)).await? {
                 Ok(earlier) => losses.extend(earlier),
                 Err(refusal) => return Ok(Err(refusal)),

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use crate::calendar::Calendar;
 use crate::machine::{Command, Log};
 use crate::reading::Reading;
-use crate::store::{Dictionaries, Records, Rows, Segment, Snapshot, Snapshots, index};
+use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A command is sent once it has this much, so that it holds no receipt up for long.
@@ -55,23 +55,6 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
         if (full != was_full || !roster.has_started(shard)) && directory.set_full(full).await.is_ok() {
             tracing::info!(full, bytes, "told the directory whether this shard is full");
         }
-    }
-}
-
-/// Has the directory check, once, that it still has the newest snapshot of this shard's latest claims. That is the one
-/// memory of it which outlasts a power cut, beside its own disks and its witnesses'.
-pub async fn compare_snapshots(replica: Replica<Log>, directory: Follower) {
-    let compare = async || {
-        let latest = |log: &Log| log.segments().iter().rfind(|it| it.pruned.is_none() && it.heads_bytes > 0).cloned();
-        if let (Some(segment), files) = replica.local(|log| (latest(log), log.files().clone()))?
-            && let Some(newest) = spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
-        {
-            directory.compare(newest).await?;
-        }
-        anyhow::Ok(())
-    };
-    while compare().await.is_err() {
-        tokio::time::sleep(PAUSE).await;
     }
 }
 
