@@ -4,7 +4,9 @@ use foldhash::HashSet;
 
 use crate::{Place, Relay, table};
 
+/// How many run unless a world says otherwise, and how many have been placed for the demand.
 pub(crate) const COUNT: usize = 64;
+pub(crate) const MOST: usize = 128;
 /// Packets a second: a gigabit and a half of full cells.
 pub(crate) const CAPACITY: u32 = 150_000;
 pub(crate) const OPERATOR: &str = "cooperative";

@@ -3,10 +3,14 @@
 use alibi_atlas::Outline;
 
 use crate::pings::Pings;
+use crate::settings::Assumed;
 use crate::{Hijack, LastMile, Network, Node, Place, Settings, WorldError};
 
 /// Two thirds of the speed of light.
 pub const FIBRE_M_PER_US: f64 = 299.792_458 * 2.0 / 3.0;
+
+/// A host this near to an end of an assumed link shares it.
+const ASSUMED_WITHIN_M: f64 = 50_000.0;
 
 /// One direction between two places. A packet also waits for its sender's queue and added delay.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -54,9 +58,10 @@ impl Links {
 
     /// [`Self::plain`], for a caller who has the geodesic's length already.
     pub fn over(&self, from: Place, to: Place, distance_m: f64) -> Link {
-        let way_m = match &self.pings {
-            Some(pings) => pings.way_m(from, to, distance_m),
-            None => {
+        let way_m = match (self.assumed_stretch(from, to), &self.pings) {
+            (Some(stretch), _) => distance_m * stretch,
+            (None, Some(pings)) => pings.way_m(from, to, distance_m),
+            (None, None) => {
                 let cell = |place: Place| (place.cell().0 as u64) << 16 ^ u64::from(place.cell().1 as u16);
                 let [least, most] = self.network.stretch;
                 distance_m * (least + (most - least) * draw([self.seed, cell(from), cell(to)]))
@@ -70,6 +75,16 @@ impl Links {
             loss: self.network.loss,
             via: None,
         }
+    }
+
+    fn assumed_stretch(&self, from: Place, to: Place) -> Option<f64> {
+        let is_at = |place: Place, [lat, lon]: [f64; 2]| {
+            (place.lat - lat).abs() < 1.0 && place.distance_m(Place::new(lat, lon)) <= ASSUMED_WITHIN_M
+        };
+        let joins = |link: &&Assumed| {
+            [[from, to], [to, from]].iter().any(|it| is_at(it[0], link.from) && is_at(it[1], link.to))
+        };
+        self.network.assumed.iter().find(joins).map(|link| link.stretch)
     }
 
     /// The link as a hijack makes it, if the hijack takes it: the shortest way through the country's bare outline at

@@ -39,6 +39,18 @@ pub struct Network {
     pub udp_blocked: f64,
     /// A folder of measured pings that replaces `stretch`. Reading a world resolves it against the world's folder.
     pub pings: Option<PathBuf>,
+    #[serde(rename = "link", skip_serializing_if = "Vec::is_empty")]
+    pub assumed: Vec<Assumed>,
+}
+
+/// A link whose stretch is assumed, and neither drawn nor measured. It holds both ways, for all hosts near its ends.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Assumed {
+    /// Latitude and longitude.
+    pub from: [f64; 2],
+    pub to: [f64; 2],
+    pub stretch: f64,
 }
 
 fn is_zero(share: &f64) -> bool {
@@ -79,7 +91,15 @@ impl Default for Settings {
 
 impl Default for Network {
     fn default() -> Self {
-        Self { stretch: [1.0, 1.15], hop_ms: 0.1, jitter_ms: 0.2, loss: 0.0, udp_blocked: 0.0, pings: None }
+        Self {
+            stretch: [1.0, 1.15],
+            hop_ms: 0.1,
+            jitter_ms: 0.2,
+            loss: 0.0,
+            udp_blocked: 0.0,
+            pings: None,
+            assumed: Vec::new(),
+        }
     }
 }
 
@@ -110,14 +130,20 @@ impl Settings {
             ("jitter_ms", network.jitter_ms, 0.0, 10_000.0),
             ("loss", network.loss, 0.0, 1.0),
             ("udp_blocked", network.udp_blocked, 0.0, 1.0),
-            ("landmarks", run.landmarks as f64, 0.0, landmarks::COUNT as f64),
+            ("landmarks", run.landmarks as f64, 0.0, landmarks::MOST as f64),
             ("steady_share", run.steady_share, 0.0, 1.0),
             ("replicas", run.replicas as f64, 1.0, 9.0),
             ("shards", run.shards as f64, 1.0, 256.0),
             ("planners", run.planners as f64, 1.0, 256.0),
             ("endpoint_instances", run.endpoint_instances as f64, 1.0, 64.0),
         ];
-        match limits.into_iter().find(|(_, value, least, most)| !(least..=most).contains(&value)) {
+        let assumed = network.assumed.iter().flat_map(|link| {
+            let ends = [link.from, link.to].map(|[lat, lon]| {
+                [("a link's latitude", lat, -90.0, 90.0), ("a link's longitude", lon, -180.0, 180.0)]
+            });
+            ends.into_iter().flatten().chain([("a link's stretch", link.stretch, 1.0, 100.0)])
+        });
+        match limits.into_iter().chain(assumed).find(|(_, value, least, most)| !(least..=most).contains(&value)) {
             Some((key, value, least, most)) => Err(format!("{key} is {value}, and must be from {least} to {most}")),
             None => Ok(()),
         }

@@ -154,3 +154,19 @@ fn only_a_virtual_clients_clock_stops_and_a_released_worlds_column_is_ignored() 
     world.write(folder.path()).unwrap();
     assert!(World::read(folder.path()).unwrap() == world);
 }
+
+#[test]
+fn a_single_link_takes_its_own_stretch_both_ways_and_no_other_does() {
+    let with = |stretch: f64| {
+        let link =
+            format!("hop_ms = 0\n[[network.link]]\nfrom = [38.7, -9.1]\nto = [-7.1, -34.9]\nstretch = {stretch}");
+        read(|_, text| text.replace("hop_ms = 0", &link))
+    };
+    let (world, folder) = (with(3.0).unwrap(), tempfile::tempdir().unwrap());
+    world.write(folder.path()).unwrap();
+    let links = Links::new(&World::read(folder.path()).unwrap().settings).unwrap();
+    let (near, far, other) = (Place::new(38.9, -9.2), Place::new(-7.1, -34.9), Place::new(39.3, -9.1));
+    let stretch = |from: Place, to| (links.plain(from, to).delay_us * FIBRE_M_PER_US / from.distance_m(to)).round();
+    assert_eq!([stretch(near, far), stretch(far, near), stretch(other, far)], [3.0, 3.0, 1.0]);
+    assert!(with(0.9).unwrap_err().to_string().contains("a link's stretch is 0.9"));
+}

@@ -71,6 +71,9 @@ pub struct Report {
     pub circuit_switches_per_minute: f64,
     pub busiest_operator: Option<Operator>,
     pub landmark_share: Option<f64>,
+    pub relays_per_round_trip: Option<f64>,
+    /// The links to which the world gives a stretch of their own. With any, every figure rests on that assumption.
+    pub assumed_links: usize,
     pub hostile_entry_and_exit_share: Option<f64>,
     pub hostile_entry_and_exit_predicted: Option<f64>,
     pub unproved_bytes: u64,
@@ -131,6 +134,7 @@ impl Report {
         let all: Tally = seconds.iter().copied().sum();
         let (totals, duration_s) = (&summary.totals, world.settings.duration_s);
         let (proved, sent) = (all.proved_saved as f64, (all.offered - all.refused) as f64);
+        let hops = summary.carried.iter().sum::<u64>() as f64;
         let by_landmarks = world.relays.iter().zip(&summary.carried).filter(|(relay, _)| relay.landmark);
         let mut reasons = Reasons::default();
         summary.reasons.iter().for_each(|more| reasons.merge(more.clone()));
@@ -161,8 +165,10 @@ impl Report {
             lost_receipts: summary.found(Fault::ReceiptLost),
             broken_promises: summary.broken_promises(),
             circuit_switches_per_minute: totals.switches as f64 * 60.0 / duration_s,
-            busiest_operator: busiest_operator(world, summary, 3.0 * sent),
-            landmark_share: ratio(by_landmarks.map(|(_, carried)| carried).sum::<u64>() as f64, 3.0 * sent),
+            busiest_operator: busiest_operator(world, summary, hops),
+            relays_per_round_trip: ratio(hops, sent),
+            assumed_links: world.settings.network.assumed.len(),
+            landmark_share: ratio(by_landmarks.map(|(_, carried)| carried).sum::<u64>() as f64, hops),
             hostile_entry_and_exit_share: ratio(totals.hostile_circuits as f64, totals.circuits as f64),
             hostile_entry_and_exit_predicted: ceiling
                 .hostile_share_predicted()

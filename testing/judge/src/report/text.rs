@@ -87,6 +87,12 @@ impl Report {
             (label, format!("{share}; refused: {refused}; Unproved: {unproved}"))
         });
         lines.splice(2..2, kinds);
+        if self.assumed_links > 0 {
+            lines.insert(
+                0,
+                ("Assumed", format!("all figures rest on the stretches given to {} links", self.assumed_links)),
+            );
+        }
         lines.extend(waits.faults.iter().map(|fault| {
             let (p99, p999) = (ms(fault.offer_to_saved_p99_ms), ms(fault.offer_to_saved_p999_ms));
             let Aftermath { at_s, struck, clients, offered, refused, unanswered, .. } = fault;

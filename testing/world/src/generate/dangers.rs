@@ -162,6 +162,7 @@ pub(super) fn seeded(builder: &mut Builder) {
         jitter_ms: builder.one_of(&[0.0, 0.2, 0.5]),
         loss: builder.one_of(&[0.0, 0.0, 0.0005, 0.005]),
         pings: builder.world.settings.network.pings.take(),
+        assumed: Vec::new(),
     };
     builder.world.settings.infrastructure.replicas = builder.one_of(&[3, 3, 5]);
     let first = builder.between(0.0..USUAL_POLICIES.len() as f64 - 4.0) as usize;
