@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::{Timing, Timings, Verdict};
+use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId};
 
@@ -55,6 +56,8 @@ pub enum Event {
     Bell { stream: u64 },
     /// What the log has of her other sessions for this one's item, once that was asked for.
     Attempts(Attempts),
+    /// The answer for a client whose purpose is a forecast.
+    Forecast(Forecast),
     /// Payload can leave now.
     Ready(Outlook),
     /// Payload cannot leave, and a short wait will not help. The client keeps trying.

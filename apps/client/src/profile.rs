@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::{Point, Policy, Timing};
+use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Bureau, Contacts};
 use alibi_records::receipts::ItemTag;
 
@@ -21,6 +22,8 @@ pub struct Profile {
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
+    /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
+    pub purpose: Purpose,
     /// The count that she gave, if any.
     pub max_unproved: Option<u32>,
     /// The Unproved round trips after which the whole session sends no more.

@@ -17,6 +17,7 @@ mod replicas;
 mod restoring;
 mod retention;
 mod session;
+mod siting;
 mod status;
 mod strays;
 mod surveys;

@@ -1,5 +1,6 @@
 //! The subcommands, grouped by who uses them.
 
+mod advise;
 mod anchors;
 pub mod desk;
 pub mod explain;

@@ -9,7 +9,7 @@ use alibi_base::Home;
 use alibi_operator::{Folder, Layout, Restore, Session};
 use alibi_records::roster::Role;
 
-use super::anchors;
+use super::{advise, anchors};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -94,6 +94,8 @@ pub enum Action {
         #[arg(long, value_name = "log-N", value_parser = shard_number)]
         instead_of: Option<u16>,
     },
+    /// Say where one more landmark or bureau would serve the most reporters who are refused
+    Advise(advise::Advise),
     /// Take out the last shard, if it has never started
     RemoveShard {
         /// Its name, as `status` gives it
@@ -287,6 +289,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
         Action::Disown(asked) => asked.run(session(folder)?).await?,
+        Action::Advise(asked) => asked.run(session(folder)?).await?,
         Action::Resurvey(asked) => asked.run(session(folder)?).await?,
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;

@@ -31,8 +31,8 @@ impl Verdict {
 impl Reason {
     /// Whether a client always finds this out by itself, and so never took such a round trip for Proved.
     pub fn is_seen_by_the_client(self) -> bool {
-        use Reason::{LegTooSlow, LostCell, StaleLease, Suspended, TimedOut, TooFast, TooSlow};
-        matches!(self, TooSlow | LegTooSlow | TooFast | StaleLease | LostCell | TimedOut | Suspended)
+        use Reason::{LegTooSlow, LostCell, SentAnyway, StaleLease, Suspended, TimedOut, TooFast, TooSlow};
+        matches!(self, TooSlow | LegTooSlow | TooFast | StaleLease | LostCell | TimedOut | Suspended | SentAnyway)
     }
 }
 
@@ -79,4 +79,5 @@ reasons! {
     OldBorders "old_borders" "it names a superseded border set, and the newest would not prove it",
     SnapshotLost "snapshot_lost" "the directory no longer has the snapshot, having gone back to an older copy",
     NotSteady "not_steady" "the endpoint or a landmark is not stated steady, so its times prove nothing",
+    SentAnyway "sent_anyway" "no circuit could prove the policy, and the reporter chose to send anyway",
 }

@@ -7,13 +7,14 @@ use alibi_records::snapshot::{Entry, SignedHead, VerifiedHead};
 use alibi_records::volunteers::{Inclusion, Volunteers};
 use serde::{Deserialize, Serialize};
 
-use crate::advice::{Answer, Plan, Refusal};
+use crate::advice::{Answer, Forecast, Plan, Refusal};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vouched {
     Plan(Plan, Inclusion),
     Scout(Vec<Entry>, Inclusion),
     Refused(Refusal),
+    Forecast(Forecast),
 }
 
 impl Vouched {
@@ -40,6 +41,7 @@ impl Vouched {
                 Self::Scout(scouts, inclusion)
             }
             Answer::Refused(refusal) => Self::Refused(refusal),
+            Answer::Forecast(forecast) => Self::Forecast(forecast),
         }
     }
 
@@ -53,6 +55,7 @@ impl Vouched {
                 covered.then(|| Answer::Scout(scouts.iter().map(Entry::peer).collect()))
             }
             Self::Refused(refusal) => Some(Answer::Refused(refusal)),
+            Self::Forecast(forecast) => Some(Answer::Forecast(forecast)),
         }
     }
 }

@@ -22,6 +22,7 @@ pub struct Course {
     context: Arc<Sealed>,
     terms: Terms,
     timing: Timing,
+    anyway: bool,
     anchors: Vec<Entry>,
     chunk_bytes: usize,
     /// If its entry is reached by TCP.
@@ -33,6 +34,8 @@ pub struct Course {
 pub struct Tuning {
     pub timing: Timing,
     pub link: Link,
+    /// It need not be able to prove, and all its round trips are Unproved.
+    pub anyway: bool,
     pub ipv6_only: bool,
     /// As in [`Route`].
     pub tolerant: bool,
@@ -51,7 +54,8 @@ impl Course {
         random: &mut impl CryptoRng,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<(Self, ClientCircuit), Reason> {
-        let (borders, Tuning { timing, link, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
+        let (borders, Tuning { timing, link, anyway, ipv6_only, tolerant, expected_rtt, brisk }) =
+            (Borders::current(), tuning);
         let (endpoint, relays) = nodes.split_last().ok_or(Reason::PastLimits)?;
         let anchors = Vec::from_iter(nodes.iter().filter(|node| node.is_anchor()).cloned());
         if !anchors.iter().all(Entry::is_steady) {
@@ -68,7 +72,7 @@ impl Course {
             basis: Basis::Stages { timing, link },
         };
         let terms = Terms::new(borders, policy, &Vec::from_iter(context.anchors().map(|anchor| anchor.disc)))?;
-        if !terms.attainable() {
+        if !anyway && !terms.attainable() {
             return Err(Reason::TooSlow);
         }
 
@@ -82,7 +86,17 @@ impl Course {
         let wire = ClientCircuit::new(now, random, &route, hello).map_err(|_| Reason::PastLimits)?;
         let (link, session, chunk_bytes) = (wire.id(), session.id(), route.chunk_bytes());
         Ok((
-            Self { link, session, context: Sealed::new(context), terms, timing, anchors, chunk_bytes, connection },
+            Self {
+                link,
+                session,
+                context: Sealed::new(context),
+                terms,
+                timing,
+                anyway,
+                anchors,
+                chunk_bytes,
+                connection,
+            },
             wire,
         ))
     }
@@ -118,6 +132,10 @@ impl Course {
 
     pub fn terms(&self) -> &Terms {
         &self.terms
+    }
+
+    pub fn is_anyway(&self) -> bool {
+        self.anyway
     }
 
     pub fn timing(&self) -> Timing {

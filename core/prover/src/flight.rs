@@ -113,6 +113,7 @@ impl InFlight {
         assert_eq!((self.id, self.under.link), (id, course.link), "a round trip ends as it was settled");
         let outcome = outcome.map_err(|flaw| reason(flaw, course.timing()));
         let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), |(reason, _)| Err(reason)));
+        let outcome = if course.is_anyway() { Err(Reason::SentAnyway) } else { outcome };
         let timed = outcome.as_ref().ok().map(|(timings, left_us)| (timings, *left_us));
         let lease_age_ms = leases.age_ms(&self.under, course, timed, now);
         let verdict =

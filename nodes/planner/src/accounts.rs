@@ -90,13 +90,14 @@ mod tests {
             [1, 2].map(|seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap());
         planner.serve(
             |_| true,
-            move |_, Ask(_)| {
+            move |_, Ask(..)| {
                 let leave = leave.clone();
                 async move { leave.acquire().await.ok().and(ANSWER).map(|it| (it, Duration::from_secs(60))) }
             },
         );
         let goal = Goal { town: None.into(), endpoint: client, policy: Policy::new([], true) };
-        let call = async { accounts.call(client, node.clone(), planner.peer(), Ask(Request::new(goal))).await? };
+        let ask = Ask(Request::new(goal.clone()), crate::Lot::new(&client, &goal.policy));
+        let call = async { accounts.call(client, node.clone(), planner.peer(), ask).await? };
         (accounts.within_share(client, call).await, [node, planner])
     }
 

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
+use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Report};
+use crate::{Alarm, Gains, Lot, Report};
 
 /// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ask(pub Request);
+pub(crate) struct Ask(pub Request, pub Lot);
 
 impl Call for Ask {
     const NAME: &str = "planner.plan";
@@ -35,6 +36,15 @@ pub struct GetAlarms;
 impl Call for GetAlarms {
     const NAME: &str = "planner.alarms";
     type Reply = BTreeSet<Alarm>;
+}
+
+/// The operator's question, whom a landmark or a bureau at each of these sites would serve.
+#[derive(Serialize, Deserialize)]
+pub struct GetGains(pub Vec<Point>);
+
+impl Call for GetGains {
+    const NAME: &str = "planner.gains";
+    type Reply = Gains;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,8 +6,9 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crate::{Map, Planning};
+use crate::{Demand, Gains, Lot, Map, Planning};
 use alibi_net::clock::cost_of;
+use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request};
 use parking_lot::RwLock;
 use tokio::sync::{Semaphore, oneshot};
@@ -25,6 +26,7 @@ type News = Box<dyn FnOnce(&mut Map) + Send>;
 
 pub struct Desk {
     planning: Planning,
+    demand: Demand,
     map: Arc<RwLock<Map>>,
     news: mpsc::SyncSender<News>,
     threads: rayon::ThreadPool,
@@ -41,7 +43,14 @@ impl Desk {
         })?;
         let count = std::thread::available_parallelism()?.get().min(MOST_THREADS);
         let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build()?;
-        Ok(Arc::new(Self { planning, map, news, threads, waiting: Arc::new(Semaphore::new(MOST_WAITING_REQUESTS)) }))
+        Ok(Arc::new(Self {
+            planning,
+            demand: Demand::default(),
+            map,
+            news,
+            threads,
+            waiting: Arc::new(Semaphore::new(MOST_WAITING_REQUESTS)),
+        }))
     }
 
     /// Queues a batch of measurements, which is dropped if too many are waiting.
@@ -55,15 +64,31 @@ impl Desk {
     }
 
     /// With the CPU time that it took, or `None` if the planner is too busy.
-    pub async fn answer(self: Arc<Self>, request: Request) -> Option<(Answer, Duration)> {
+    pub async fn answer(self: Arc<Self>, request: Request, lot: Lot) -> Option<(Answer, Duration)> {
         let turn = self.waiting.clone().try_acquire_owned().ok()?;
         let ((reply, replied), desk, asked) = (oneshot::channel(), self.clone(), Instant::now());
         self.threads.spawn_fifo(move || {
             let _turn = turn;
             if asked.elapsed() < LONGEST_WAIT && !reply.is_closed() {
-                drop(reply.send(cost_of(|| desk.planning.answer(&desk.map.read(), &request, &mut rand::rng()))));
+                drop(reply.send(cost_of(|| desk.plan(&request, lot))));
             }
         });
         replied.await.ok()
+    }
+
+    fn plan(&self, request: &Request, lot: Lot) -> Answer {
+        let map = self.map.read();
+        let answer = self.planning.answer(&map, request, &mut rand::rng());
+        self.demand.note(&self.planning, &map, request, lot, &answer);
+        answer
+    }
+
+    /// It works on a thread of its own, and holds the map only to copy it.
+    pub async fn gains(self: Arc<Self>, sites: Vec<Point>) -> Gains {
+        let work = move || {
+            let sketch = self.map.read().sketch();
+            self.demand.gains(&Planning::new(self.planning.settings), sketch, &sites)
+        };
+        tokio::task::spawn_blocking(work).await.expect("the work neither panics nor is cancelled")
     }
 }

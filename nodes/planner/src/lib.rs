@@ -16,10 +16,10 @@ mod planning;
 #[cfg(test)]
 mod tests;
 
-pub use calls::{GetAlarms, ReadsDirectory};
+pub use calls::{GetAlarms, GetGains, ReadsDirectory};
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;
 pub use map::{Alarm, Area, Map, Report};
 pub use node::run;
 pub use planners::{Planners, own_and_others, ranked};
-pub use planning::{Planning, Settings, Settings as Config};
+pub use planning::{Demand, Gains, Lot, Planning, Settings, Settings as Config};

@@ -6,14 +6,14 @@ use std::time::Duration;
 use crate::{Map, Planning};
 use alibi_base::{BadInput, Home, PublicKey};
 use alibi_directory::{Fault, Finding, Follower, Update};
-use alibi_protocol::advice::{Answer, Request};
+use alibi_protocol::advice::Answer;
 use alibi_records::Network;
 use alibi_records::roster::Role;
 use alibi_rpc::Node;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
-use crate::calls::{Ask, GetAlarms, News, ReadsDirectory, Survey, Tell};
+use crate::calls::{Ask, GetAlarms, GetGains, News, ReadsDirectory, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
 use crate::intake::Intake;
@@ -61,6 +61,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
                 }
             },
         );
+        let (operators, desk) = (network.operator_keys.clone(), planner.0.clone());
+        node.serve(move |key| operators.contains(key), move |_, GetGains(sites)| desk.clone().gains(sites));
         tracing::info!(%address, "planning");
 
         // This loop runs on the main thread, which serves no calls, so it may wait for the map.
@@ -82,7 +84,7 @@ impl Planner {
             move |key: &PublicKey| directory.view().roster.is_node(key)
         };
         let desk = self.0.clone();
-        node.serve(allow(), move |_, Ask(request)| answer(desk.clone(), request));
+        node.serve(allow(), move |_, ask: Ask| answer(desk.clone(), ask));
         let all = Hub::start(node.clone(), directory.clone());
         let news = Intake::start(self.0.clone(), directory.clone());
         let (intake, hub) = (news.clone(), all.clone());
@@ -141,12 +143,13 @@ impl Planner {
     }
 }
 
-async fn answer(desk: Arc<Desk>, request: Request) -> Option<(Answer, Duration)> {
-    let answer = desk.answer(request).await;
+async fn answer(desk: Arc<Desk>, Ask(request, lot): Ask) -> Option<(Answer, Duration)> {
+    let answer = desk.answer(request, lot).await;
     let kind = match answer.as_ref().map(|(answer, _)| answer) {
         Some(Answer::Plan(_)) => "plan",
         Some(Answer::Scout(_)) => "scout",
         Some(Answer::Refused(_)) => "refused",
+        Some(Answer::Forecast(_)) => "forecast",
         None => "busy",
     };
     metrics::counter!("alibi_planner_answers_total", "answer" => kind).increment(1);

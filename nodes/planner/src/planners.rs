@@ -11,10 +11,10 @@ use alibi_records::roster::Roster;
 use alibi_rpc::{Call, Node};
 use parking_lot::Mutex;
 
-use crate::Report;
 use crate::accounts::Accounts;
 use crate::calling::{Calling, StandIn};
 use crate::calls::{Ask, Survey, Tell};
+use crate::{Lot, Report};
 
 const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
@@ -80,7 +80,9 @@ impl Planners {
         // Every bureau has an instance with the same planners, and those must not all turn to one stand-in.
         let first = usize::from(key.0[0]) % others.len().max(1);
         others.rotate_left(first);
-        let call = |planner| self.0.accounts.call(client, self.0.calling.node.clone(), planner, Ask(request.clone()));
+        let lot = Lot::new(&client, &request.goal.policy);
+        let call =
+            |planner| self.0.accounts.call(client, self.0.calling.node.clone(), planner, Ask(request.clone(), lot));
         // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
         self.0.calling.call_by([ranked(&request.goal, own), others], &self.0.for_plans, call).await?
     }

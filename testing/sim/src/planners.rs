@@ -82,6 +82,7 @@ impl Planners {
             Answer::Plan(_) => ["plans", "µs on plans"],
             Answer::Scout(_) => ["lists of scouts", "µs on lists of scouts"],
             Answer::Refused(_) => ["refusals", "µs on refusals"],
+            Answer::Forecast(_) => ["forecasts", "µs on forecasts"],
         };
         network.count(planner, kind, 1);
         network.count(planner, cost, cpu_us);

@@ -10,6 +10,7 @@ use alibi_base::Stamp;
 use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
 use alibi_proof::{Reason, Timings, Verdict};
+use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId, SessionId};
 use anyhow::Context;
@@ -38,6 +39,8 @@ pub enum Status {
     Starting,
     Ready(Outlook),
     Blocked(Refusal),
+    /// Only for a client whose purpose that is.
+    Forecast(Forecast),
     /// The thread has ended. An error says what was left undone.
     Stopped(Result<(), Unfinished>),
 }
@@ -410,6 +413,7 @@ fn pass_on(
     match event {
         Event::Bell { stream } => drop(bells.send(stream)),
         Event::Ready(outlook) => drop(told.send_replace(Status::Ready(outlook))),
+        Event::Forecast(forecast) => drop(told.send_replace(Status::Forecast(forecast))),
         Event::Blocked(cause) => drop(told.send_replace(Status::Blocked(cause))),
         _ => {}
     }

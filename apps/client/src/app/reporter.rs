@@ -195,6 +195,7 @@ impl Reporter {
             stop_after,
             story,
             item: None,
+            purpose: Default::default(),
             local_ip: None,
         })
     }

@@ -1,6 +1,7 @@
 //! How much time a circuit has to spare, and how much her own connection makes that vary.
 
-use alibi_proof::{LegLimits, Terms, Timings};
+use alibi_proof::{LegLimits, Timings};
+use alibi_prover::Course;
 
 /// Slack past this makes no difference to anything.
 const ENDLESS_US: i32 = 100_000_000;
@@ -55,8 +56,8 @@ impl Slack {
     }
 
     /// Learns her jitter from a probe or round trip, and returns what that had to spare. `None` if it was impossibly fast.
-    pub fn measure(&mut self, terms: &Terms, timings: &Timings) -> Option<i32> {
-        slack_us(terms, timings).inspect(|&slack_us| self.step_to(timings.stages[0], slack_us))
+    pub fn measure(&mut self, course: &Course, timings: &Timings) -> Option<i32> {
+        slack_us(course, timings).inspect(|&slack_us| self.step_to(timings.stages[0], slack_us))
     }
 
     fn step_to(&mut self, own_part_us: u32, slack_us: i32) {
@@ -111,14 +112,15 @@ impl Slack {
 }
 
 /// How much slower a round trip's tightest stage could have been, and still have proved. `None` if it was impossibly fast.
-pub fn slack_us(terms: &Terms, timings: &Timings) -> Option<i32> {
+pub fn slack_us(course: &Course, timings: &Timings) -> Option<i32> {
+    let terms = course.terms();
     let clamp = |time_us: u32| time_us.min(ENDLESS_US as u32) as i32;
     let [first_us, last_us] = timings.outer().map(clamp);
     let by_way = |way: &LegLimits| (clamp(way.entry_rtt_us) - first_us).min(clamp(way.exit_rtt_us) - last_us);
     let once =
         terms.tightest(timings).map_or(ENDLESS_US, |(_, us)| us.clamp((-ENDLESS_US).into(), ENDLESS_US.into()) as i32);
     let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
-    terms.too_fast(timings).is_none().then_some(once.min(twice))
+    terms.too_fast(timings).is_none().then_some(if course.is_anyway() { ENDLESS_US } else { once.min(twice) })
 }
 
 #[cfg(test)]

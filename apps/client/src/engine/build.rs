@@ -6,7 +6,7 @@ use alibi_base::Stamp;
 use alibi_onion::LinkId;
 use alibi_proof::{Borders, Timing, Timings};
 use alibi_protocol::Up;
-use alibi_protocol::advice::{Answer, Cause, Goal};
+use alibi_protocol::advice::{Answer, Cause, Goal, Purpose};
 use alibi_prover::{Listing, Session, Tuning};
 use rand::Rng;
 
@@ -53,6 +53,7 @@ impl Core {
         Standpoint {
             holds: proving.map(|proving| proving.choice.relays),
             cut_off,
+            purpose: self.profile.purpose,
             echo: self.profile.timing == Timing::Echo,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
             jitter_us: self.traffic.own_link.slack.deviation_us(),
@@ -93,7 +94,8 @@ impl Core {
         if standpoint.holds.is_some() {
             self.standby.tried(turn);
         }
-        Some(match self.progress.chooser()?.next(turn.now, standpoint) {
+        let step = self.forecast_step().or_else(|| Some(self.progress.chooser()?.next(turn.now, standpoint)))?;
+        Some(match step {
             Step::Ask(request) => Activity::Asking {
                 request: request.into(),
                 nonce: turn.shared.random.random(),
@@ -191,6 +193,7 @@ impl Core {
         let (profile, choice, open_shards) = (&self.profile, *choice, self.leases.open_shards()?);
         let tuning = Tuning {
             timing: profile.timing,
+            anyway: profile.purpose == Purpose::SendAnyway,
             link: self.way.link(),
             ipv6_only: self.is_ipv6_only(),
             tolerant: choice.is_tolerant(),
@@ -239,7 +242,7 @@ impl Core {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&proving.choice));
             self.progress.refusal = None;
             self.progress.enter(Activity::Free);
-            self.progress.keep(turn);
+            self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
             circuit.spend_slack();
             self.take_on(id, turn);
         }

@@ -107,6 +107,11 @@ impl Core {
 
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
     pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
+        // An unlisted instance is passed over as usual.
+        let is_unlisted = matches!(&answer, Some(Answer::Refused(refusal)) if refusal.cause == Cause::UnknownEndpoint);
+        if self.forecast_step().is_some() && !is_unlisted {
+            return self.take_forecast(answer, turn);
+        }
         let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
         self.progress.enter(Activity::Free);
         if standpoint.holds.is_some() {

@@ -8,6 +8,7 @@ mod bureaus;
 mod claims;
 mod control;
 mod events;
+mod forecast;
 mod leasing;
 mod leaving;
 mod offers;

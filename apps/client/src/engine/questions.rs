@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_protocol::Up;
+use alibi_protocol::advice::Purpose;
 use alibi_records::receipts::{Attempts, NotSaved, SessionId};
 
 use super::state::Core;
@@ -58,6 +59,7 @@ impl Core {
     /// Has it not be ready until the log and the service, if that is an inbox, have passed a trial. Otherwise only an offer finds out.
     pub fn examine(&mut self, service: String) {
         (self.questions.log, self.questions.service) = (Some(NotSaved::Unreachable), Some(service));
+        self.profile.purpose = Purpose::Examine;
     }
 
     /// Has it tell [`Event::Attempts`], if its session names an item.

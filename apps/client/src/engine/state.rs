@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
+use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
 use serde::de::DeserializeOwned;
@@ -112,7 +113,10 @@ impl Core {
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,
-            counts: Counts::new(profile.max_unproved, profile.stop_after),
+            counts: Counts::new(
+                profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
+                profile.stop_after,
+            ),
             offers: Offers::default(),
             outbox: Outbox::new(kept),
             questions: Questions::default(),

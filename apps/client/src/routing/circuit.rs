@@ -125,7 +125,7 @@ impl Proving {
         let fast_stage = self.course.terms().too_fast(&timings).map(|stage| stage as u8);
         self.choice.fast_stage = self.choice.fast_stage.or(fast_stage);
         self.slowness.note(timings.rtt_us - self.least_rtt_us);
-        slack.measure(self.course.terms(), &timings)
+        slack.measure(&self.course, &timings)
     }
 
     /// How long an answer spent in queues, beyond what jitter explains. On a crowded route they are its relays' own, and

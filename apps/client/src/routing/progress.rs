@@ -136,8 +136,10 @@ impl Progress {
         }
     }
 
-    pub fn keep(&self, turn: &mut Turn) {
-        let in_hand = self.name.zip(self.chooser.as_ref().map(|chooser| chooser.memory()));
+    pub fn keep(&self, with_plan: bool, turn: &mut Turn) {
+        let memory = self.chooser.as_ref().map(|chooser| chooser.memory());
+        let guards = memory.filter(|_| !with_plan).map(|memory| memory.without_plan());
+        let in_hand = self.name.zip(guards.as_ref().or(memory));
         turn.act(Action::Write(Slot::Choices, Some(self.memories.encode(in_hand))));
     }
 }

@@ -113,6 +113,10 @@ pub fn in_json(outlook: &Outlook) -> Value {
 pub fn in_words(outlook: &Outlook) -> String {
     let ms = |time: Duration| format!("{:.1} ms", time.as_secs_f64() * 1000.0);
     let limit = outlook.max_rtt.map_or(String::new(), |limit| format!(" of the {} allowed", ms(limit)));
-    let via = if outlook.landmarks > 0 { ", by way of a landmark" } else { "" };
+    let via = match outlook.landmarks {
+        0 => String::new(),
+        1 => ", by way of a landmark".to_owned(),
+        several => format!(", by way of {several} landmarks"),
+    };
     format!("ready; a round trip to {} takes {}{limit}{via}", outlook.bureau, ms(outlook.rtt))
 }

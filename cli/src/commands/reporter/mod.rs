@@ -1,6 +1,7 @@
 //! The reporter's commands.
 
 mod doctor;
+mod forecast;
 mod json;
 mod mail;
 mod message;
@@ -16,6 +17,7 @@ use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home};
 use alibi_client::{Reporter, Settings};
+use alibi_proof::Policy;
 
 use super::explain::PolicyArgs;
 
@@ -43,6 +45,8 @@ pub enum Command {
     Proxy(proxy::Proxy),
     /// Check whether you can send, and say what would work if not
     Doctor(doctor::Doctor),
+    /// Ask the network which bureaus you could prove from a place; exits 0 if there is one
+    Forecast(forecast::Forecast),
 }
 
 #[derive(clap::Args)]
@@ -65,7 +69,13 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     stop_after: Option<u32>,
     #[command(flatten)]
-    policy: PolicyArgs,
+    policy: PolicyChange,
+}
+
+#[derive(clap::Args)]
+pub struct PolicyChange {
+    #[command(flatten)]
+    parts: PolicyArgs,
     /// Keep no part of the saved policy
     #[arg(long, help_heading = "Policy")]
     new_policy: bool,
@@ -96,19 +106,25 @@ impl HomeArgs {
     }
 }
 
-impl SettingsArgs {
+impl PolicyChange {
     /// What was given. An option replaces only its own part of the saved policy.
-    fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
+    fn given(&self, saved: &Settings) -> Result<Option<Policy>, BadInput> {
         let saved = saved.policy.as_ref().filter(|_| !self.new_policy);
-        let is_given = self.new_policy || self.policy.text() != Default::default();
-        let policy = is_given.then(|| self.policy.policy_over(saved)).transpose()?;
+        let is_given = self.new_policy || self.parts.text() != Default::default();
+        let policy = is_given.then(|| self.parts.policy_over(saved)).transpose()?;
         policy.iter().for_each(|policy| eprintln!("The policy is read as: {}.", alibi_places::describe(policy)));
+        Ok(policy)
+    }
+}
+
+impl SettingsArgs {
+    fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
         Ok(Settings {
             bureau: self.bureau.clone(),
             max_unproved: self.max_unproved,
             stop_after: self.stop_after,
             steady: None,
-            policy,
+            policy: self.policy.given(saved)?,
         })
     }
 }
@@ -134,6 +150,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Send(asked) => send::run(&asked),
         Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),
+        Command::Forecast(asked) => asked.json.around(|| block_on(forecast::run(&asked))),
         Command::Doctor(asked) => asked.json.around(|| block_on(doctor::run(&asked))),
     }
 }

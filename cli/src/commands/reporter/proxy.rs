@@ -80,7 +80,7 @@ fn tell(status: &Status) {
             eprintln!("alibi: nothing can be sent: {cause}. The proxy keeps trying")
         }
         Status::Blocked(cause) => eprintln!("alibi: nothing can be sent: {cause}"),
-        Status::Starting | Status::Stopped(_) => {}
+        Status::Starting | Status::Forecast(_) | Status::Stopped(_) => {}
     }
 }
 

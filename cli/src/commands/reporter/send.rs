@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, codec};
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
 use alibi_proof::Verdict;
+use alibi_protocol::advice::Purpose;
 use alibi_protocol::service::{Failure, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
@@ -25,6 +26,9 @@ pub struct Send {
     /// The bureau's service that gets it
     #[arg(long, value_name = "NAME", default_value = "inbox")]
     service: String,
+    /// If no circuit can prove your policy, send by one that has no relay in your countries. That is Unproved, and exits 1
+    #[arg(long)]
+    anyway: bool,
     #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
@@ -46,13 +50,20 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
     asked.json.note(json!({ "timing": profile.timing }));
     let request = Request::Message {
         service: asked.service.clone(),
-        body: message::read(asked.message.as_deref(), &asked.session.settings.policy)?,
+        body: message::read(asked.message.as_deref(), &asked.session.settings.policy.parts)?,
     };
-    asked
-        .session
-        .way_in
-        .enter(reporter, profile, async |reporter, profile| send(reporter, profile, request.clone(), &asked.json).await)
-        .await
+    let attempt = async |reporter: &Reporter, profile: Profile| {
+        let outcome = send(reporter, profile.clone(), request.clone(), &asked.json).await;
+        let refusal = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        match refusal.filter(|_| asked.anyway && asked.json.says("delivery", "not_sent")) {
+            Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof() => {
+                eprintln!("Sending anyway, since {}.", refusal.cause);
+                send(reporter, Profile { purpose: Purpose::SendAnyway, ..profile }, request.clone(), &asked.json).await
+            }
+            _ => outcome,
+        }
+    };
+    asked.session.way_in.enter(reporter, profile, attempt).await
 }
 
 async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Json) -> anyhow::Result<ExitCode> {

@@ -1,5 +1,6 @@
 //! What clients and planners say to each other, through an endpoint.
 
+mod forecast;
 pub mod queue;
 mod refusal;
 
@@ -8,6 +9,7 @@ use alibi_proof::{Point, Policy};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
+pub use self::forecast::{Chance, Forecast, LastMile};
 pub use self::refusal::{Cause, Refusal};
 
 /// Slack at which about one round trip in a hundred fails.
@@ -68,6 +70,19 @@ pub struct Request {
     pub ipv6_only: bool,
     /// The first anchor times its first stage, which then takes in its turnaround and is timed twice a round trip.
     pub echo: bool,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Send,
+    /// She is finding out what is wrong, so even a busy planner's refusal says what would work.
+    Examine,
+    /// She wants no plan, but [`Answer::Forecast`] for the goal's town and this connection.
+    Forecast(LastMile),
+    /// Nothing proves, and she wants quick circuits with no relay in her regions. They need meet no limit.
+    SendAnyway,
 }
 
 impl Request {
@@ -87,7 +102,12 @@ impl Request {
             any_bureau: false,
             ipv6_only: false,
             echo: false,
+            purpose: Purpose::Send,
         }
+    }
+
+    pub fn forecast(goal: Goal, last_mile: LastMile) -> Self {
+        Self { jitter_us: last_mile.jitter_us(), purpose: Purpose::Forecast(last_mile), ..Self::new(goal) }
     }
 
     pub fn is_within_limits(&self) -> bool {
@@ -110,6 +130,7 @@ pub enum Answer {
     /// Her place is in doubt, or an unusually fast first link would decide a tight bound: ping these, and ask again.
     Scout(Vec<Peer>),
     Refused(Refusal),
+    Forecast(Forecast),
 }
 
 /// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.

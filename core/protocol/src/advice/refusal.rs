@@ -11,6 +11,8 @@ pub struct Refusal {
     pub cause: Cause,
     /// Other endpoints that should prove from the same place under the same policy, nearest first.
     pub bureaus: Vec<String>,
+    /// Some of several forbidden countries, without which this endpoint should prove.
+    pub in_the_way: Vec<Country>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +77,24 @@ impl Cause {
         )
     }
 
+    /// Whether no circuit can meet the policy from where she is. A crowd, an outage or a spoiled circuit shows no such thing.
+    pub fn rules_out_proof(&self) -> bool {
+        self.wants_a_quicker_way() || matches!(self, Self::ClientInside(_) | Self::TownInside(_) | Self::SameCountry)
+    }
+
+    /// Whether it comes of distances and times, which another site or a smaller policy might mend.
+    pub fn wants_a_quicker_way(&self) -> bool {
+        matches!(
+            self,
+            Self::NoWayAround
+                | Self::TooSlow { .. }
+                | Self::SlowLastMile { .. }
+                | Self::FarFromRelays { .. }
+                | Self::NoLandmarkNearClient
+                | Self::NoLandmarkNearEndpoint
+        )
+    }
+
     /// What might work when no other bureau is known to. The other causes' own words say it.
     fn remedy(&self) -> Option<&'static str> {
         Some(match self {
@@ -109,7 +129,7 @@ impl Refusal {
 
 impl From<Cause> for Refusal {
     fn from(cause: Cause) -> Self {
-        Self { cause, bureaus: Vec::new() }
+        Self { cause, bureaus: Vec::new(), in_the_way: Vec::new() }
     }
 }
 
@@ -192,6 +212,10 @@ impl fmt::Display for Cause {
 impl fmt::Display for Refusal {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{}", self.cause)?;
+        if !self.in_the_way.is_empty() {
+            let countries = Vec::from_iter(self.in_the_way.iter().map(Country::as_str));
+            write!(out, "; it should work without {}", countries.join(", "))?;
+        }
         if !self.bureaus.is_empty() {
             return write!(out, "; these bureaus should work: {}", self.bureaus.join(", "));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use alibi_planner::{Planning, Settings};
 use alibi_proof::{Borders, Stage, Terms};
-use alibi_protocol::advice::{Answer, Ping, RelayId, Request};
+use alibi_protocol::advice::{self, Answer, Ping, RelayId, Request};
 use alibi_records::snapshot::Entry;
 use alibi_world::{Client, LastMile, World};
 use rand::SeedableRng;
@@ -35,6 +35,8 @@ struct Outcome {
     landmarks: f64,
     refusal: Option<String>,
     bureaus: Vec<String>,
+    /// Whether a forecast from her town called her bureau provable.
+    foreseen: bool,
 }
 
 pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyhow::Result<()> {
@@ -45,6 +47,7 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
         let (random, at) =
             (&mut StdRng::seed_from_u64(seed as u64), |endpoint| Client { endpoint: Some(endpoint), ..client.clone() });
         let mut outcome = Outcome { best: best.share(client), ..play(&network, &planning, client, random) };
+        outcome.foreseen = is_foreseen(&network, &planning, client, arguments.any_bureau, random);
         if arguments.any_bureau {
             outcome.best = (0..world.endpoints.len()).map(|endpoint| best.share(&at(endpoint))).fold(0.0, f64::max);
             let named =
@@ -60,6 +63,11 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
         100.0 * parts.sum::<f64>() / world.clients.iter().map(|client| client.per_minute).sum::<f64>()
     };
     println!("of all the load: {:.1}% proves, of {:.1}% at best", by_load(|it| it.planned), by_load(|it| it.best));
+    let wrong = |foreseen| {
+        let wrong = outcomes.iter().filter(|(_, it)| it.foreseen == foreseen && (it.planned > 0.0) != foreseen);
+        100.0 * wrong.count() as f64 / outcomes.len() as f64
+    };
+    println!("a forecast wrongly says yes to {:.1}% of clients, and no to {:.1}%", wrong(true), wrong(false));
     for (name, never_twice) in [("never-once", false), ("never-twice", true)] {
         let outcomes = || outcomes.iter().filter(|it| it.0 == never_twice).map(|it| &it.1);
         let clients: f64 = outcomes().map(|it| it.clients).sum();
@@ -83,6 +91,15 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
         refusals.iter().for_each(|(cause, (all, lost))| println!("  {cause}: {all:.1}%, where {lost:.1}% could prove"));
     }
     Ok(())
+}
+
+fn is_foreseen(network: &Network, planning: &Planning, client: &Client, any_bureau: bool, random: &mut StdRng) -> bool {
+    let kind =
+        advice::LastMile::ALL.into_iter().min_by_key(|kind| kind.adds_us().abs_diff(last_mile_us(client) as u32));
+    let request = Request::forecast(network.goal(client), kind.expect("there are kinds"));
+    let Answer::Forecast(forecast) = planning.answer(&network.map, &request, random) else { return false };
+    let hers = network.entries[network.endpoint_of(client)].endpoint_name();
+    forecast.bureaus.iter().any(|it| it.spare_us.is_ok() && (any_bureau || hers == Some(&it.bureau)))
 }
 
 fn play(network: &Network, planning: &Planning, client: &Client, random: &mut StdRng) -> Outcome {
@@ -115,6 +132,7 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
                 plans += 1;
                 entries
             }
+            Answer::Forecast(_) => unreachable!("she asked for a plan"),
             Answer::Refused(refusal) => {
                 let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
                 (outcome.refusal, outcome.bureaus) = (Some(cause), refusal.bureaus);

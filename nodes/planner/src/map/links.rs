@@ -44,6 +44,13 @@ impl From<Point> for Area {
     }
 }
 
+impl Area {
+    pub(crate) fn middle(self) -> Point {
+        let middle = |degrees: i16, most: f64| (f64::from(degrees) + 0.5).min(most);
+        Point::from_degrees(middle(self.0, 90.0), middle(self.1, 180.0)).expect("it is on the map")
+    }
+}
+
 /// A point, made ready for measuring many distances.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Spot {
@@ -117,14 +124,14 @@ pub(crate) enum Source {
 }
 
 /// A *pace* is an RTT over that of a straight fibre, overhead included.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Links {
     measured: Pairs<Measured>,
     usual_paces: [[f32; 3]; BANDS],
     pub spread: Spread,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Measured {
     paces: Recent,
     band: u8,

@@ -113,6 +113,13 @@ impl Map {
         }
     }
 
+    /// A map with the same links and the nodes that answer, all idle and blameless, on which to try changes.
+    pub fn sketch(&self) -> Self {
+        let mut sketch = Self { links: self.links.clone(), ..Self::default() };
+        self.nodes.values().filter(|node| node.missed_by.is_empty()).for_each(|node| sketch.list(&node.entry));
+        sketch
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.nodes.values().map(|node| &node.entry)
     }

@@ -9,10 +9,10 @@ use super::Area;
 /// A full row grows by this part of its length.
 const GROWTH: usize = 16;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Pairs<T>(HashMap<Area, Row<T>>);
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Row<T> {
     /// In order.
     partners: Vec<Area>,

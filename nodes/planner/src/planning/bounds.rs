@@ -74,6 +74,8 @@ pub(super) struct Bounds<'a> {
     margin: Margin,
     once: Option<Excluded>,
     twice: Option<Twice>,
+    /// Whether stages must meet the policy. If not, it only says where no relay may be.
+    limits_stages: bool,
 }
 
 /// Regions that a stage must exclude.
@@ -146,7 +148,15 @@ impl<'a> Bounds<'a> {
         let margin = policy.check()?;
         let once = policy.never_once().then(|| Excluded::new(geometry, sites, policy)).transpose()?;
         let twice = policy.never_twice.then(|| Twice::new(geometry, sites, policy, endpoint)).transpose()?;
-        Ok(Self { geometry, endpoint, margin, once, twice })
+        Ok(Self { geometry, endpoint, margin, once, twice, limits_stages: true })
+    }
+
+    pub fn without_limits(self) -> Self {
+        Self { twice: None, limits_stages: false, ..self }
+    }
+
+    fn limiting(&self) -> Option<&Excluded> {
+        self.once.as_ref().filter(|_| self.limits_stages)
     }
 
     pub fn forbids(&self, disc: Disc) -> bool {
@@ -160,12 +170,12 @@ impl<'a> Bounds<'a> {
 
     /// The never-once limit on the stage from an anchor, or from the client, to the next.
     pub fn stage(&self, from: Option<&Node>, to: &Node) -> i32 {
-        self.once.as_ref().map_or(UNLIMITED, |once| self.excluding(once, from, to))
+        self.limiting().map_or(UNLIMITED, |once| self.excluding(once, from, to))
     }
 
     /// The never-once limit on the stage between two anchors, if it allows this time.
     pub fn allowing(&self, from: &Node, to: &Node, time: i32) -> Option<i32> {
-        let Some(once) = &self.once else { return Some(UNLIMITED) };
+        let Some(once) = self.limiting() else { return Some(UNLIMITED) };
         let limit = once.limits.get(Some(from.site), to.site).map(i32::from).or_else(|| {
             // A detour need only go from either end to the region and back, which spares most searches of the borders.
             let excursion = self.stage(None, from).min(self.stage(None, to));

@@ -9,11 +9,11 @@ use rand::seq::IteratorRandom;
 use super::bounds::capped;
 use super::field::Field;
 use super::graph::Fork;
-use super::scene::{Forecast, apart};
+use super::scene::{Predicted, apart};
 use super::score::{Class, Stage};
 use super::setting::Setting;
 use crate::map::{NEVER, Node, Offer, TICK_US, Ticks};
-use alibi_protocol::advice::{MOST_HOPS, RelayId};
+use alibi_protocol::advice::{MOST_HOPS, Purpose, RelayId};
 
 /// The circuits that one draw begins, and the volunteers that it tries at each hop of one.
 const BEGINNINGS: usize = 8;
@@ -21,6 +21,8 @@ const TRIES: usize = 4;
 /// However loose the bounds, a circuit takes at most this much longer than the fastest. Replies wait for that time, and
 /// so do offers while a circuit is replaced.
 const WANDER: i32 = 50_000 / TICK_US;
+/// One that proves nothing is kept nearer to the shortest way.
+const UNPROVED_WANDER: i32 = 10_000 / TICK_US;
 
 /// What a draw asks of a circuit and of each of its volunteers, beyond its course.
 pub(super) struct Draw<'d, 'a> {
@@ -28,7 +30,7 @@ pub(super) struct Draw<'d, 'a> {
     pub weighed_slack: i32,
     pub takes: &'d dyn Fn(&Node) -> bool,
     /// Circuits that are not wanted again.
-    pub drawn: &'d [Forecast<'a>],
+    pub drawn: &'d [Predicted<'a>],
 }
 
 /// A first stage, and the paths that may follow it.
@@ -73,8 +75,10 @@ impl Course<'_> {
 
 impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
-    pub fn from(&self, courses: &[Course<'a>], random: &mut impl Rng) -> Option<Forecast<'a>> {
-        let longest = courses.iter().map(Course::rtt).min()? + WANDER;
+    pub fn from(&self, courses: &[Course<'a>], random: &mut impl Rng) -> Option<Predicted<'a>> {
+        let wander =
+            if self.field.scene.setting.request.purpose == Purpose::SendAnyway { UNPROVED_WANDER } else { WANDER };
+        let longest = courses.iter().map(Course::rtt).min()? + wander;
         let courses = courses.iter().filter(|course| course.rtt() <= longest).choose_multiple(random, BEGINNINGS);
         let (each, mut begun) = (BEGINNINGS.div_ceil(courses.len()), Vec::new());
         for course @ Course { first, .. } in courses {
@@ -117,7 +121,7 @@ impl<'a> Draw<'_, 'a> {
             * (0..begun.stages.len()).filter_map(share).product::<f32>()
     }
 
-    fn finish(&self, begun: &Begun<'a>, random: &mut impl Rng) -> Option<Forecast<'a>> {
+    fn finish(&self, begun: &Begun<'a>, random: &mut impl Rng) -> Option<Predicted<'a>> {
         let (field, Begun { second, spare, .. }) = (self.field, begun);
         let mut entries = Volunteers::new(field.scene.setting, 0, field.by_entries(second), spare.of(0));
         for _ in 0..if field.guard.is_some() { 1 } else { TRIES } {
@@ -138,11 +142,11 @@ impl<'a> Draw<'_, 'a> {
         stage: usize,
         spare: Spare,
         random: &mut impl Rng,
-    ) -> Option<Forecast<'a>> {
+    ) -> Option<Predicted<'a>> {
         let scene = self.field.scene;
         if stage == begun.stages.len() {
-            let is_new = |route: &Forecast<'a>| self.drawn.iter().all(|other| other.id != route.id);
-            return scene.forecast(hops).filter(|route| route.weighed_slack >= self.weighed_slack).filter(is_new);
+            let is_new = |route: &Predicted<'a>| self.drawn.iter().all(|other| other.id != route.id);
+            return scene.predict(hops).filter(|route| route.weighed_slack >= self.weighed_slack).filter(is_new);
         }
         let from = stage.checked_sub(1).map(|before| begun.stages[before].to);
         hops.extend(from.filter(|from| from.id() != begun.second.id()));

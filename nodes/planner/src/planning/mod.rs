@@ -9,12 +9,14 @@ mod bureaus;
 mod diagnosis;
 mod draw;
 mod field;
+mod forecast;
 mod graph;
 mod scene;
 mod score;
 mod scouting;
 mod search;
 mod setting;
+mod siting;
 mod whereabouts;
 
 use alibi_base::{Hash, InUse, Peer};
@@ -26,13 +28,15 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
-use self::scene::{Forecast, Scene};
+use self::forecast::Forecaster;
+use self::scene::{Predicted, Scene};
 use self::score::{FAIR_SLACK, LEAST_SLACK, ROOMY_SLACK};
 use self::search::Search;
 use self::setting::Setting;
+pub use self::siting::{Demand, Gains, Lot};
 use self::whereabouts::{Basis, Whereabouts};
 use crate::map::{Map, Node, Outlook, TICK_US, Traffic};
-use alibi_protocol::advice::{Answer, Cause, Plan, Refusal, Request, Route};
+use alibi_protocol::advice::{Answer, Cause, Plan, Purpose, Refusal, Request, Route};
 
 /// These two keep a plan under 3 KB.
 const MOST_RELAYS: usize = 18;
@@ -63,7 +67,7 @@ impl Default for Settings {
 
 /// Makes plans, on any number of threads, and remembers the geometry of the goals most in use.
 pub struct Planning {
-    settings: Settings,
+    pub settings: Settings,
     geometry: Geometry,
     /// By the request, and the period in which it came.
     refusals: InUse<(Hash, u32), Cause>,
@@ -92,6 +96,9 @@ impl Planning {
             return Answer::Refused(Cause::BadPolicy(Reason::PastLimits).into());
         }
         let (key, her) = ((Hash::of("alibi plan request", request), period), Whereabouts::new(map, request));
+        if let Purpose::Forecast(_) = request.purpose {
+            return Answer::Forecast(Forecaster::new(self, map, request, her).forecast(random));
+        }
         let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, her, random), Err) {
             Ok(answer) => return answer,
             Err(cause) => cause,
@@ -103,9 +110,19 @@ impl Planning {
         }
         let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_))
             && her.basis != Basis::Nothing;
-        let wanted = elsewhere && (request.any_bureau || self.has_time_to_advise(map.now_s()));
-        let bureaus = if wanted { self.other_bureaus(map, request, her, random) } else { Vec::new() };
-        Answer::Refused(Refusal { cause, bureaus })
+        let is_examined = request.purpose == Purpose::Examine;
+        let advises = elsewhere && (is_examined || !request.any_bureau && self.has_time_to_advise(map.now_s()));
+        let mut refusal = Refusal::from(cause);
+        if advises || elsewhere && request.any_bureau {
+            refusal.bureaus = self.other_bureaus(map, request, her, random);
+        }
+        let is_told = advises || elsewhere && refusal.bureaus.is_empty() && self.has_time_to_advise(map.now_s());
+        if is_told && refusal.cause.wants_a_quicker_way() && request.goal.policy.never.len() > 1 {
+            let asked = Vec::from_iter(map.find(&request.goal.endpoint));
+            let in_the_way = Some(Forecaster::new(self, map, request, her).in_the_way(&asked));
+            refusal.in_the_way = in_the_way.filter(|it| it.len() < request.goal.policy.never.len()).unwrap_or_default();
+        }
+        Answer::Refused(refusal)
     }
 
     /// How often it has searched the borders for a stage's limit, which is the costly part of planning.
@@ -159,9 +176,9 @@ impl Planning {
 }
 
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
-fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
+fn assemble<'a>(scene: &Scene<'a>, drawn: &[Predicted<'a>]) -> Plan {
     let mut named = HashSet::default();
-    let has_room = |route: &&Forecast| {
+    let has_room = |route: &&Predicted| {
         named.extend(route.ids());
         named.len() <= MOST_RELAYS
     };
@@ -176,9 +193,9 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
         for first in 0..drawn.len() {
             let from = [first, first + shift, first + shift + shift / drawn.len()];
             let [entry, second, rest] = from.map(|from| &drawn[from % drawn.len()].hops);
-            let mixed = scene.forecast([&entry[..1], &second[1..2], &rest[2..]].concat());
+            let mixed = scene.predict([&entry[..1], &second[1..2], &rest[2..]].concat());
             let useful =
-                |mixed: &Forecast| routes.iter().all(|route| route.id != mixed.id || route.ids() != mixed.ids());
+                |mixed: &Predicted| routes.iter().all(|route| route.id != mixed.id || route.ids() != mixed.ids());
             routes.extend(mixed.filter(|mixed| mixed.weighed_slack >= least_slack).filter(useful));
         }
     }
@@ -191,7 +208,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
         }) as u8
     };
     let micros = |ticks: i32| (ticks * TICK_US) as u32;
-    let route = |route: &Forecast<'a>| Route {
+    let route = |route: &Predicted<'a>| Route {
         hops: route.hops.iter().copied().map(&mut index_of).collect(),
         rtt_us: micros(route.rtt),
         slack_us: micros(scene.setting.plain_slack(route.weighed_slack)),

@@ -1,4 +1,4 @@
-//! A request under one outlook, and the forecast for any circuit.
+//! A request under one outlook, and the prediction for any circuit.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
@@ -42,12 +42,14 @@ impl std::ops::Deref for First {
 }
 
 #[derive(Debug, Clone)]
-pub(super) struct Forecast<'a> {
+pub(super) struct Predicted<'a> {
     pub hops: Vec<&'a Node>,
     /// Of its relays in any order, as a session counts them.
     pub id: RelayId,
     pub rtt: i32,
-    /// The least of any stage, after each is weighed by its own jitter.
+    /// The least of any stage.
+    pub slack: i32,
+    /// The same, after each is weighed by its own jitter.
     pub weighed_slack: i32,
 }
 
@@ -82,21 +84,21 @@ impl<'a> Scene<'a> {
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
-    pub fn forecast(&self, hops: Vec<&'a Node>) -> Option<Forecast<'a>> {
+    pub fn predict(&self, hops: Vec<&'a Node>) -> Option<Predicted<'a>> {
         let (setting, id) = (self.setting, RelayId::of_circuit(&Hops::from_iter(hops.iter().map(|hop| hop.id()))));
         let are_apart = (1..hops.len()).all(|hop| hops[..hop].iter().all(|other| apart(hops[hop], other)));
         if !are_apart || setting.request.shunned.contains(&id) || !setting.may_enter(hops[0]) {
             return None;
         }
-        let stages = self.stages(&hops);
+        let mut stages = self.stages(&hops);
+        let rtt = stages.iter().map(|stage| stage.time).sum();
         let tightest = |stages: &[Stage]| stages.iter().map(Stage::weighed_slack).min();
-        let twice = match stages[..] {
-            _ if !setting.is_twice() => Some(i32::MAX),
-            [first, .., landmark, last] => setting.ways(first, landmark.to, last).map(|way| tightest(&way)).max()?,
-            _ => None,
-        };
-        let (rtt, weighed_slack) = (stages.iter().map(|stage| stage.time).sum(), tightest(&stages).min(twice)?);
-        Some(Forecast { hops, id, rtt, weighed_slack })
+        if setting.is_twice() {
+            let [first, .., landmark, last] = stages[..] else { return None };
+            stages.extend(setting.ways(first, landmark.to, last).max_by_key(|way| tightest(way))?);
+        }
+        let slack = stages.iter().map(|stage| stage.limit - stage.time).min()?;
+        Some(Predicted { hops, id, rtt, slack, weighed_slack: tightest(&stages)? })
     }
 
     /// A circuit's stages, with their limits under never-once.
@@ -120,7 +122,7 @@ impl<'a> Scene<'a> {
     }
 }
 
-impl Forecast<'_> {
+impl Predicted<'_> {
     pub fn ids(&self) -> Hops<RelayId> {
         self.hops.iter().map(|hop| hop.id()).collect()
     }

@@ -9,7 +9,7 @@ use rand::Rng;
 use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
-use super::scene::{Forecast, Scene};
+use super::scene::{Predicted, Scene};
 use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
 use crate::map::{NEVER, Node};
 
@@ -152,7 +152,7 @@ impl<'s, 'a> Search<'s, 'a> {
     }
 
     /// Circuits from the grades with at least this weighed slack. The better come first.
-    pub fn routes(&self, least: i32, random: &mut impl Rng) -> Vec<Forecast<'a>> {
+    pub fn routes(&self, least: i32, random: &mut impl Rng) -> Vec<Predicted<'a>> {
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| setting.may_enter(guard) && setting.allows(guard));
@@ -163,7 +163,7 @@ impl<'s, 'a> Search<'s, 'a> {
             if settled || roomy >= ENOUGH_ROUTES.0 && grade.risk > best_risk + ENOUGH_ROUTES.1 {
                 break;
             }
-            let does_with_fewer = |route: &Forecast| {
+            let does_with_fewer = |route: &Predicted| {
                 route.hops.len() < grade.class.relays() && route.weighed_slack >= grade.slack.min(GOOD_SLACK)
             };
             if routes.iter().any(does_with_fewer) {
@@ -178,7 +178,7 @@ impl<'s, 'a> Search<'s, 'a> {
     }
 }
 
-fn wanted(routes: &[Forecast]) -> usize {
+fn wanted(routes: &[Predicted]) -> usize {
     if routes.iter().any(|route| route.weighed_slack < SAFE_SLACK) { WANTED_TIGHT_ROUTES } else { WANTED_ROUTES }
 }
 
@@ -188,7 +188,7 @@ fn draw<'a>(
     courses: &[Course<'a>],
     grade: &Grade,
     guards: &mut Vec<&'a Node>,
-    routes: &mut Vec<Forecast<'a>>,
+    routes: &mut Vec<Predicted<'a>>,
     random: &mut impl Rng,
 ) {
     if courses.is_empty() {
@@ -196,7 +196,7 @@ fn draw<'a>(
     }
     let traffic = field.scene.toward.traffic;
     // With room to spare, a plan's circuits share no operator. With less, few relays may fit at all.
-    let mut add = |field: &Field<'_, 'a>, courses: &[Course<'a>], routes: &mut Vec<Forecast<'a>>| {
+    let mut add = |field: &Field<'_, 'a>, courses: &[Course<'a>], routes: &mut Vec<Predicted<'a>>| {
         let sharing: &[bool] = if grade.slack > ROOMY_SLACK { &[false] } else { &[false, true] };
         let route = sharing.iter().find_map(|&shares| {
             let is_planned = |node: &Node| {

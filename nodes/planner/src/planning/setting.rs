@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use alibi_protocol::advice::{Cause, Request};
+use alibi_protocol::advice::{Cause, LastMile, Purpose, Request};
 use foldhash::HashSet;
 
 use super::Planning;
@@ -49,6 +49,7 @@ impl<'a> Setting<'a> {
     ) -> Result<Self, Cause> {
         let bounds = Bounds::new(&planning.geometry, &map.sites, &request.goal.policy, disc(endpoint))
             .map_err(Cause::BadPolicy)?;
+        let bounds = if request.purpose == Purpose::SendAnyway { bounds.without_limits() } else { bounds };
         let usable = |node: &&Node| {
             node.entry.is_steady() && node.is_available(traffic) && !request.shunned.contains(&node.id())
         };
@@ -80,7 +81,7 @@ impl<'a> Setting<'a> {
     }
 
     pub fn is_twice(&self) -> bool {
-        self.request.goal.policy.never_twice
+        self.request.goal.policy.never_twice && self.request.purpose != Purpose::SendAnyway
     }
 
     /// The classes that could meet the policy. A lone anchor's country is in both the first stage and the last, so
@@ -161,6 +162,9 @@ impl<'a> Setting<'a> {
 
     /// What the client's own connection adds to every link. The slower its pinged links are taken to be, the less.
     fn last_mile_us(&self, outlook: Outlook) -> f32 {
+        if let Some(adds_us) = self.supposed_last_mile_us() {
+            return adds_us - OWN_JITTER_UNSEEN * self.deviations.own_us;
+        }
         let areas: HashSet<Area> = self.pings_us().map(|(node, _)| node.spot.area).collect();
         if outlook == Outlook::Lucky && areas.len() < TELLING_AREAS {
             return 0.0;
@@ -171,18 +175,33 @@ impl<'a> Setting<'a> {
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
+    fn supposed_last_mile_us(&self) -> Option<f32> {
+        let Purpose::Forecast(last_mile) = self.request.purpose else { return None };
+        Some(last_mile.adds_us() as f32)
+    }
+
+    /// The kind of connection that her pings are most like.
+    pub fn likely_last_mile(&self) -> LastMile {
+        let adds_us = (self.last_mile_us(Outlook::Hopeful) + self.unseen_us()) as u32;
+        LastMile::ALL.into_iter().min_by_key(|kind| kind.adds_us().abs_diff(adds_us)).expect("there are kinds")
+    }
+
     /// What the ping to her nearest relay shows her own connection to add, even if that link is slower than most.
     pub fn evident_last_mile_us(&self) -> f32 {
         let link_us = |to: &Spot| self.map.links.rtts_us(&self.her.spot, to)[Outlook::Sure as usize];
         let nearest = self.pings_us().map(|(node, _)| link_us(&node.spot)).fold(f32::MAX, f32::min);
         let near = self.pings_us().filter(|(node, _)| link_us(&node.spot) <= 2.0 * nearest);
-        near.map(|(node, rtt_us)| rtt_us - link_us(&node.spot) + self.unseen_us()).reduce(f32::min).unwrap_or(0.0)
+        near.map(|(node, rtt_us)| rtt_us - link_us(&node.spot) + self.unseen_us())
+            .reduce(f32::min)
+            .or(self.supposed_last_mile_us())
+            .unwrap_or(0.0)
     }
 
     /// Whether her pings are slower than any link plausibly is. If not, it may be her country's routes that are slow.
     pub fn has_slow_last_mile(&self) -> bool {
         let nearest = self.pings_us().min_by_key(|(node, _)| self.her.spot.nearness(&node.spot));
-        nearest.is_some_and(|(node, rtt_us)| rtt_us > self.map.links.slowest_us(&self.her.spot, &node.spot))
+        self.supposed_last_mile_us().is_some()
+            || nearest.is_some_and(|(node, rtt_us)| rtt_us > self.map.links.slowest_us(&self.her.spot, &node.spot))
     }
 
     /// The client's links, were her own connection to add nothing.

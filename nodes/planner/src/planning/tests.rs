@@ -76,7 +76,7 @@ fn any_request(random: &mut StdRng) -> Request {
     Request { jitter_us: [0, 0, 1_400][random.random_range(0..3)], echo: random.random(), ..Request::new(goal) }
 }
 
-fn risk(route: &Forecast) -> f32 {
+fn risk(route: &Predicted) -> f32 {
     let [middle, exit] = [1, 2].map(|hop| usize::from(route.hops[hop].entry.is_anchor()));
     let class = Class::ALL[if route.hops.len() > 3 { route.hops.len() } else { middle + 2 * exit }];
     let holds = |grade: &&Grade| grade.class == class && grade.slack <= route.weighed_slack;
@@ -107,8 +107,8 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
             circuits.extend(Some(hops).filter(|hops| hops.len() >= 3));
         }
     }
-    let has_room = |it: &Forecast| it.weighed_slack >= least.max(if it.hops.len() > 3 { LEAST_LONG_SLACK } else { 0 });
-    let provable = circuits.into_iter().filter_map(|hops| scene.forecast(hops)).filter(has_room);
+    let has_room = |it: &Predicted| it.weighed_slack >= least.max(if it.hops.len() > 3 { LEAST_LONG_SLACK } else { 0 });
+    let provable = circuits.into_iter().filter_map(|hops| scene.predict(hops)).filter(has_room);
     provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
 }
 

@@ -127,7 +127,7 @@ fn refusals_name_their_cause_and_a_bureau_that_works() {
     assert_eq!(refuse(goal((45.76, 4.84), &[], true)).cause, Cause::SameCountry);
     assert!(matches!(refuse(goal(LISBON, &[], false)).cause, Cause::BadPolicy(_)));
     let inside = refuse(goal((38.6, -8.9), &["FR"], false));
-    assert_eq!(inside, Refusal { cause: Cause::EndpointInside(code("FR")), bureaus: vec!["lisbon".into()] });
+    assert_eq!(inside, Refusal { bureaus: vec!["lisbon".into()], ..Cause::EndpointInside(code("FR")).into() });
 
     let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
     let slow = refusal(network.answer(&Request { pings, ..Request::new(Iberia::goal()) }));
@@ -192,7 +192,7 @@ fn an_unsteady_bureau_is_refused_as_such_and_never_advised() {
     *steady = false;
     network.map.list(&bureau);
     let refused = refusal(network.answer(&Request::new(Goal { endpoint: key(300), ..Iberia::goal() })));
-    assert_eq!(refused, Refusal { cause: Cause::UnsteadyEndpoint, bureaus: vec!["paris".into()] });
+    assert_eq!(refused, Refusal { bureaus: vec!["paris".into()], ..Cause::UnsteadyEndpoint.into() });
     assert!(refusal(network.answer(&Request::new(goal(LISBON, &["FR"], false)))).bureaus.is_empty());
 }
 

@@ -1,6 +1,7 @@
 //! A small network whose true times are known, and tests that drive planner and chooser through their public calls.
 
 mod finding;
+mod forecasts;
 mod learning;
 pub(crate) mod long;
 mod slander;

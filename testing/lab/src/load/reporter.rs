@@ -47,6 +47,7 @@ impl Reporter {
             stop_after: None,
             story: None,
             item: None,
+            purpose: Default::default(),
             local_ip: Some(Private(self.address.into())),
         }
     }
@@ -80,7 +81,7 @@ impl Reporter {
             Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
                 What::Replied { tag, intact: false }
             }
-            Event::Bell { .. } | Event::Attempts(_) | Event::Closed => return None,
+            Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Closed => return None,
         })
     }
 

@@ -85,7 +85,7 @@ fn a_refusal_that_names_a_bureau_newer_than_her_contacts_waits_for_them_but_not_
         (*name, surveyed.centre) = ("madrid".into(), "40.42,-3.7".parse().unwrap());
         sim.bureau.listed.extend([volunteer].into_iter().chain(is_listed.then(|| bureau.clone())));
         sim.bureau.instead =
-            Some(Answer::Refused(Refusal { cause: Cause::NoWayAround, bureaus: vec!["madrid".into()] }));
+            Some(Answer::Refused(Refusal { bureaus: vec!["madrid".into()], ..Cause::NoWayAround.into() }));
         let (offer, has_turned) =
             (sim.offer(), |sim: &Sim| sim.core.progress.goal().is_some_and(|it| it.endpoint == bureau.key));
         for _ in 0..1_000 {

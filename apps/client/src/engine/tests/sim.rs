@@ -182,6 +182,7 @@ impl Sim {
             stop_after: None,
             story: None,
             item: None,
+            purpose: Default::default(),
             local_ip: Some(address(CLIENT).ip().into()),
         };
         adjust(&mut profile);

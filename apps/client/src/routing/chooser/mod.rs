@@ -383,6 +383,7 @@ impl Chooser {
             jitter_us: self.jitter_us(standpoint),
             ipv6_only: standpoint.ipv6_only,
             echo: standpoint.echo,
+            purpose: standpoint.purpose,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_protocol::advice::{Hops, Refusal, RelayId, Request, Route};
+use alibi_protocol::advice::{Hops, Purpose, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 
 #[cfg(doc)]
@@ -77,6 +77,7 @@ pub struct Standpoint {
     pub any_bureau: bool,
     /// The first anchor times its first stage.
     pub echo: bool,
+    pub purpose: Purpose,
 }
 
 /// Why a circuit ended. Hops count from 0 at the entry.

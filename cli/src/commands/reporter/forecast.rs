@@ -1,0 +1,114 @@
+//! `alibi forecast`: asks the network what could be proved from a place, and sends no payload.
+
+use std::io::{Write, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use alibi_client::{Bureaus, Client, Profile, Refusal, Reporter, Settings, Status};
+use alibi_places::{describe, locate};
+use alibi_proof::{Country, Disc};
+use alibi_protocol::advice::{self, Cause, Chance, LastMile, Purpose};
+use serde_json::{Value, json};
+
+use super::json::Json;
+use super::way_in::WayIn;
+use super::{HomeArgs, PolicyChange};
+
+const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Forecast {
+    /// Where you will be: a city such as "Lagos, NG", or LAT,LON
+    #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
+    from: String,
+    /// The kind of connection that you will have
+    #[arg(long, value_enum, default_value = "wifi")]
+    link: Link,
+    #[command(flatten)]
+    home: HomeArgs,
+    #[command(flatten)]
+    way_in: WayIn,
+    #[command(flatten)]
+    pub json: Json,
+    #[command(flatten)]
+    policy: PolicyChange,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Link {
+    Wired,
+    #[value(alias = "wi-fi")]
+    Wifi,
+    Mobile,
+}
+
+pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast) -> anyhow::Result<ExitCode> {
+    let (place, reporter) = (locate(from)?, home.reporter()?);
+    let (last_mile, link) = match link {
+        Link::Wired => (LastMile::Wired, "a wired connection"),
+        Link::Wifi => (LastMile::Wifi, "Wi-Fi"),
+        Link::Mobile => (LastMile::Mobile, "a mobile connection"),
+    };
+    let profile = Profile {
+        hint: Some(Disc::coarse(place.point).centre.into()),
+        bureaus: Bureaus::Any,
+        purpose: Purpose::Forecast(last_mile),
+        ..reporter.profile(Settings { policy: policy.given(&reporter.settings)?, ..Settings::default() }, None)?
+    };
+    let heading = format!("From {}, on {link}, {}:", place.name, describe(&profile.policy));
+    let advice::Forecast { bureaus, in_the_way } = way_in.enter(reporter, profile, ask).await?;
+
+    json.note(json!({ "bureaus": Vec::from_iter(bureaus.iter().map(in_json)), "in_the_way": in_the_way }));
+    if !json.wanted {
+        let width = bureaus.iter().map(|chance| chance.bureau.chars().count()).max().unwrap_or(0);
+        writeln!(stdout(), "{heading}")?;
+        bureaus.iter().try_for_each(|chance| writeln!(stdout(), "  {:width$}  {}", chance.bureau, in_words(chance)))?;
+        if !in_the_way.is_empty() {
+            let countries = Vec::from_iter(in_the_way.iter().map(Country::as_str)).join(", ");
+            writeln!(stdout(), "In the way: {countries}. With the rest of your policy, a bureau should be provable.")?;
+        }
+    }
+    Ok(if bureaus.iter().any(|chance| chance.spare_us.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn ask(reporter: &Reporter, profile: Profile) -> anyhow::Result<advice::Forecast> {
+    let client = Client::start(reporter, profile)?;
+    let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
+    client.close(CLOSE_PATIENCE).await.ok();
+    match status {
+        Status::Forecast(forecast) => Ok(forecast),
+        Status::Blocked(cause) => Err(cause.into()),
+        _ => Err(Refusal::Closed.into()),
+    }
+}
+
+fn ms(time_us: u32) -> f64 {
+    (f64::from(time_us) / 100.0).round() / 10.0
+}
+
+fn in_json(Chance { bureau, spare_us }: &Chance) -> Value {
+    let spare_ms = match *spare_us {
+        Ok(spare_us) => Some(ms(spare_us)),
+        Err(Cause::TooSlow { by_us }) => Some(-ms(by_us)),
+        Err(_) => None,
+    };
+    let problem = spare_us.as_ref().err().map(problem);
+    json!({ "name": bureau, "provable": spare_us.is_ok(), "spare_ms": spare_ms, "problem": problem })
+}
+
+fn in_words(chance: &Chance) -> String {
+    match &chance.spare_us {
+        Ok(spare_us) => format!("provable, with {:.1} ms to spare", ms(*spare_us)),
+        Err(cause) => format!("not provable: {}", problem(cause)),
+    }
+}
+
+/// Some causes' own words speak of her pings and her saved town, which a forecast does not use.
+fn problem(cause: &Cause) -> String {
+    match cause {
+        Cause::SlowLastMile { adds_us } => {
+            format!("such a connection adds about {} ms, which is too much", ms(*adds_us))
+        }
+        cause => cause.to_string(),
+    }
+}

@@ -1,0 +1,134 @@
+//! What a client could prove to bureaus that she has not tried, and which of her countries are in the way. A forecast, a
+//! refusal's advice and the operator's all come from here.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use alibi_proof::{Country, Policy};
+use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, Purpose, Request};
+use rand::Rng;
+
+use super::Planning;
+use super::scene::{First, Predicted, Scene};
+use super::score::{FAIR_SLACK, LEAST_SLACK};
+use super::search::Search;
+use super::setting::Setting;
+use super::whereabouts::Whereabouts;
+use crate::map::{Map, Node, Outlook, TICK_US, Ticks, Traffic};
+
+/// Where any bureau will do, only so many of the nearest are tried.
+pub(super) const MOST_TRIED: usize = 16;
+
+/// One request, whatever its endpoint.
+pub(super) struct Forecaster<'a> {
+    planning: &'a Planning,
+    map: &'a Map,
+    request: &'a Request,
+    her: Whereabouts,
+    first: OnceCell<First>,
+}
+
+/// What a circuit has to spare, in ticks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Spare {
+    pub weighed: i32,
+    plain: i32,
+}
+
+impl<'a> Forecaster<'a> {
+    pub fn new(planning: &'a Planning, map: &'a Map, request: &'a Request, her: Whereabouts) -> Self {
+        Self { planning, map, request, her, first: OnceCell::new() }
+    }
+
+    /// One instance of each bureau that is in service, the nearest first.
+    pub fn bureaus(&self) -> Vec<&'a Node> {
+        let mut bureaus =
+            Vec::from_iter(self.map.endpoints().filter(|it| it.entry.is_steady() && it.missed_by.is_empty()));
+        bureaus.sort_by_key(|node| self.her.spot.nearness(&node.spot));
+        let mut named = BTreeSet::new();
+        bureaus.retain(|node| named.insert(node.entry.endpoint_name()));
+        bureaus
+    }
+
+    /// Looks at the search for one bureau.
+    pub fn toward<T>(&self, endpoint: &Node, look: impl FnOnce(&Search) -> T) -> Result<T, Cause> {
+        let request = self.request;
+        // Today's crowd says nothing of the day when she arrives.
+        let traffic = if matches!(request.purpose, Purpose::Forecast(_)) { Traffic::Idle } else { Traffic::Present };
+        let setting = Setting::new(self.planning, traffic, self.map, request, self.her, endpoint)?;
+        setting.hopeless().map_or(Ok(()), Err)?;
+        let first = self.first.get_or_init(|| likely_links(&setting));
+        Ok(look(&Search::new(&Scene::from(&setting, Outlook::Sure, first.clone()))))
+    }
+
+    /// Whether the least times promise a circuit to any of these.
+    pub fn reaches(&self, bureaus: &[&Node]) -> bool {
+        bureaus.iter().take(MOST_TRIED).any(|it| self.toward(it, |search| search.promise() >= LEAST_SLACK) == Ok(true))
+    }
+
+    pub fn forecast(&self, random: &mut impl Rng) -> Forecast {
+        let bureaus = self.bureaus();
+        let chance = |endpoint: &&Node| {
+            let spare = |search: &Search| spare(search, random).ok_or_else(|| self.planning.cause(search, random));
+            let spare_us = self.toward(endpoint, spare).flatten().map(|spare| (spare.plain * TICK_US) as u32);
+            Some(Chance { bureau: endpoint.entry.endpoint_name()?.to_owned(), spare_us })
+        };
+        let mut chances = Vec::from_iter(bureaus.iter().take(Forecast::MOST_BUREAUS).filter_map(chance));
+        chances.sort_by_key(|chance| match chance.spare_us {
+            Ok(spare_us) => -i64::from(spare_us),
+            Err(Cause::SlowLastMile { .. }) => 1,
+            Err(Cause::TooSlow { by_us }) => by_us.into(),
+            Err(_) => i64::MAX,
+        });
+        let is_blocked = chances.iter().all(|chance| chance.spare_us.is_err());
+        Forecast { bureaus: chances, in_the_way: if is_blocked { self.in_the_way(&bureaus) } else { Vec::new() } }
+    }
+
+    /// Some of her countries without which she would reach one of these, and with any one of which she would not.
+    pub fn in_the_way(&self, bureaus: &[&Node]) -> Vec<Country> {
+        let goal = &self.request.goal;
+        let reaches = |never: BTreeSet<Country>| {
+            let policy = Policy { never, ..goal.policy.clone() };
+            let asks_nothing = !policy.never_once() && !policy.never_twice;
+            let request = &Request { goal: Goal { policy, ..goal.clone() }, ..self.request.clone() };
+            asks_nothing || Forecaster { request, first: self.first.clone(), ..*self }.reaches(bureaus)
+        };
+        // They are put back by halves, since few of a long list are ever in the way.
+        let (all, mut kept, mut dropped) = (Vec::from_iter(goal.policy.never.iter().copied()), Vec::new(), Vec::new());
+        let mut untried = Vec::from_iter((!all.is_empty() && reaches(BTreeSet::new())).then_some(&all[..]));
+        while let Some(some) = untried.pop() {
+            match some.split_at(some.len() / 2) {
+                _ if reaches(kept.iter().chain(some).copied().collect()) => kept.extend(some),
+                ([], _) => dropped.extend(some),
+                (earlier, later) => untried.extend([later, earlier]),
+            }
+        }
+        dropped
+    }
+}
+
+/// Her first links, as they should turn out. A client who tries bureaus by herself, or has pinged nothing, is expected to
+/// find one that is faster than most, as a few pings usually do. One who may travel on a forecast is promised less.
+fn likely_links(setting: &Setting) -> First {
+    let (request, hopeful) = (setting.request, || setting.first_links(Outlook::Hopeful));
+    match request.purpose {
+        Purpose::Forecast(_) => {
+            let between = |(&fast, &slow): (&Ticks, &Ticks)| fast + (slow - fast) / 2;
+            First::new(hopeful().iter().zip(&*setting.first_links(Outlook::Sure)).map(between).collect())
+        }
+        _ if request.any_bureau || request.pings.is_empty() => hopeful(),
+        _ => setting.first_links(Outlook::Sure),
+    }
+}
+
+/// What the best circuit of a plan would have. Among few relays a hope is tried too, but only if it has more slack.
+pub(super) fn spare(search: &Search, random: &mut impl Rng) -> Option<Spare> {
+    let best =
+        |routes: Vec<Predicted>| routes.iter().map(|it| Spare { weighed: it.weighed_slack, plain: it.slack }).max();
+    let Scene { setting, first, .. } = search.scene;
+    best(search.routes(LEAST_SLACK, random)).or_else(|| {
+        let hopeful = setting.map.is_sparse().then(|| Scene::from(setting, Outlook::Hopeful, first.clone()))?;
+        let hoped = best(Search::new(&hopeful).routes(FAIR_SLACK, random))?;
+        Some(Spare { weighed: hoped.weighed - FAIR_SLACK + LEAST_SLACK, ..hoped })
+    })
+}

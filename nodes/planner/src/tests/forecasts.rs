@@ -1,0 +1,81 @@
+//! What reporters and the operator are told beforehand.
+
+use alibi_protocol::advice::{Cause, Forecast, LastMile, Purpose};
+
+use super::*;
+use crate::{Demand, Gains, Lot};
+
+const SETUBAL: (f64, f64) = (38.6, -8.9);
+
+/// With a second bureau, and volunteers, in Lisbon.
+fn network() -> Iberia {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&endpoint(300, "lisbon", LISBON));
+    (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
+    network
+}
+
+fn forecast(network: &mut Iberia, never: &[&str], last_mile: LastMile) -> Forecast {
+    match network.answer(&Request::forecast(goal(SETUBAL, never, false), last_mile)) {
+        Answer::Forecast(forecast) => forecast,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_forecast_gives_each_bureaus_room_or_cause_for_her_kind_of_link() {
+    let [wired, wifi, mobile] = LastMile::ALL.map(|it| forecast(&mut network(), &["DE"], it).bureaus);
+    let spares_us = [&wired, &wifi].map(|bureaus| bureaus[0].spare_us.clone().unwrap());
+    assert!(wired[0].bureau == "lisbon" && (5_500..6_500).contains(&(spares_us[0] - spares_us[1])), "{spares_us:?}");
+    assert_eq!((&*wired[1].bureau, &wired[1].spare_us), ("paris", &Err(Cause::NoWayAround)));
+    assert!(matches!(mobile[0].spare_us, Err(Cause::SlowLastMile { adds_us: 26_000 })), "{mobile:?}");
+}
+
+#[test]
+fn only_the_countries_that_have_to_go_are_said_to_be_in_the_way() {
+    let in_the_way = |never: &[&str]| forecast(&mut network(), never, LastMile::Wifi).in_the_way;
+    assert_eq!(in_the_way(&["CN", "ES", "FR", "IR", "MA", "RU"]), ["ES", "FR", "MA"].map(|it| it.parse().unwrap()));
+    assert_eq!(in_the_way(&["CN", "DE", "RU"]), []);
+
+    let request = Request { purpose: Purpose::Examine, ..Request::new(goal(SETUBAL, &["CN", "DE"], false)) };
+    let mut network = network();
+    for _ in 0..30 {
+        let Answer::Refused(refusal) = network.answer(&request) else { panic!("Paris is too near Germany") };
+        assert_eq!((refusal.bureaus, refusal.in_the_way), (vec!["lisbon".into()], vec!["DE".parse().unwrap()]));
+    }
+}
+
+#[test]
+fn a_plan_to_send_anyway_needs_no_proof_but_has_no_relay_or_bureau_in_her_countries() {
+    let anyway = |never| Request { purpose: Purpose::SendAnyway, ..Request::new(goal(MADRID, &[never], true)) };
+    let Answer::Plan(plan) = network().answer(&anyway("ES")) else { panic!("no plan") };
+    assert!(plan.relays.iter().all(|relay| relay.place() != point(MADRID)) && !plan.routes.is_empty());
+    assert!(matches!(network().answer(&anyway("FR")), Answer::Refused(_)));
+}
+
+/// After so many reporters in Sydney have each been refused ten times.
+fn gains(reporters: u32, any_bureau: bool) -> Gains {
+    let (sydney, santiago, singapore) = ((-33.9, 151.2), (-33.4, -70.7), (1.3, 103.8));
+    let (mut network, demand) = (Iberia::new(|_, _| {}), Demand::default());
+    (200..203).for_each(|number| network.map.list(&volunteer(number, sydney)));
+    let request = Request { any_bureau, ..Request::new(goal(sydney, &["CN"], false)) };
+    for reporter in (0..10 * reporters).map(|number| key(number % reporters)) {
+        let (answer, lot) = (network.answer(&request), Lot::new(&reporter, &request.goal.policy));
+        demand.note(&network.planning, &network.map, &request, lot, &answer);
+    }
+    demand.gains(&Planning::new(Settings::default()), network.map.sketch(), &[santiago, singapore, sydney].map(point))
+}
+
+#[test]
+fn the_operator_is_told_which_sites_would_serve_those_who_were_refused() {
+    let Gains { refused, withheld, sites } = gains(30, false);
+    assert!((24.0..37.0).contains(&refused) && withheld == 0.0, "{refused}");
+    assert_eq!(sites, [[refused, 0.0], [0.0; 2], [0.0; 2]]);
+    assert_eq!(gains(30, true).sites, [[refused; 2], [0.0; 2], [0.0, refused]]);
+}
+
+#[test]
+fn no_site_shows_a_gain_from_a_few_reporters_however_often_they_ask() {
+    let Gains { refused, withheld, sites } = gains(4, true);
+    assert_eq!((refused, withheld.round(), sites), (0.0, 4.0, vec![[0.0; 2]; 3]));
+}
