@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, codec};
 use alibi_planner::ranked;
-use alibi_planner::{Map, Planning, Settings};
+use alibi_planner::{Demand, Lot, Map, Planning, Settings};
 use alibi_protocol::advice::Request;
 use alibi_records::snapshot::Entry;
 use alibi_world::World;
@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::network::{Network, key};
+use crate::network::{Network, key, point};
 
 const SURVEY_S: u64 = 15;
 const BATCHES: usize = 300;
@@ -42,7 +42,30 @@ pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
         "answers a second from cold, a thread each: {one:.0} by one planner, {four:.0} by four ({:.2} times)",
         four / one
     );
+    advice(&network.map, settings, &requests);
     Ok(())
+}
+
+/// What `alibi admin advise` costs with every built-in site, if one planner has answered every client.
+fn advice(map: &Map, settings: Settings, requests: &[Request]) {
+    let (planning, demand, mut random) = (Planning::new(settings), Demand::default(), StdRng::seed_from_u64(0));
+    for (number, request) in requests.iter().enumerate() {
+        let (request, client) = (Request { may_scout: false, ..request.clone() }, key(&number.to_string()));
+        let answer = planning.answer(map, &request, &mut random);
+        demand.note(&planning, map, &request, Lot::new(&client, &request.goal.policy), &answer);
+    }
+    let (sites, start) = (alibi_world::sites(), cpu_time());
+    let gains =
+        demand.gains(&Planning::new(settings), map.sketch(), &Vec::from_iter(sites.iter().map(|it| point(it.place))));
+    println!(
+        "advice on {:.0} refused clients, with {:.0} withheld: {:.1?}",
+        gains.refused,
+        gains.withheld,
+        cpu_time() - start
+    );
+    let mut ranked = Vec::from_iter(gains.sites.iter().zip(&sites).map(|(gains, site)| (gains[0] as u32, &site.name)));
+    ranked.sort_unstable();
+    ranked.iter().rev().take(5).for_each(|(gain, name)| println!("  {name} would serve {gain}"));
 }
 
 /// Answers every client once, with nothing remembered.

@@ -35,7 +35,7 @@ pub struct Network<'a> {
     steps: u64,
 }
 
-fn point(place: Place) -> Point {
+pub fn point(place: Place) -> Point {
     Point::from_degrees(place.lat, place.lon).expect("a world's places are on the map")
 }
 
