@@ -121,6 +121,30 @@ fn a_loss_is_reported_when_the_endpoints_disk_goes_with_every_store() {
 }
 
 #[test]
+fn a_restore_of_the_directory_hides_no_loss_of_a_bureaus_disks() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    let network = &mut bureau.network;
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    eventually("a message is stored", || {
+        Some(network.run(&["send", "news", "--home", "ana"])).filter(|ran| ran.out.contains("Stored as ")).ok_or(())
+    });
+    for name in network.names().iter().filter(|name| name.starts_with("directory") || name.starts_with("endpoint")) {
+        network.kill(name);
+        fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
+    network.kill("inbox");
+    lose(network, "inbox");
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    network.start_listed(&told);
+    eventually("the directory", || network.run(&["admin", "members"]).code.filter(|code| *code == 0).ok_or(()));
+    bureau.start_inbox(&[]);
+    let lost = bureau.lost(&[]);
+    assert!(lost.code == Some(1) && lost.out.contains("marked/"), "{lost:?}");
+}
+
+#[test]
 fn an_older_releases_items_are_missed_if_lost_and_copied_to_new_stores() {
     let (mut bureau, old) = (Bureau::new(), "messages/2026-01-02T030405.678Z-0123456789abcdef.txt");
     fs::create_dir_all(bureau.network.path("inbox/messages")).unwrap();

@@ -113,6 +113,31 @@ fn a_directory_that_goes_back_with_its_witness_is_closed_by_what_the_log_has_sto
     network.await_send();
 }
 
+/// No snapshot follows the revocation, and the old disks pass its position before the nodes that saw it are heard.
+#[test]
+fn a_directory_that_loses_a_revocation_with_its_witness_closes_however_far_it_has_come_since() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.kill(WITNESS);
+    network.copy(&network.home_of(WITNESS).join("data"), WITNESS);
+    let old = [network.keep_directory_disks(), vec![WITNESS.into()]].concat();
+    network.start_node(WITNESS);
+    network.await_send();
+    let orders = network.path("alibi-network/orders");
+    let old_orders = fs::read(&orders).unwrap();
+    network.run(&["admin", "revoke", "ana"]).ok();
+    network.join("bo");
+
+    network.stop("log");
+    network.signal("endpoint-7400", rustix::process::Signal::STOP);
+    network.roll_back(&old);
+    fs::write(&orders, old_orders).unwrap();
+    network.await_directory();
+    ["cy", "di", "ed", "flo"].iter().for_each(|name| drop(network.invite(name)));
+    network.signal("endpoint-7400", rustix::process::Signal::CONT);
+    network.await_cause("directory_closed");
+}
+
 #[test]
 fn a_reporter_who_joined_after_the_backup_and_the_last_command_outlasts_restores() {
     let mut network = Network::start();

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alibi_base::{BadInput, Peer, files};
+use alibi_base::{BadInput, Hash, Identity, Peer, files};
 use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::witness::{GroupName, Standing, WitnessSet};
 use alibi_rpc::{Call, Node};
@@ -61,9 +61,13 @@ impl Call for Page {
     type Reply = (Vec<Attempt>, Option<u8>);
 }
 
-/// A witness's attempts, in a file for each first byte of a mark. None is kept in memory.
+/// A witness's attempts, in 256 files. None is kept in memory.
+///
+/// Each write rewrites a file, so no reporter may be able to make one large. She cannot tell which file a mark goes to,
+/// and a mark keeps only one attempt more than can be counted, beside the asker's own.
 pub(crate) struct Items {
     data: PathBuf,
+    secret: Hash,
     /// Held while a file is written.
     turns: [Mutex<()>; 256],
     /// Strangers may ask, so all questions together use one thread.
@@ -72,9 +76,10 @@ pub(crate) struct Items {
 }
 
 impl Items {
-    pub fn new(data: &Path) -> Arc<Self> {
+    pub fn new(data: &Path, witness: &Identity) -> Arc<Self> {
+        let secret = Hash::of("alibi attempts' secret 1", &witness.seed());
         let turns = std::array::from_fn(|_| Mutex::default());
-        Arc::new(Self { data: data.into(), turns, asking: Semaphore::new(1).into(), damage: OnceLock::new() })
+        Arc::new(Self { data: data.into(), secret, turns, asking: Semaphore::new(1).into(), damage: OnceLock::new() })
     }
 
     /// Fails once a file was found damaged. The witness then answers nobody, so that it is replaced, and not copied from.
@@ -85,25 +90,27 @@ impl Items {
     /// Returns once they are on disk. It writes even those that it finds there, since a kill may have left them unsynced.
     pub async fn add(self: Arc<Self>, mut attempts: Vec<Attempt>) -> io::Result<()> {
         let add = move || {
-            attempts.sort_unstable();
-            attempts.chunk_by(|one, next| file_of(one.0) == file_of(next.0)).try_for_each(|some| {
-                let file = file_of(some[0].0);
+            attempts.sort_by_cached_key(|attempt| self.file_of(attempt.0));
+            attempts.chunk_by(|one, next| self.file_of(one.0) == self.file_of(next.0)).try_for_each(|some| {
+                let file = self.file_of(some[0].0);
                 let _turn = self.turns[usize::from(file)].lock();
                 let mut held = self.read(file)?;
-                held.extend(some);
+                for &attempt in some {
+                    if sessions_of(&held, attempt.0).count() <= MOST_ATTEMPTS + 1 {
+                        held.insert(attempt);
+                    }
+                }
                 files::write_durably(&self.path(file), &encode(&held))
             })
         };
         spawn_blocking(add).await?
     }
 
-    /// Up to one more than can be counted.
     pub async fn find(self: Arc<Self>, mark: ItemMark) -> io::Result<Vec<SessionId>> {
         let turn = self.asking.clone().acquire_owned().await;
         let find = move || {
             let _turn = turn;
-            let own = self.read(file_of(mark))?.into_iter().filter(|attempt| attempt.0 == mark);
-            Ok(own.map(|(_, session)| session).take(MOST_ATTEMPTS + 1).collect())
+            Ok(sessions_of(&self.read(self.file_of(mark))?, mark).collect())
         };
         spawn_blocking(find).await?
     }
@@ -143,8 +150,32 @@ impl Items {
     fn path(&self, file: u8) -> PathBuf {
         self.data.join(format!("attempts-{file:02x}"))
     }
+
+    fn file_of(&self, mark: ItemMark) -> u8 {
+        Hash::of_parts(&[&self.secret.0, &mark.0]).0[0]
+    }
 }
 
-fn file_of(mark: ItemMark) -> u8 {
-    mark.0[0]
+fn sessions_of(held: &BTreeSet<Attempt>, mark: ItemMark) -> impl Iterator<Item = SessionId> {
+    held.range((mark, SessionId([0; 16]))..=(mark, SessionId([u8::MAX; 16]))).map(|attempt| attempt.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::codec;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_choice_of_items_makes_one_file_large_and_too_many_attempts_stay_too_many() {
+        let folder = tempfile::tempdir().unwrap();
+        let items = Items::new(folder.path(), &Identity::from_seed([1; 32]));
+        let mark = |byte: u8| codec::decode_prefix::<ItemMark>(&[&[0][..], &[byte; 64]].concat()).unwrap().0;
+        let flood = (0..5 * MOST_ATTEMPTS as u128).map(|number| (mark(0), SessionId(number.to_le_bytes())));
+        items.clone().add(flood.chain((1..=20).map(|byte| (mark(byte), SessionId([7; 16])))).collect()).await.unwrap();
+        assert_eq!(items.clone().find(mark(0)).await.unwrap().len(), MOST_ATTEMPTS + 2);
+        assert_eq!(items.clone().find(mark(1)).await.unwrap(), [SessionId([7; 16])]);
+        assert_eq!(items.page(0).await.unwrap().0.len(), MOST_ATTEMPTS + 22);
+        assert!(folder.path().read_dir().unwrap().count() > 10);
+    }
 }

@@ -73,7 +73,8 @@ pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Net
     files::write_toml(&home.network_path(), &network)?;
     create(&home)?;
     let store = Arc::new(Store::open(&home.data())?);
-    let witness = Witness { identity, network: network.clone().into(), store, items: Items::new(&home.data()) };
+    let items = Items::new(&home.data(), &identity);
+    let witness = Witness { identity, network: network.clone().into(), store, items };
     Ok((Server::serve(node, home, witness), network))
 }
 
@@ -91,10 +92,11 @@ impl Server {
         let store = Arc::new(Store::open(&home.data())?);
         let node = Node::bind_for(&identity, address, CALLS_PER_CALLER)?;
         tracing::info!(%address, "witness started");
+        let items = Items::new(&home.data(), &identity);
         Ok(Self::serve(
             node,
             home.clone(),
-            Witness { identity, network: network.into(), store, items: Items::new(&home.data()) },
+            Witness { identity, network: network.into(), store, items },
         ))
     }
 

@@ -17,7 +17,7 @@ use crate::listing::Application;
 use crate::marks::{Change, Mark, Warrant};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
-use crate::{FOLLOW_WAIT, Finding, Ledger, Order, View};
+use crate::{Bookmark, FOLLOW_WAIT, Finding, Ledger, Order, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -37,11 +37,13 @@ pub struct Follow {
     pub after: u64,
     /// Whether to wait a moment first if nothing has.
     pub wait: bool,
+    /// From the last reply. The directory closes if it has lost that of an endpoint or a log replica.
+    pub bookmark: Bookmark,
 }
 call!(
     Follow,
-    "directory.follow-2",
-    Feed,
+    "directory.follow-3",
+    (Feed, Bookmark),
     64,
     fn held_for(&self) -> Duration {
         if self.wait { FOLLOW_WAIT } else { Duration::ZERO }

@@ -27,7 +27,7 @@ use crate::calls::{
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
-use crate::{Error, Finding, View};
+use crate::{Bookmark, Error, Finding, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -62,6 +62,7 @@ struct Following {
     read: watch::Sender<Option<Read>>,
     /// Whether the directory was behind this view at the last read, as it can be once its witnesses are lost too.
     is_ahead: AtomicBool,
+    bookmark: Mutex<Bookmark>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -78,6 +79,7 @@ impl Follower {
             view: RwLock::default(),
             read: watch::Sender::new(None),
             is_ahead: AtomicBool::default(),
+            bookmark: Mutex::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
@@ -245,7 +247,12 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
-        let feed = self.group().call_any(&Follow { after, wait }, TIMEOUT).await?;
+        let call = Follow { after, wait, bookmark: *self.bookmark.lock() };
+        let (feed, bookmark) = self.group().call_any(&call, TIMEOUT).await?;
+        {
+            let mut own = self.bookmark.lock();
+            *own = std::cmp::max_by_key(bookmark, *own, |it| it.position);
+        }
         if let Feed::Whole(whole) = &feed {
             self.compare(whole).await?;
         }

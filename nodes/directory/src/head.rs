@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
 use crate::key_changes;
+use crate::marks::Marks;
 use crate::state::State;
 use crate::trail::Footprint;
 
@@ -23,6 +24,7 @@ pub(crate) struct Head {
     /// The ids of all [changes of keys](key_changes).
     key_changes: BTreeSet<u64>,
     joinings: Joinings,
+    marks: Marks,
     is_closed: bool,
 }
 
@@ -35,6 +37,7 @@ impl Head {
             last_order: state.last_order,
             key_changes: key_changes::among(&state.ledger.done),
             joinings: state.joinings.clone(),
+            marks: state.marks.newest(&state.view.roster),
             is_closed: state.is_closed,
         }
     }
@@ -59,6 +62,7 @@ pub struct Legacy {
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
+    pub marks: Marks,
     /// Whether the operator had yet to confirm the members.
     pub is_closed: bool,
 }
@@ -76,8 +80,8 @@ impl Legacy {
         let head: Head = codec::decode(&newer.head).map_err(io::Error::other)?;
         let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
         self.key_changes.extend(head.key_changes);
-        let Head { last_order, joinings, is_closed, .. } = head;
-        Ok(Self { reached: self.reached.max(Some(reached)), last_order, joinings, is_closed, ..self })
+        let Head { last_order, joinings, marks, is_closed, .. } = head;
+        Ok(Self { reached: self.reached.max(Some(reached)), last_order, joinings, marks, is_closed, ..self })
     }
 }
 
@@ -90,6 +94,7 @@ mod tests {
 
     use super::*;
     use crate::Order;
+    use crate::marks::Change;
     use crate::state::Command;
     use crate::state::tests::blank;
 
@@ -138,6 +143,23 @@ mod tests {
         ] {
             assert!(!descends(fork));
         }
+    }
+
+    #[test]
+    fn no_number_of_reporters_or_endpoints_makes_a_head_too_large_for_the_witnesses() {
+        let (mut state, _folder) = blank();
+        let role = Role::Endpoint { surveyed: alibi_proof::Disc::new("48.9,2.4".parse().unwrap(), 1000), steady: true };
+        for number in 1..=2 * crate::joinings::MOST {
+            let key = PublicKey(Hash::of("key", &number).0);
+            state.view.roster.insert(Member { key, name: format!("bureau-{number:05}"), role: role.clone() });
+            state.marks.change(&key, Change::Add((0..20).map(|byte| [byte; 8]).collect()), &state.view.roster);
+            state.joinings.note(&key, &key);
+            if number == 300 {
+                let (head, roster) = (Head::of(&state), &state.view.roster);
+                assert!(roster.members().all(|it| head.marks.of(&it.key, roster).unwrap().last() == Some(&[19; 8])));
+            }
+        }
+        assert!(state.head().len() + 4096 < alibi_witness::MAX_HEAD);
     }
 
     #[test]

@@ -2,35 +2,52 @@
 //!
 //! The witnesses keep them for a restore. Anyone may read a register, so each is masked with a hash of her invitation's
 //! key, which only a roster from before she joined has.
+//!
+//! Only the newest fit in a head. The rest are owed as an order is: a restore needs a copy or a folder that has seen them.
+
+use std::collections::{BTreeSet, VecDeque};
 
 use alibi_base::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
-/// They take 60 kB of a head.
-const MOST: usize = 1500;
+use crate::Ledger;
+
+/// They take 40 kB of a head.
+pub(crate) const MOST: usize = 1000;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Joinings(Vec<([u8; 8], [u8; 32])>);
+pub struct Joinings {
+    newest: VecDeque<([u8; 8], [u8; 32])>,
+    /// The tag of the one before those. Whoever has seen it has seen every earlier one.
+    owed: Option<[u8; 8]>,
+}
 
 impl Joinings {
-    /// Nobody can then join until the next order.
-    pub(crate) fn is_full(&self) -> bool {
-        self.0.len() >= MOST
+    pub(crate) fn note(&mut self, invitation: &PublicKey, client: &PublicKey) {
+        self.newest.push_back((tag(invitation), masked(invitation, client.0)));
+        if self.newest.len() > MOST {
+            self.owed = self.newest.pop_front().map(|(tag, _)| tag);
+        }
     }
 
-    pub(crate) fn note(&mut self, invitation: &PublicKey, client: &PublicKey) {
-        self.0.push((tag(invitation), masked(invitation, client.0)));
+    /// Whether a ledger with these ids has all who joined before the newest.
+    pub(crate) fn go_on_from(&self, done: &BTreeSet<u64>) -> bool {
+        self.owed.is_none_or(|owed| done.iter().any(|id| tag_of(*id) == owed))
     }
 
     /// Who joined with this invitation.
     pub(crate) fn by(&self, invitation: &PublicKey) -> Option<PublicKey> {
         let wanted = tag(invitation);
-        self.0.iter().find(|(tag, _)| *tag == wanted).map(|(_, key)| PublicKey(masked(invitation, *key)))
+        self.newest.iter().find(|(tag, _)| *tag == wanted).map(|(_, key)| PublicKey(masked(invitation, *key)))
     }
 }
 
 fn tag(invitation: &PublicKey) -> [u8; 8] {
-    *Hash::of("alibi joining's tag 1", invitation).0.first_chunk().expect("a hash is longer")
+    tag_of(Ledger::id_of_joining(invitation))
+}
+
+fn tag_of(id: u64) -> [u8; 8] {
+    *Hash::of("alibi joining's tag 1", &id).0.first_chunk().expect("a hash is longer")
 }
 
 fn masked(invitation: &PublicKey, key: [u8; 32]) -> [u8; 32] {
@@ -49,19 +66,19 @@ mod tests {
     use crate::state::tests::blank;
 
     #[test]
-    fn the_most_joinings_fit_in_a_head_that_shows_no_key_and_one_more_waits_for_an_order() {
+    fn any_number_join_on_one_order_and_the_head_shows_no_key() {
+        const ALL: usize = 30_000;
         let ((mut state, _folder), key) = (blank(), |kind: u8, n: usize| PublicKey(Hash::of("key", &(kind, n)).0));
-        let order = |id, enrolled| Command::Order(Order { id, turn: None, enrolled, removed: Vec::new() }, Vec::new());
-        let join = |n| Command::Join { invitation: key(0, n), client: key(1, n) };
-        let invited = (0..=MOST).map(|n| Member { key: key(0, n), name: "ana".into(), role: Role::Invitation });
-        state.apply(order(1, invited.collect())).unwrap();
-        (0..=MOST).for_each(|n| drop(state.apply(join(n)).unwrap()));
-        let head = state.head();
-        assert!(head.len() + 4096 < alibi_witness::MAX_HEAD);
-        assert!(!head.windows(8).any(|bytes| [0, 1].iter().any(|kind| key(*kind, 0).0.starts_with(bytes))));
-        assert!(state.view.roster.is_client(&key(1, MOST - 1)) && !state.view.roster.is_client(&key(1, MOST)));
-        state.apply(order(2, Vec::new())).unwrap();
-        state.apply(join(MOST)).unwrap();
-        assert!(state.view.roster.is_client(&key(1, MOST)));
+        let enrolled = (0..ALL).map(|n| Member { key: key(0, n), name: "ana".into(), role: Role::Invitation }).collect();
+        state.apply(Command::Order(Order { id: 1, turn: None, enrolled, removed: Vec::new() }, Vec::new())).unwrap();
+        let ledgers = [0..ALL - MOST - 1, ALL - MOST - 1..ALL - MOST, ALL - MOST..ALL].map(|some| {
+            some.for_each(|n| drop(state.apply(Command::Join { invitation: key(0, n), client: key(1, n) }).unwrap()));
+            state.ledger.done.clone()
+        });
+        assert!((0..ALL).all(|n| state.view.roster.is_client(&key(1, n))));
+        assert_eq!(ledgers.map(|done| state.joinings.go_on_from(&done)), [false, true, true]);
+        assert!((ALL - MOST..ALL).all(|n| state.joinings.by(&key(0, n)) == Some(key(1, n))));
+        let keys = [ALL - MOST - 1, ALL - 1].map(|n| [key(0, n), key(1, n)]).concat();
+        assert!(!state.head().windows(8).any(|bytes| keys.iter().any(|key| key.0.starts_with(bytes))));
     }
 }

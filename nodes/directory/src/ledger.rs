@@ -51,7 +51,11 @@ impl Ledger {
 
     /// Notes a reporter's joining like an order, so that a directory which has lost it is known by the lack.
     pub(crate) fn joined(&mut self, invitation: &PublicKey) {
-        self.done.insert(u64::from_le_bytes(*invitation.0.first_chunk().expect("a key is longer")));
+        self.done.insert(Self::id_of_joining(invitation));
+    }
+
+    pub(crate) fn id_of_joining(invitation: &PublicKey) -> u64 {
+        u64::from_le_bytes(*invitation.0.first_chunk().expect("a key is longer"))
     }
 
     /// Takes note, in a restore, of orders that the operator saw carried out.

@@ -4,6 +4,7 @@
 //! an [`Admin`]. Timing the relays is left to the surveyors, who report only what should be dropped.
 
 mod admin;
+mod bookmark;
 pub mod calls;
 mod checkup;
 pub mod desk;
@@ -32,6 +33,7 @@ mod view;
 
 pub use admin::{Admin, disowned, log_shards};
 pub use alibi_replica::GroupError as Error;
+pub use bookmark::Bookmark;
 pub use checkup::{Checkup, Examine, StoresFound};
 pub use follower::{Follower, Read, Update};
 pub use head::Legacy;

@@ -40,6 +40,7 @@ pub(crate) fn serve(node: &Node, replica: &Replica<State>) {
                 let is_enrolled = || replica.local(|state| bureau_of(&endpoint, &state.view.roster).is_some());
                 if is_enrolled()? {
                     replica.propose(&Command::ChangeMarks(endpoint, change)).await?;
+                    replica.witnessed().await?;
                     return is_enrolled();
                 }
                 Ok(false)

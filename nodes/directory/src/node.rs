@@ -17,6 +17,7 @@ use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
+use crate::bookmark::Bookmark;
 use crate::calls::{
     Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators,
     GetReleasedMarks, GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind,
@@ -288,14 +289,7 @@ impl Server {
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;
-            let outcome = |state: &State| match state.view.roster.role(&invitation) {
-                Some(Role::Invitation) if state.joinings.is_full() => {
-                    tracing::warn!("nobody can join until the operator's next order, such as an invitation");
-                    Err(Unavailable::TooLarge)
-                }
-                _ => Ok(state.view.roster.is_client(&client)),
-            };
-            server.tell(outcome).await?
+            server.tell(|state| state.view.roster.is_client(&client)).await
         });
         self.serve(Callers::Gatekeepers, Self::compare);
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
@@ -334,7 +328,8 @@ impl Server {
         self.reads.tell(&self.replica, read).await
     }
 
-    async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
+    async fn follow(self, caller: PublicKey, call: Follow) -> Result<(Feed, Bookmark), Unavailable> {
+        let Follow { after, wait, bookmark } = call;
         let arrived = Instant::now();
         if wait {
             let mut applied = self.replica.applied();
@@ -349,12 +344,17 @@ impl Server {
         } else {
             self.reads.confirm(&self.replica, arrived).await?;
         }
+        if matches!(self.role(&caller), Some(Role::Endpoint { .. } | Role::Log { .. }))
+            && self.replica.local(|state| !state.is_closed && bookmark.is_lost_to(state))?
+        {
+            return Err(self.close(caller, bookmark.position).await);
+        }
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         let feed = |state: &State| match state.is_stale() {
             _ if self.shuts_out(state, &caller) => Err(Unavailable::Closed),
             true => Err(Unavailable::CatchingUp),
-            false => Ok(state.feed(after, with_people)),
+            false => Ok((state.feed(after, with_people), Bookmark::of(state))),
         };
         self.tell(feed).await?
     }
@@ -369,11 +369,19 @@ impl Server {
         if has_it {
             return self.replica.local(|state| state.sound_from);
         }
-        let reached = own.max(position).max(snapshot.map_or(0, |id| id.number));
-        let start = (reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64);
-        self.replica.propose(&Command::GoneBack(start)).await?;
-        tracing::error!(%caller, "the directory has closed: it and its witnesses lack what this node has seen");
-        Err(Unavailable::Closed)
+        Err(self.close(caller, position.max(snapshot.map_or(0, |id| id.number))).await)
+    }
+
+    /// For a caller that has `seen` a position or a snapshot which the directory lacks. Returns what to tell it.
+    async fn close(&self, caller: PublicKey, seen: u64) -> Unavailable {
+        let close = async {
+            let reached = self.replica.local(|state| state.view.position)?.max(seen);
+            let start = (reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64);
+            self.replica.propose(&Command::GoneBack(start)).await?;
+            tracing::error!(%caller, "the directory has closed: it and its witnesses lack what this node has seen");
+            Ok(())
+        };
+        close.await.err().unwrap_or(Unavailable::Closed)
     }
 
     async fn order(self, id: u64, command: Command) -> Result<bool, Unavailable> {

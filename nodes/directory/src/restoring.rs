@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
 use crate::listing::anchors_of;
+use crate::marks::Marks;
 use crate::state::{Command, State};
 use crate::{Ledger, Legacy, View};
 
@@ -61,6 +62,7 @@ pub struct Succession {
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
+    pub marks: Marks,
     pub closes: bool,
 }
 
@@ -85,12 +87,11 @@ pub struct Restoring<'a> {
 }
 
 impl Restoring<'_> {
-    /// Whether the register names an order that neither the source nor the operator's folder has.
+    /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
     pub fn lacks_orders(&self) -> io::Result<bool> {
-        match self.legacy.last_order.filter(|id| !self.seen.orders.contains(id)) {
-            Some(id) => Ok(!ledger_in(self.source)?.done.contains(&id)),
-            None => Ok(false),
-        }
+        let Legacy { last_order, joinings, .. } = &self.legacy;
+        let has_all = |done: &BTreeSet<u64>| last_order.is_none_or(|id| done.contains(&id)) && joinings.go_on_from(done);
+        Ok(!has_all(&self.seen.orders) && !has_all(&ledger_in(self.source)?.done))
     }
 
     /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
@@ -113,8 +114,8 @@ impl Restoring<'_> {
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
         let closes = self.closes()?;
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
-        let Legacy { last_order, key_changes, joinings, .. } = legacy.clone();
-        let last = Command::Succeed(Succession { start, last_order, key_changes, joinings, closes });
+        let Legacy { last_order, key_changes, joinings, marks, .. } = legacy.clone();
+        let last = Command::Succeed(Succession { start, last_order, key_changes, joinings, marks, closes });
         let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }

@@ -190,7 +190,7 @@ impl Machine for State {
             Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
             Command::Join { invitation, client } => {
                 // The first order stands for all who joined before it.
-                if !self.joinings.is_full() && self.join(invitation, client) && self.last_order.is_some() {
+                if self.join(invitation, client) && self.last_order.is_some() {
                     self.joinings.note(&invitation, &client);
                 }
             }
@@ -315,7 +315,8 @@ impl State {
         self.record(Event::Roster { enrolled, removed: Vec::new() });
     }
 
-    fn succeed(&mut self, Succession { start, last_order, key_changes, joinings, closes }: Succession) {
+    fn succeed(&mut self, Succession { start, last_order, key_changes, joinings, marks, closes }: Succession) {
+        self.marks.absorb(marks);
         let invitations = self.view.roster.members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
         used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));

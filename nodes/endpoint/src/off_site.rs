@@ -1,7 +1,7 @@
 //! Keeping the marks of an endpoint's newest items in the directory, so that losing the whole site hides no loss.
 //!
-//! No sender hears "stored" until a majority of the directory has her item's mark on disk. Stores that are lost or go
-//! back always lack their newest items, so the newest marks are enough to show that. A mark is dropped only when its
+//! No sender hears "stored" until the directory has her item's mark and the witnesses know of that. Stores that are lost or
+//! go back always lack their newest items, so the newest marks are enough to show that. A mark is dropped only when its
 //! item has been found and many later ones have too, or when its loss is accepted.
 
 use std::collections::BTreeSet;
@@ -73,8 +73,9 @@ impl OffSite {
         let newest_found =
             |marks: &[Mark]| Vec::from_iter(marks.iter().rev().filter(|it| !missing.contains(*it)).copied());
         let known = BTreeSet::from_iter(held);
+        // All after the first that it lacks are given again, since the witnesses keep those that were given last.
         let forgotten =
-            newest_found(roll).into_iter().take(RENEWED).rev().filter(|mark| !known.contains(mark)).collect();
+            newest_found(roll).into_iter().take(RENEWED).rev().skip_while(|mark| known.contains(mark)).collect();
         self.keeper.change(Change::Add, forgotten).await?;
         self.keeper.change(Change::Drop, newest_found(held).into_iter().skip(KEPT).collect()).await
     }

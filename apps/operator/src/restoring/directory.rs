@@ -12,7 +12,7 @@ use super::Restore;
 use crate::Folder;
 
 const LACKS_ORDERS: &str = "nothing was restored: the witnesses know of orders that neither the copy nor this folder has, \
-    and one may be a revocation. Restore from the copy of the folder that gave your last order, or from a newer backup or \
+    and one may be a revocation or a reporter's joining. Restore from the copy of the folder that you used last, or from a newer backup or \
     survivor. If none is left, add --give-up-lost-orders, and then give those orders again";
 const CLOSES: &str = "Orders may be lost, so the directory will admit nobody, and every editor is left with no story. Once it \
     runs, compare `alibi admin members` with what you ordered, repeat what it lacks, give editors their stories with `alibi \

@@ -42,6 +42,8 @@ pub struct Listing {
     is_log_full: bool,
     #[serde(skip)]
     landmark_problems: Vec<Problem>,
+    #[serde(skip)]
+    pub notes: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -97,7 +99,7 @@ impl Session {
         let alarms = async |planner| self.node.call(planner, &GetAlarms, TIMEOUT).await.unwrap_or_default();
         let all = || view.roster.planners().into_iter();
         let (planners, alarms) = tokio::join!(join_all(all().map(planner)), join_all(all().map(alarms)));
-        let alarms = BTreeSet::from_iter(alarms.into_iter().flatten()).into_iter().filter_map(|it| too_fast(it, view));
+        let (alarms, notes) = too_fast(alarms.into_iter().flatten().collect(), view);
         let full_shard = |node: &Member| match node.role {
             Role::Log { shard, full: true, .. } => Some(shard),
             _ => None,
@@ -119,17 +121,26 @@ impl Session {
             editors: people(|role| matches!(role, Role::Editor { .. })),
             invitations: people(|role| *role == Role::Invitation),
             landmark_problems: landmark_problems.chain(alarms).collect(),
+            notes,
             planners,
         })
     }
 }
 
-/// `None` if one of its landmarks has been revoked.
-fn too_fast(Alarm { from, to }: Alarm, view: &View) -> Option<Problem> {
+/// One reporter may lie, so her word alone is a note. Stages of revoked landmarks are left out.
+fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> (Vec<Problem>, Vec<String>) {
     let name = |key| Some(format!("landmark {} ({key:?})", view.roster.get(&key).filter(|it| it.role.is_node())?.name));
-    let to = to.map_or(Some("her bureau".into()), name)?;
-    let why = format!("a reporter says that she timed the way from there to {to} faster than light: check both places");
-    Some(Cause::FasterThanLight.of(name(from)?, why))
+    let (mut problems, mut notes) = (Vec::new(), Vec::new());
+    for Alarm { from, to, is_seconded } in alarms {
+        let Some((from, to)) = name(from).zip(to.map_or(Some("a bureau".into()), name)) else { continue };
+        if is_seconded {
+            let why = format!("several reporters timed the way from there to {to} faster than light: check both places");
+            problems.push(Cause::FasterThanLight.of(from, why));
+        } else {
+            notes.push(format!("a reporter says that she timed the way from {from} to {to} faster than light"));
+        }
+    }
+    (problems, notes)
 }
 
 fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {

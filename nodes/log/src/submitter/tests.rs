@@ -39,7 +39,7 @@ async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
     let (directory, endpoint, view) = (bind(), bind(), View { position: 1, roster: roster.into(), ..View::default() });
     let feed = async |view, Follow { wait, .. }| {
         sleep(FOLLOW_WAIT * u32::from(wait)).await;
-        Ok(Feed::Whole(Box::new(view)))
+        Ok((Feed::Whole(Box::new(view)), Default::default()))
     };
     directory.serve(|_| true, move |_, follow: Follow| feed(view.clone(), follow));
     let Peer { key, address } = directory.peer();

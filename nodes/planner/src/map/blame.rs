@@ -39,6 +39,7 @@ impl Blame {
 
     /// Takes its share, from 0 to 1, of the blame for a reported circuit.
     pub fn lay(&mut self, share: f32, report: &Report) {
+        self.note_if_too_fast(&report.feedback, report.circle);
         let suspicion = self.suspicion();
         let change = OUTCOME_WEIGHT * (share - suspicion);
         if change < 0.0 {
