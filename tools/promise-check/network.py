@@ -57,11 +57,15 @@ class Network:
         return ran
 
     def found(self, service_port: int, instances: int = 1, service: str = "inbox", witnesses: int = 4) -> None:
+        services = f'services.{service} = {{ address = "127.0.0.1:{service_port}", protocol = "custom" }}'
+        self.found_with(services, instances, witnesses)
+
+    def found_with(self, services: str, instances: int = 1, witnesses: int = 4) -> None:
         witnessing = [f"{self.ip}:{FIRST_WITNESS_PORT + number}" for number in range(witnesses)]
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
         bureau = "".join(
             f'[[endpoint]]\nsteady = true\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
-            f'services.{service} = {{ address = "127.0.0.1:{service_port}", protocol = "custom" }}\n'
+            f"{services}\n"
             for port in range(7400, 7400 + instances)
         )
         (self.folder / "layout.toml").write_text(

@@ -11,7 +11,7 @@ use alibi_proof::Disc;
 use alibi_protocol::advice::{Feedback, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Map, Node};
+use super::{Map, Node, Report};
 
 /// No reporter can fill the log.
 const REPEAT_S: u32 = 60;
@@ -50,12 +50,12 @@ impl Map {
         Some((ends.next()?, ends.next()))
     }
 
-    pub(super) fn note_if_too_fast(&mut self, feedback: &Feedback, circle: u8) {
+    pub(super) fn note_if_too_fast(&mut self, Report { feedback, circle }: &Report) {
         let Some((from, to)) = self.too_fast(feedback) else { return };
         let suspects = [from].into_iter().chain(to).chain(self.endpoints().filter(|_| to.is_none()));
         let said = Said { at_s: self.now_s, discs: suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect() };
         let (from, to) = (from.id(), to.map(|node| node.entry.key));
-        self.alarms.entry(from).or_default().said.entry(to).or_default().insert(circle, said);
+        self.alarms.entry(from).or_default().said.entry(to).or_default().insert(*circle, said);
     }
 
     /// What to log for this feedback, unless its landmark has lately been logged.
@@ -94,7 +94,6 @@ mod tests {
     use alibi_protocol::advice::Hops;
 
     use super::*;
-    use crate::Report;
     use crate::tests::{id, key, landmark};
 
     #[test]

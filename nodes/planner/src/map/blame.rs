@@ -17,7 +17,7 @@ const SUSPICION_KEPT: f32 = 0.994;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub feedback: Feedback,
-    circle: u8,
+    pub(super) circle: u8,
 }
 
 impl Report {
@@ -39,7 +39,6 @@ impl Blame {
 
     /// Takes its share, from 0 to 1, of the blame for a reported circuit.
     pub fn lay(&mut self, share: f32, report: &Report) {
-        self.note_if_too_fast(&report.feedback, report.circle);
         let suspicion = self.suspicion();
         let change = OUTCOME_WEIGHT * (share - suspicion);
         if change < 0.0 {
