@@ -2,8 +2,10 @@
 //!
 //! A [`Tally`] holds rechecked receipts to a [`Question`], and gives a [`Report`]. A [`Bundle`] seals both in one file,
 //! and [`verify_file`] checks that, or a plain export. Fetching receipts from the log is left to `alibi-audit`.
+//! A [`Certificate`] shows the same of one item and its files, on the log's word.
 
 mod bundle;
+mod certificate;
 mod offline;
 mod outcome;
 mod report;
@@ -13,6 +15,7 @@ mod times;
 mod tolerance;
 
 pub use bundle::{Bundle, Sealed};
+pub use certificate::{Certificate, Certified, Listing, Uncertified, describe_facts};
 pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with};
 pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};

@@ -1,6 +1,7 @@
 //! A round trip's times in words: each stage against its limit, and how far its packets could have gone.
 
-use alibi_proof::{Borders, Policy, SPEED_M_PER_S};
+use alibi_base::PublicKey;
+use alibi_proof::{Borders, Policy, SPEED_M_PER_S, Stage};
 use alibi_records::receipts::{Context, Limits, Times};
 
 /// How many of the countries in reach are named.
@@ -18,18 +19,26 @@ fn reach_km(time_us: u32, policy: &Policy) -> f64 {
 /// The ends of each stretch that was timed, in the order of [`Limits::timed`].
 fn stage_names(context: &Context, times: &Times) -> Vec<String> {
     let stamping = context.hops.iter().filter(|hop| hop.is_steady() && !times.stages().is_empty());
-    let landmarks = stamping.map(|hop| format!("landmark {:.8}", hop.key()));
+    name_stages(stamping.map(|hop| hop.key()))
+}
+
+pub fn name_stages(landmarks: impl Iterator<Item = PublicKey>) -> Vec<String> {
+    let landmarks = landmarks.map(|key| format!("landmark {key:.8}"));
     let ends: Vec<String> = ["reporter".into()].into_iter().chain(landmarks).chain(["bureau".into()]).collect();
     ends.windows(2).map(|pair| pair.join(" to ")).collect()
+}
+
+pub fn describe_stage(name: &str, stage: &Stage, rtt_us: u32) -> String {
+    match stage.max_rtt_us() {
+        Some(limit_us) => format!("{name}: {} of at most {}", ms(rtt_us), ms(limit_us)),
+        None => format!("{name}: {}", ms(rtt_us)),
+    }
 }
 
 /// One line for each stage, and one for the legs that a released receipt timed.
 pub fn describe_stages(context: &Context, terms: &Limits, times: &Times) -> Vec<String> {
     let stages = stage_names(context, times).into_iter().zip(terms.timed(times));
-    let mut lines = Vec::from_iter(stages.map(|(name, (stage, rtt_us))| match stage.max_rtt_us() {
-        Some(limit_us) => format!("{name}: {} of at most {}", ms(rtt_us), ms(limit_us)),
-        None => format!("{name}: {}", ms(rtt_us)),
-    }));
+    let mut lines = Vec::from_iter(stages.map(|(name, (stage, rtt_us))| describe_stage(&name, stage, rtt_us)));
     let legs = times.outer().filter(|_| context.position().is_some());
     lines.extend(legs.map(|[entry_us, exit_us]| format!("entry leg: {}; exit leg: {}", ms(entry_us), ms(exit_us))));
     lines

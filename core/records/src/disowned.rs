@@ -67,13 +67,14 @@ impl Disowned {
     ) -> Option<String> {
         let used = || context.anchors().map(|it| it.key);
         let is_behind = |key: &PublicKey| used().any(|used| root_of(&used).is_some_and(|root| root.rests_on(key)));
-        self.anchors.iter().filter(|anchor| anchor.from <= day).find_map(|Anchor { key, name, from }| {
-            let how = if used().any(|used| used == *key) {
-                "passed"
-            } else {
-                is_behind(key).then_some("used a disc that was proved from")?
-            };
-            Some(format!("it {how} {name} ({key:?}), which the operator has disowned from {from}"))
-        })
+        let passed = self.find(day, |key| used().any(|used| used == *key)).map(|which| format!("it passed {which}"));
+        passed.or_else(|| Some(format!("it used a disc that was proved from {}", self.find(day, is_behind)?)))
+    }
+
+    /// Names one of these anchors that was disowned by this day.
+    pub fn find(&self, day: Day, is_meant: impl Fn(&PublicKey) -> bool) -> Option<String> {
+        let Anchor { key, name, from } =
+            self.anchors.iter().find(|anchor| anchor.from <= day && is_meant(&anchor.key))?;
+        Some(format!("{name} ({key:?}), which the operator has disowned from {from}"))
     }
 }

@@ -17,6 +17,7 @@ pub mod snapshot;
 mod stored;
 pub mod volunteers;
 pub mod witness;
+pub mod word;
 
 pub use confirmation::Confirmation;
 pub use disowned::Disowned;

@@ -30,7 +30,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use alibi_replica::Witnesses;
-pub use attempts::FindAttempts;
+pub use attempts::{FindAttempts, Vouch};
 pub use head::Head;
 pub use node::{Config, Server, create, run};
 pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::attempts::{FindAttempts, Finder};
+use crate::attempts::{Census, FindAttempts, Finder, Vouch};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
@@ -130,6 +130,8 @@ impl Server {
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
+        let census = Census { node: node.clone(), directory: directory.clone(), witnesses: witnesses.clone() };
+        serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
         // The set is public, and signed.
         node.serve(with_role(&directory, is_reader), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
         serve(&node, log, intake);
@@ -173,7 +175,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     let finder = Finder::new(log.clone());
-    node.serve(endpoint(), move |_, call: FindAttempts| finder.clone().find(call));
+    let asker = with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. } | Role::Log { .. }));
+    node.serve(asker, move |_, call: FindAttempts| finder.clone().find(call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

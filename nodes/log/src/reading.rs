@@ -188,7 +188,7 @@ fn given_to(role: &Role) -> Filter {
 }
 
 /// Confines a filter to what the reader may see. Asking for more by name is refused, so that it never looks empty.
-fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
+pub fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
     let given = if let Role::Editor { stories: Some(given), .. } = role { given.len() } else { 0 };
     if filter.stories.as_ref().is_some_and(|asked| asked.len() > Filter::MOST_STORIES + given) {
         return Err(Refusal::OutOfRange);

@@ -1,6 +1,7 @@
 //! The log's node, the editor's commands, and the operator's say over what the log keeps.
 
 mod audit;
+mod certificate;
 mod outputs;
 mod retention;
 mod verify;

@@ -1,12 +1,12 @@
 //! `alibi verify`.
 
 use std::fs::File;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{Hash, files};
+use alibi_base::{BadInput, Hash, files};
 use alibi_records::{Disowned, Network};
-use alibi_verify::{Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
+use alibi_verify::{Certificate, Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
 const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
@@ -15,11 +15,17 @@ const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so not
 const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that they rest on, ask \
     an editor for a new disowned.toml, and give that to --disowned.";
 
+/// Another program may have laid one out more widely.
+const LONGEST_CERTIFICATE: u64 = 16 * Certificate::MOST_BYTES as u64;
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keys").required(true))]
 pub struct Verify {
-    /// Exported receipts, one JSON object a line, or a bundle
+    /// Exported receipts, one JSON object a line; a bundle; or an item's certificate
     file: PathBuf,
+    /// With a certificate: a file that must be one of its item's; may be repeated
+    #[arg(long = "file", value_name = "PATH")]
+    item_files: Vec<PathBuf>,
     /// The file with the network's public keys
     #[arg(long, value_name = "NETWORK_TOML", group = "keys")]
     network: Option<PathBuf>,
@@ -44,7 +50,20 @@ impl Verify {
         let later = self.permit_from.as_deref().map(read_permit).transpose()?;
         let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
         let disowned: Option<Disowned> = self.disowned.or(beside).as_deref().map(files::read_toml).transpose()?;
-        let checked = verify_with(open(&self.file)?, trust, later, disowned.as_ref())
+        // It may be a pipe, which can be read only once.
+        let (mut rest, mut start) = (open(&self.file)?, Vec::new());
+        (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;
+        if let Some(certificate) = Certificate::read(&start).map_err(|why| files::blame(&self.file, why))? {
+            let Trust::Network(network) = &trust else {
+                return Err(BadInput::new("a certificate needs --network").into());
+            };
+            let folder = files::folder_of(&self.file);
+            return super::certificate::verify(&certificate, folder, &self.item_files, network, disowned.as_ref());
+        }
+        if !self.item_files.is_empty() {
+            return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());
+        }
+        let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref())
             .map_err(|why| files::blame(&self.file, why))?;
 
         let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle, as_of }) =

@@ -63,6 +63,11 @@ impl Context {
 }
 
 impl Attempts {
+    /// Whether every one of their round trips has its receipt in the count.
+    pub fn is_counted(&self) -> bool {
+        !self.is_partial && !self.is_unanswered && (self.unclosed, self.missing) == (0, 0)
+    }
+
     /// Whether all of the item's content that they carried went by Proved round trips.
     ///
     /// A client that was killed sent no key for a piece that it had not found Proved, so its unsaved claims are no objection.

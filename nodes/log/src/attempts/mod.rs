@@ -11,7 +11,9 @@
 //! Her home names those that it has in any case.
 
 mod census;
+mod evidence;
 mod trace;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use tokio::sync::Semaphore;
 
 pub use self::census::Census;
 pub use self::trace::Trace;
+pub use self::vouching::Vouch;
 use crate::reading::Reading;
 use crate::store::items;
 use crate::store::{ReadError, View};

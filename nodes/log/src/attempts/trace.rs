@@ -7,6 +7,7 @@ use alibi_records::receipts::{Attempts, Body, Day, MOST_ATTEMPTS, SessionId, UNK
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
+use super::evidence::Evidence;
 use crate::store::{ReadError, View};
 
 const MOST_RANGES: usize = 100_000;
@@ -20,6 +21,7 @@ pub struct Trace {
     is_partial: bool,
     is_unanswered: bool,
     founded: Option<Day>,
+    pub(super) evidence: Evidence,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ struct Claimed {
 }
 
 impl Trace {
-    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES;
+    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES + Evidence::MOST_BYTES;
 
     /// Before any shard has answered. The witnesses that name these sessions were `founded` anew on that day, if ever.
     pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>) -> Self {
@@ -53,11 +55,12 @@ impl Trace {
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
         let followed = view.follow(segment, sessions, |session, context, stored| {
             self.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
+            self.evidence.take(context, stored);
             self.take(session, &stored.body, &stored.verdicts);
         });
         match followed {
             Err(ReadError::Pruned(_)) => self.is_partial = true,
-            other => other?,
+            other => other.map(|(day, rests_on)| self.evidence.take_segment(day, rests_on))?,
         }
         Ok(())
     }
@@ -81,6 +84,7 @@ impl Trace {
     /// Takes a shard's own trace, or `None` if it gave none.
     pub fn add(&mut self, shards: Option<Self>) {
         let Some(shards) = shards else { return self.is_unanswered = true };
+        self.evidence.add(shards.evidence);
         self.is_exposed |= shards.is_exposed;
         self.is_partial |= shards.is_partial;
         for (session, Claimed { count, saved, unproved, .. }) in shards.sessions {

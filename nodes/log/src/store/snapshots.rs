@@ -7,8 +7,9 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::{Hash, codec};
-use alibi_records::receipts::{Body, SNAPSHOT_LOST, Verdicts};
+use alibi_records::receipts::{Anchor, Body, SNAPSHOT_LOST, Verdicts};
 use alibi_records::snapshot::{Anchors, SignedHead, SnapshotId};
+use alibi_records::word::KeyStart;
 use alibi_replica::Files;
 use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
@@ -123,6 +124,17 @@ impl Heads {
             }
         }
         Ok(None)
+    }
+}
+
+impl Gathered {
+    /// The anchor itself, and those from which any of these snapshots has its disc proved.
+    pub fn behind(&self, anchor: &Anchor) -> impl Iterator<Item = KeyStart> {
+        let entries = self.snapshots.anchors.iter().filter_map(|anchors| anchors.get(&anchor.key));
+        let roots = entries.filter(|entry| Anchor::of(entry) == Some(*anchor)).filter_map(|entry| entry.root());
+        let others =
+            roots.flat_map(|root| root.timers.iter().copied().map(KeyStart).chain([KeyStart::of(&root.anchor)]));
+        others.chain([KeyStart::of(&anchor.key)])
     }
 }
 

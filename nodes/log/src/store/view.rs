@@ -9,7 +9,8 @@ use std::sync::Arc;
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{Context, SessionId, with_encoding};
+use alibi_records::receipts::{Context, Day, SessionId, with_encoding};
+use alibi_records::word::KeyStart;
 use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -98,16 +99,18 @@ impl View {
     }
 
     /// Hands over the records of these sessions in the segment that has this leaf. It uses no thread but its caller's.
+    /// Returns the segment's day, and every anchor that their Proved round trips rest on.
     pub fn follow(
         &self,
         leaf: u64,
         sessions: BTreeSet<SessionId>,
         mut take: impl FnMut(SessionId, &Context, &Stored),
-    ) -> Result<(), ReadError> {
+    ) -> Result<(Day, BTreeSet<KeyStart>), ReadError> {
         let search = self.search(self.segment_of(leaf)?)?;
         let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
         let taken = (0..).zip(contexts).filter(|(_, taken)| *taken).map(|(number, _)| number);
         let (taken, mut owners) = (BTreeSet::from_iter(taken), HashMap::default());
+        let (mut passed, mut gathered) = (foldhash::HashSet::default(), Gathered::default());
         for adjoining in tiles.chunks(MANY_TILES).flat_map(|some| some.chunk_by(|one, next| one + TILE_LEAVES == *next))
         {
             let records = search.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
@@ -119,9 +122,13 @@ impl View {
                     }
                 };
                 take(*owner, context, stored);
+                for (claim, _) in stored.body.claims().iter().zip(&stored.verdicts).filter(|(_, it)| it.is_proved()) {
+                    passed.extend(context.anchors().copied());
+                    search.records.heads.gather(claim.snapshot, &mut gathered)?;
+                }
             }
         }
-        Ok(())
+        Ok((search.records.segment.day, passed.iter().flat_map(|anchor| gathered.behind(anchor)).collect()))
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.

@@ -1,0 +1,180 @@
+//! An item's certificate: its sender's word on its files, and the log's on every attempt to send it.
+//!
+//! The item's tag ties the two together. She signs it with the files' hashes, and with each session that carries them.
+
+use std::fmt;
+use std::path::Path;
+
+use alibi_base::{BadInput, Hash, files};
+use alibi_proof::{Borders, Reason};
+use alibi_records::item::{Listed, Statement};
+use alibi_records::receipts::{Attempts, Link};
+use alibi_records::word::{KeyStart, SignedWord, Word, Worst};
+use alibi_records::{Disowned, Network};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::times::{describe_stage, name_stages};
+
+const FORMAT: u32 = 1;
+
+/// `files.json`: what an item holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    pub statement: Statement,
+    pub files: Vec<Listed>,
+}
+
+/// `certificate.json`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    certificate: u32,
+    statement: Statement,
+    log: SignedWord,
+    /// A list that does not fit is left to the [`Listing`].
+    files: Option<Vec<Listed>>,
+}
+
+/// A certificate whose signatures and inequalities hold.
+pub struct Certified<'a> {
+    pub word: &'a Word,
+    certificate: &'a Certificate,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Uncertified {
+    #[error("this network's log did not sign it as it stands")]
+    NotTheLogs,
+    #[error("its sender did not sign it as it stands")]
+    NotTheSenders,
+    #[error("the log's word in it is about another item")]
+    OtherItem,
+    #[error("the list of files is not the one that its sender signed")]
+    OtherFiles,
+    #[error("one of its round trips does not prove its policy: {0}")]
+    Unproved(Reason),
+    #[error("it rests on {0}")]
+    Disowned(String),
+}
+
+impl Listing {
+    pub const FILE: &str = "files.json";
+
+    pub fn read(folder: &Path) -> Result<Self, BadInput> {
+        let path = folder.join(Self::FILE);
+        from_json(&files::read_text(&path)?).map_err(|why| files::blame(&path, why))
+    }
+}
+
+impl Certificate {
+    pub const FILE: &str = "certificate.json";
+    pub const MOST_BYTES: usize = 32_000;
+
+    pub fn new(Listing { statement, files }: Listing, log: SignedWord) -> Self {
+        let whole = Self { certificate: FORMAT, statement, log, files: Some(files) };
+        if whole.to_json().len() < Self::MOST_BYTES { whole } else { Self { files: None, ..whole } }
+    }
+
+    /// It is laid out for people if that fits.
+    pub fn to_json(&self) -> String {
+        let readable = serde_json::to_string_pretty(self).ok().filter(|json| json.len() + 1 < Self::MOST_BYTES);
+        readable.unwrap_or_else(|| serde_json::to_string(self).expect("its keys are text")) + "\n"
+    }
+
+    /// `None` for a file of another kind.
+    pub fn read(bytes: &[u8]) -> Result<Option<Self>, BadInput> {
+        let Ok(text) = str::from_utf8(bytes) else { return Ok(None) };
+        let format = from_json::<serde_json::Value>(&text).ok().and_then(|json| json.get("certificate").cloned());
+        let read = |format| match format == FORMAT {
+            true => from_json(&text),
+            false => Err(BadInput(format!("this version reads only certificates of format {FORMAT}"))),
+        };
+        format.map(read).transpose()
+    }
+
+    pub fn check(&self, network: &Network, disowned: Option<&Disowned>) -> Result<Certified<'_>, Uncertified> {
+        let (word, statement) = (self.log.verify(network).ok_or(Uncertified::NotTheLogs)?, &self.statement);
+        if !statement.is_signed() {
+            return Err(Uncertified::NotTheSenders);
+        }
+        if (word.sender, word.item, word.story.as_ref()) != (statement.sender, statement.item, Some(&statement.story)) {
+            return Err(Uncertified::OtherItem);
+        }
+        if self.files.as_ref().is_some_and(|files| !statement.lists(files)) {
+            return Err(Uncertified::OtherFiles);
+        }
+        word.circuits.iter().try_for_each(|worst| judge(word, worst)).map_err(Uncertified::Unproved)?;
+        let rests_on = |key: &_| word.rests_on.as_ref().is_none_or(|all| all.contains(&KeyStart::of(key)));
+        let objection = disowned.and_then(|list| list.find(word.last_day, rests_on));
+        objection.map_or(Ok(Certified { word, certificate: self }), |which| Err(Uncertified::Disowned(which)))
+    }
+}
+
+/// Redoes the inequality, under the borders of its day and under the newest.
+fn judge(word: &Word, Worst { way, slowest, lease_age_ms, .. }: &Worst) -> Result<(), Reason> {
+    for borders in [Borders::by_hash(&way.borders).ok_or(Reason::UnknownBorders)?, Borders::current()] {
+        let terms = way.terms(borders, &word.policy)?;
+        slowest.iter().find_map(|timings| terms.judge(timings, *lease_age_ms).reason()).map_or(Ok(()), Err)?;
+    }
+    Ok(())
+}
+
+fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, BadInput> {
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(BadInput::new)
+}
+
+impl Certified<'_> {
+    /// The path that the item gives to a file with this size and hash. `folder` has the list, if the certificate lacks it.
+    pub fn find(&self, file: (u64, Hash), folder: &Path) -> Result<Result<Option<String>, Uncertified>, BadInput> {
+        let Certificate { statement, files, .. } = self.certificate;
+        let files = files.clone().map_or_else(|| Listing::read(folder).map(|listing| listing.files), Ok)?;
+        let path = files.iter().find(|listed| (listed.size, listed.sha256) == file).map(|listed| listed.path.clone());
+        Ok(statement.lists(&files).then_some(path).ok_or(Uncertified::OtherFiles))
+    }
+}
+
+/// Both facts about an item, in a few words.
+pub fn describe_facts(content_proved: bool, attempts: &Attempts) -> String {
+    let content = if content_proved { "all content Proved" } else { "content NOT all Proved" };
+    let rest = if attempts.is_counted() { "" } else { ", and others may have no receipt" };
+    format!("{content}; {} round trips Unproved{rest}", attempts.unproved)
+}
+
+impl fmt::Display for Certified<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Word { sender, first_day, last_day, given_on, policy, attempts, .. } = self.word;
+        let name = self.word.sender_name.as_ref().map_or("a former reporter".into(), |name| format!("{name:?}"));
+        writeln!(f, "Sender     {name}, with the key {sender}")?;
+        writeln!(f, "Story      {:?}", self.certificate.statement.story)?;
+        writeln!(f, "Files      {}", self.certificate.statement.files)?;
+        writeln!(f, "Sent       {first_day} to {last_day}")?;
+        writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
+        writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
+        writeln!(f, "Verdict    {}", describe_facts(self.word.content_proved, attempts))?;
+        for Worst { way, receipts, slowest, .. } in &self.word.circuits {
+            let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });
+            writeln!(
+                f,
+                "\nThe worst of {receipts} Proved to the bureau {:?}, under {timing} timing{link}:",
+                way.bureau
+            )?;
+            let names = name_stages(way.anchors.iter().map(|(key, _)| *key).take(way.anchors.len() - 1));
+            let terms = way.terms(Borders::current(), policy).expect("it was checked");
+            for (number, ((name, stage), timings)) in names.iter().zip(terms.stages()).zip(slowest).enumerate() {
+                writeln!(f, "  {}", describe_stage(name, stage, timings.stages[number]))?;
+            }
+        }
+        if self.word.left_out > 0 {
+            writeln!(f, "\n{} more were Proved on other circuits, which an audit's export shows.", self.word.left_out)?;
+        }
+        writeln!(
+            f,
+            "\nThe proof ends at the bureau. It shows nothing of the item's way from there, or that nobody copied a packet."
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,155 @@
+use alibi_base::{Identity, PublicKey};
+use alibi_proof::{Alliance, Country, Disc, Policy, Timing, Timings};
+use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::word::Way;
+use serde_json::Value;
+
+use super::*;
+
+const ANCHOR: PublicKey = PublicKey([7; 32]);
+
+fn key(seed: u8) -> Identity {
+    Identity::from_seed([seed; 32])
+}
+
+fn network() -> Network {
+    let (keys, directory) = (vec![key(1).public()], Vec::new());
+    let (operator_keys, snapshot_keys) = (keys.clone(), keys.clone());
+    Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys: keys, directory, witnesses: None }
+}
+
+fn listing(files: u64) -> Listing {
+    let file = |size| Listed { path: format!("files/{size}"), size, sha256: Hash::of("file", &size) };
+    let files = Vec::from_iter((0..files).map(file));
+    Listing { statement: Statement::new(&key(2), "harbour".into(), ItemTag([3; 16]), &files), files }
+}
+
+/// By way of Lisbon to Warsaw, under never CN.
+fn word() -> Word {
+    let anchors = ["38.72,-9.14", "52.23,21.01"].map(|place| (ANCHOR, Disc::new(place.parse().unwrap(), 1000))).into();
+    let way = Way {
+        bureau: "warsaw".into(),
+        anchors,
+        borders: Borders::current().hash(),
+        timing: Timing::Own,
+        link: Link::Udp,
+    };
+    let mut worst = Worst::of_one(way.clone(), Timings::summed(&[9_000, 30_000]), 10);
+    worst.add(&Worst::of_one(way, Timings::summed(&[8_000, 31_000]), 20));
+    Word {
+        sender: key(2).public(),
+        sender_name: Some("ana".into()),
+        item: ItemTag([3; 16]),
+        story: Some("harbour".into()),
+        first_day: Day(10),
+        last_day: Day(11),
+        given_on: Day(12),
+        policy: Policy::new(["CN".parse().unwrap()], false),
+        content_proved: true,
+        attempts: Attempts { sessions: 1, proved: 2, unproved: 4, ..Attempts::default() },
+        circuits: vec![worst],
+        left_out: 0,
+        rests_on: Some([KeyStart::of(&ANCHOR)].into()),
+    }
+}
+
+fn certificate(files: u64, change: impl FnOnce(&mut Word)) -> Certificate {
+    let mut word = word();
+    change(&mut word);
+    Certificate::new(listing(files), word.sign(&key(1)))
+}
+
+/// Each way to change one number, truth or text in it.
+fn changes(json: &Value, at: String, all: &mut Vec<(String, Value)>) {
+    match json {
+        Value::Array(items) => (0..).zip(items).for_each(|(place, item)| changes(item, format!("{at}/{place}"), all)),
+        Value::Object(fields) => fields.iter().for_each(|(name, field)| changes(field, format!("{at}/{name}"), all)),
+        Value::Bool(truth) => all.push((at, (!truth).into())),
+        Value::Number(it) => {
+            all.push((at, it.as_u64().map_or((it.as_f64().unwrap() + 0.1).into(), |it| (it + 1).into())))
+        }
+        Value::String(text) => {
+            all.push((at, format!("{}{}", &text[..text.len() - 1], if text.ends_with('1') { 2 } else { 1 }).into()));
+        }
+        Value::Null => {}
+    }
+}
+
+#[test]
+fn it_gives_both_facts_and_each_stages_worst_time_and_fails_after_any_change() {
+    let holds = |text: String| {
+        let certificate = Certificate::read(text.as_bytes()).ok()??;
+        certificate.check(&network(), None).ok().map(|certified| certified.to_string())
+    };
+    let json = certificate(2, |_| {}).to_json();
+    let told = holds(format!("\u{feff}{}", json.replace('\n', "\r\n"))).unwrap();
+    let words = ["all content Proved; 4 round trips Unproved", ": 9.000 ms of", ": 31.000 ms of", "ends at the bureau"];
+    assert!(words.iter().all(|words| told.contains(words)), "{told}");
+
+    let (json, mut all): (Value, _) = (from_json(&json).unwrap(), Vec::new());
+    changes(&json, String::new(), &mut all);
+    assert!(all.len() > 50);
+    for (at, other) in all {
+        let mut changed = json.clone();
+        *changed.pointer_mut(&at).unwrap() = other;
+        assert_eq!(holds(changed.to_string()), None, "{at}");
+    }
+}
+
+#[test]
+fn the_logs_signature_does_not_excuse_a_slow_round_trip_another_item_or_a_disowned_anchor() {
+    let flaw = |change: fn(&mut Word), key_and_day: Option<(PublicKey, u16)>| {
+        let mut roster = Roster::default();
+        let member = |(key, day)| Member { key, name: "lisbon".into(), role: Role::Disowned { from: Day(day) } };
+        key_and_day.map(member).into_iter().for_each(|member| roster.insert(member));
+        certificate(1, change).check(&network(), Some(&Disowned::begin(&key(1))(&roster))).err()
+    };
+    let slow = |word: &mut Word| word.circuits[0].slowest[1].stages[1] = 200_000;
+    assert_eq!(flaw(slow, None), Some(Uncertified::Unproved(Reason::TooSlow)));
+    assert_eq!(flaw(|word| word.item.0[0] = 0, None), Some(Uncertified::OtherItem));
+    assert_eq!(flaw(|word| word.sender = ANCHOR, None), Some(Uncertified::OtherItem));
+    let other = PublicKey([8; 32]);
+    assert_eq!(
+        [(ANCHOR, 11), (ANCHOR, 12), (other, 0)].map(|it| flaw(|_| {}, Some(it)).is_some()),
+        [true, false, false]
+    );
+    assert!(matches!(flaw(|word| word.rests_on = None, Some((other, 0))), Some(Uncertified::Disowned(_))));
+}
+
+#[test]
+fn a_file_is_found_in_the_certificate_or_in_the_signed_list_beside_it() {
+    for files in [41, 10_000] {
+        let (certificate, folder) = (certificate(files, |_| {}), tempfile::tempdir().unwrap());
+        let certified = certificate.check(&network(), None).unwrap();
+        let find = |size, of: u64| certified.find((size, Hash::of("file", &of)), folder.path());
+        let write =
+            |files| std::fs::write(folder.path().join(Listing::FILE), serde_json::to_vec(&listing(files)).unwrap());
+        assert_eq!(find(40, 40).is_ok(), files == 41);
+        write(files).unwrap();
+        assert_eq!([find(40, 40).unwrap(), find(40, 39).unwrap()], [Ok(Some("files/40".into())), Ok(None)]);
+        write(files + 1).unwrap();
+        assert!(!matches!(find(files, files), Ok(Ok(Some(_)))));
+    }
+}
+
+#[test]
+fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
+    let certificate = certificate(10_000, |word| {
+        let codes = (b'A'..=b'Z').flat_map(|first| (b'A'..=b'Z').map(move |second| [first, second]));
+        let countries =
+            Vec::from_iter(codes.filter_map(|code| str::from_utf8(&code).ok()?.parse::<Country>().ok()).take(256));
+        let (disc, name) = (Disc::new("-12.3456789,-123.4567891".parse().unwrap(), u32::MAX), "\0".repeat(64));
+        let alliance =
+            |members: &[Country]| Alliance { name: name[..40].into(), members: members.iter().copied().collect() };
+        word.policy.alliances = countries.chunks(32).map(alliance).collect();
+        (word.policy.never, word.policy.areas) = (countries.into_iter().collect(), vec![disc; Policy::MOST_AREAS]);
+        let way = Way { bureau: name.clone(), anchors: vec![(ANCHOR, disc); 6], ..word.circuits[0].way.clone() };
+        word.circuits = vec![Worst::of_one(way, Timings::summed(&[999_999; 6]), 30_000); 256];
+        word.rests_on = Some((0..Word::MOST_ANCHORS as u64).map(|number| KeyStart(number.to_le_bytes())).collect());
+        (word.sender_name, word.story) = (Some(name.clone()), Some(name));
+    });
+    let word = certificate.log.verify(&network()).unwrap();
+    assert!(certificate.to_json().len() < Certificate::MOST_BYTES);
+    assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);
+}
