@@ -76,7 +76,7 @@ pub struct Exchange {
     pub bytes: Vec<u8>,
     /// No bytes follow these.
     pub last: bool,
-    /// The most that its slice may hold.
+    /// The most that its slice may hold. With none, its reply does not wait for the service.
     pub room: u16,
 }
 

@@ -69,7 +69,7 @@ impl Link {
         if self.state.borrow().is_newest(number) {
             *self.bell.lock() = bell;
         }
-        if !self.state.borrow().has_news() {
+        if room > 0 && !self.state.borrow().has_news() {
             timeout(LONGEST_HOLD, self.until(|state| state.has_news() || !state.may_hold(number))).await.ok();
             let is_gathered = |state: &State| !(1..room.into()).contains(&state.undealt_bytes());
             timeout(GATHER, self.until(is_gathered)).await.ok();

@@ -85,8 +85,9 @@ impl State {
             Some(sealer) => sealer.seal(&mut self.unsent, count),
             None => (self.unsent.drain(..count).collect(), None),
         };
+        // The endpoint would hold a reply that has spare room, for an answer that cannot come before the key does.
+        let room = if ticket.is_some() { self.unasked(piece) } else { room } as u16;
         self.ticket = ticket;
-        let room = room as u16;
         self.in_flight.insert(number, room);
         self.room_in_flight += u64::from(room);
         self.next_number += 1;
@@ -135,6 +136,15 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_keyed_piece_leaves_no_room_to_wait_for_and_its_key_does() {
+        let mut state = State { sealer: Some(Sealer::default()), unsent: vec![0; 100], ..State::default() };
+        assert_eq!(state.start_exchange(Token::default(), 1000, 1000).room, 0);
+        assert_eq!(state.wanted(1000), None);
+        state.sealer.as_mut().unwrap().judge(state.ticket.take().unwrap(), true);
+        assert_eq!(state.start_exchange(Token::default(), 1000, 1000).room, 1000);
+    }
 
     #[test]
     fn nudges_do_not_pile_up_exchanges_and_none_is_forgotten() {
