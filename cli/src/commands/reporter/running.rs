@@ -18,14 +18,22 @@ pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
 }
 
 /// Starts a client, and fails unless payload can leave.
-pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+pub async fn reach(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
     let line = start(reporter, profile)?;
     let cause = match line.client().ready().await {
         Ok(outlook) => return Ok((line, outlook)),
         Err(cause) => cause,
     };
     line.client().close(REFUSED_PATIENCE).await.ok();
-    Err(if matches!(cause, Refusal::UnknownBureau { .. }) { BadInput::new(cause).into() } else { cause.into() })
+    Err(cause.into())
+}
+
+/// The same, for a bureau that she has just named.
+pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+    reach(reporter, profile).await.map_err(|why| match why.downcast_ref() {
+        Some(Refusal::UnknownBureau { .. }) => BadInput::new(why).into(),
+        _ => why,
+    })
 }
 
 /// Closes the session, and takes back what has not left. Returns its tally, and whether the log has saved all of it.
