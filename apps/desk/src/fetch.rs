@@ -15,10 +15,11 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
+use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::memory::Memory;
 use crate::take::{Copies, Taken, Taker};
-use crate::{Absence, Absent, Desk, Item, Unreached};
+use crate::{Absence, Absent, Desk, Facts, Item, Unreached};
 
 const ITEMS_AT_ONCE: usize = 8;
 /// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
@@ -43,6 +44,8 @@ pub struct Fetched {
     #[serde(skip)]
     pub folder: PathBuf,
     pub is_new: bool,
+    /// `None` if it has no certificate.
+    pub facts: Option<Facts>,
 }
 
 #[derive(Debug)]
@@ -98,18 +101,21 @@ impl Desk {
         let mut wanted = Vec::from_iter(stock.copies.clone());
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
+        let certifier = &Certifier::new(&shards, &self.network);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let taken = taker.take(id, &copies).await;
-            (id, stock.confirm(&taken, &copies).await, taken)
+            (id, stock.confirm(&taken, &copies).await, certifier.certify(&out.join(id.to_string())).await, taken)
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
-        while let Some((id, confirmed, taken)) = takes.next().await {
+        while let Some((id, confirmed, facts, taken)) = takes.next().await {
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
             );
+            let facts = facts.with_context(|| format!("the certificate of {id} is left to the next fetch"));
+            let facts = facts.map_err(|why| report.troubles.push(why)).unwrap_or_default();
             match taken {
                 Ok(Taken::Hers { record, is_new }) => {
-                    let fetched = Fetched { item: record.item, folder: out.join(id.to_string()), is_new };
+                    let fetched = Fetched { item: record.item, folder: out.join(id.to_string()), is_new, facts };
                     is_new.then(|| tell(&fetched));
                     report.items.push(fetched);
                 }

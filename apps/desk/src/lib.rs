@@ -4,6 +4,7 @@
 //! only text, and whoever shows them must keep them so.
 
 mod bureau;
+mod certify;
 mod desk;
 mod fetch;
 mod memory;
@@ -13,6 +14,7 @@ mod reply;
 mod take;
 
 pub use bureau::Unreached;
+pub use certify::Facts;
 pub use desk::{Desk, Item};
 pub use fetch::{Fetched, Report, Unfetched};
 pub use missing::{Absence, Absent};

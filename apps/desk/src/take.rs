@@ -6,6 +6,7 @@ use std::sync::Arc;
 use alibi_parcel::{Draft, Parcel, Unopened};
 use alibi_protocol::mail::{Ask, Held, ItemId};
 use alibi_protocol::upload::UploadId;
+use alibi_verify::Listing;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 
@@ -87,6 +88,8 @@ impl Taker {
         let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, !self.has(id));
         if is_new {
             let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
+            let listing = Listing { statement: contents.statement.clone(), files: contents.listed.clone() };
+            write_json(&draft.path().join(Listing::FILE), &listing)?;
             parcel.unpack(&draft)?;
             write_json(&draft.path().join(ABOUT), &record.item)?;
             draft.finish(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;

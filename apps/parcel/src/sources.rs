@@ -30,6 +30,11 @@ pub(crate) fn too_large() -> BadInput {
 }
 
 impl Sources {
+    /// Each file's path under [`FILES`], and on this machine.
+    pub fn files(&self) -> impl Iterator<Item = (&str, &Path)> {
+        self.files.iter().map(|(inside, path)| (&inside[FILES.len() + 1..], path.as_path()))
+    }
+
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
     pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
         if message.len() > MAX_MESSAGE_BYTES {

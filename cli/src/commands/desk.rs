@@ -122,9 +122,11 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     Ok(())
 }
 
-fn in_words(Fetched { item, .. }: &Fetched) -> String {
+fn in_words(Fetched { item, facts, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
-    plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}", item.id, item.sender, item.story, item.bureau))
+    let facts =
+        facts.map_or("NO certificate".into(), |it| alibi_verify::describe_facts(it.content_proved, &it.attempts));
+    plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}: {facts}", item.id, item.sender, item.story, item.bureau))
 }
 
 fn absence_in_words(Absent { id, story, sender, sender_key, bureau, day, absence }: &Absent) -> String {

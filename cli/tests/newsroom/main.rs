@@ -1,5 +1,6 @@
 //! Sealed items and replies, on a network made by `alibi init`.
 
+mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
 mod editors;

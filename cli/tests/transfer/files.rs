@@ -1,6 +1,7 @@
 //! `alibi send-file` and `alibi inbox`.
 
 use std::fs::{self, File};
+use std::process::Command;
 
 use crate::common::{Network, Ran, echo_service, eventually, own_ip};
 use crate::{REPORTER, Running, agrees_with_the_log, noise};
@@ -67,7 +68,8 @@ fn messages_and_files_arrive_whole_and_bad_input_sends_nothing() {
     fs::write(network.path("small"), "small").unwrap();
     run(&["huge"]).fails(2, "at most 8000000000 bytes");
     run(&["missing"]).fails(2, "missing");
-    run(&["."]).fails(2, "not a plain file");
+    run(&["/dev/zero"]).fails(2, "not a plain file");
+    run(&[REPORTER]).fails(2, "your secret key");
     run(&["small", "--bureau", "atlantis"]).fails(2, "no bureau of that name");
     run(&["small", "--never", "FR"]).fails(1, "nothing was sent");
     run(&["small", "--forecast"]).fails(0, "Forecast: 1 second");
@@ -85,6 +87,22 @@ fn messages_and_files_arrive_whole_and_bad_input_sends_nothing() {
         assert!(proved + unproved > length / PIECE_BYTES);
         assert_eq!(number_before(&ran, " bytes went Unproved") == Some(0), unproved == 0);
     }
+}
+
+#[test]
+fn a_folder_arrives_as_an_archive_that_tar_unpacks_and_standard_input_as_it_is() {
+    let (bureau, bytes) = (Bureau::start(), noise(8, 100_000));
+    let network = &bureau.network;
+    fs::create_dir_all(network.path("photos/día 1")).unwrap();
+    fs::write(network.path("photos/día 1/a.jpg"), &bytes).unwrap();
+    fs::write(network.path("got.tar"), bureau.stored(&bureau.send("photos", "leak").wait())).unwrap();
+    fs::remove_dir_all(network.path("photos")).unwrap();
+    assert!(Command::new("tar").args(["xf", "got.tar"]).current_dir(network.path(".")).status().unwrap().success());
+
+    let mut command = network.command(&["send-file", "-", "--home", REPORTER]);
+    let out = command.stdin(File::open(network.path("photos/día 1/a.jpg")).unwrap()).output().unwrap();
+    let [out, err] = [out.stdout, out.stderr].map(|said| String::from_utf8(said).unwrap());
+    assert!(out.contains("/file-stdin") && bureau.stored(&Ran { code: None, out, err }) == bytes);
 }
 
 #[test]

@@ -23,8 +23,9 @@ const LINE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SendFile {
-    /// A plain file of up to 8 GB
-    file: PathBuf,
+    /// A file or a pipe of up to 8 GB, or - for standard input. Several, or a folder, go as one tar file
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
     /// Only say how long it would take; nothing is sent
     #[arg(long)]
     forecast: bool,
@@ -55,7 +56,7 @@ impl Accept {
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile()?;
-    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
+    let upload = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
     let (line, outlook) =

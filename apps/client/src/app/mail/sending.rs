@@ -106,7 +106,7 @@ impl<H: Host> Attempt<'_, H> {
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
         let upload =
-            spawn_blocking(move || Upload::prepare(&parcel, &reporter, &mut profile, mail::SERVICE.into())).await??;
+            spawn_blocking(move || Upload::prepare(&[parcel], &reporter, &mut profile, mail::SERVICE.into())).await??;
         let item = self.entry.item();
         self.host.tell(item, News::Leaving(&masthead, upload.manifest().size));
         upload.send(line, |progress| self.host.tell(item, News::Progress(progress, line))).await?;

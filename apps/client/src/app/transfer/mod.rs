@@ -5,6 +5,7 @@
 
 mod account;
 mod carrying;
+mod contents;
 mod headway;
 mod line;
 mod pace;

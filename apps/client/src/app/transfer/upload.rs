@@ -4,17 +4,15 @@
 //! The inbox alone says which pieces it
 //! lacks, so an upload outlives its stream, and a restart of the sender, the endpoint or the inbox.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, files};
+use alibi_base::Hash;
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
-use alibi_protocol::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
+use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, frame, read_frame};
 use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
@@ -25,9 +23,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::app::transfer::account::most_bytes;
 use crate::app::transfer::carrying::{News, PATIENCE};
+use crate::app::transfer::contents::Contents;
 pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
-use crate::app::transfer::record::Record;
+use crate::app::transfer::record::{self, Record};
 use crate::app::transfer::untagged::Untagged;
 use crate::app::transfer::{Account, Line, Tally, pace};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
@@ -44,7 +43,7 @@ const LOG_PATIENCE: Duration = Duration::from_secs(30);
 const RECALLED_AT_ONCE: usize = 64;
 
 pub struct Upload {
-    file: File,
+    contents: Contents,
     manifest: Manifest,
     /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
     secret: Hash,
@@ -65,12 +64,18 @@ enum Setback {
 }
 
 impl Upload {
-    /// Reads the whole file, for its hash. Nothing is sent.
+    /// Reads the whole file, for its hash. Nothing is sent. Several paths or a folder make one tar file, and `-` is standard input.
     ///
     /// A profile that names no item is made to name the file. If that is being resumed, the profile is also narrowed to the
     /// bureau at which it began.
-    pub fn prepare(path: &Path, reporter: &Reporter, profile: &mut Profile, service: String) -> anyhow::Result<Self> {
-        let ((file, manifest), seed) = (read(path)?, reporter.identity.seed());
+    pub fn prepare(
+        paths: &[PathBuf],
+        reporter: &Reporter,
+        profile: &mut Profile,
+        service: String,
+    ) -> anyhow::Result<Self> {
+        let (contents, manifest) = Contents::read(paths, &reporter.home, &record::folder(&reporter.home)?)?;
+        let seed = reporter.identity.seed();
         let untagged = profile.item.is_none().then(|| Untagged::find(reporter, profile, &service, &manifest));
         let mut untagged = untagged.transpose()?.unwrap_or_default();
         // Bytes that were Proved under one policy or story say nothing of another. Under another name, or on their way to
@@ -85,7 +90,17 @@ impl Upload {
             profile.bureaus = Bureaus::one(bureau);
         }
         let (record, untagged, never_twice) = (record.into(), untagged.into(), profile.policy.never_twice);
-        Ok(Self { file, manifest, secret, service, choice, never_twice, record, untagged, held_bytes: OnceLock::new() })
+        Ok(Self {
+            contents,
+            manifest,
+            secret,
+            service,
+            choice,
+            never_twice,
+            record,
+            untagged,
+            held_bytes: OnceLock::new(),
+        })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -239,7 +254,7 @@ impl Upload {
         let write = async {
             for (index, span) in spans.clone() {
                 let mut bytes = vec![0; (span.end - span.start) as usize];
-                let read = self.file.read_exact_at(&mut bytes, span.start);
+                let read = self.contents.read_exact_at(&mut bytes, span.start);
                 read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
                 writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
             }
@@ -313,20 +328,6 @@ fn not_an_inbox() -> anyhow::Error {
     anyhow!("the service does not answer like an inbox")
 }
 
-fn read(path: &Path) -> Result<(File, Manifest), BadInput> {
-    let blame = |why| files::blame(path, why);
-    let metadata = path.metadata().map_err(blame)?;
-    if !metadata.is_file() {
-        return Err(files::blame(path, "it is not a plain file; pack a folder into an archive first"));
-    }
-    if metadata.len() > MAX_FILE_BYTES {
-        return Err(files::blame(path, format!("a file holds at most {MAX_FILE_BYTES} bytes; split it")));
-    }
-    let file = File::open(path).map_err(blame)?;
-    let (size, sha256) = measure(&file).map_err(blame)?;
-    Ok((file, Manifest { name: path.file_name().unwrap_or_default().to_string_lossy().into_owned(), size, sha256 }))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -338,7 +339,7 @@ mod tests {
 
     fn upload(home: &tempfile::TempDir) -> Upload {
         Upload {
-            file: tempfile::tempfile().unwrap(),
+            contents: Contents::default(),
             manifest: Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO },
             secret: Hash::ZERO,
             service: String::new(),

@@ -1,0 +1,209 @@
+//! What one upload sends: a file, what a pipe gave, or a tar archive of several. Any part of it can be read again.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::{Path, PathBuf};
+
+use alibi_base::{BadInput, Home, files};
+use alibi_parcel::Sources;
+use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest, measure};
+use alibi_stream::keyed::Key;
+
+/// Stands for standard input.
+const DASH: &str = "-";
+const STDIN: &str = "/dev/stdin";
+const BLOCK_BYTES: u64 = 512;
+/// The start of the year 2000. An archive shows no time or owner of hers, so the same files always make the same one.
+const ARCHIVE_TIME_S: u64 = 946_684_800;
+
+/// Its parts, each after the offset at which it ends. No archive is ever written out.
+#[derive(Default)]
+pub struct Contents(Vec<(u64, Part)>);
+
+enum Part {
+    Bytes(Vec<u8>),
+    Zeros,
+    File(File),
+    /// An archive may have more files than a process can keep open.
+    Path(PathBuf),
+    /// What came from a pipe, in a file with no name. Its key never reaches a disk.
+    Spooled(File, Key),
+}
+
+impl Contents {
+    /// Reads all of it, for its hash. A pipe's bytes wait in the folder `spool`.
+    pub fn read(paths: &[PathBuf], home: &Home, spool: &Path) -> Result<(Self, Manifest), BadInput> {
+        let paths = Vec::from_iter(paths.iter().map(|path| if path == DASH { STDIN.into() } else { path.clone() }));
+        let mut contents = Self::default();
+        let name = match &paths[..] {
+            [path] if !path.is_dir() => {
+                contents.add_alone(path, spool).map_err(|why| files::blame(path, why))?;
+                path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+            }
+            _ => contents.add_archive(&Sources::gather(Vec::new(), &paths, home)?, paths.len() == 1, spool)?,
+        };
+        if contents.size() > MAX_FILE_BYTES {
+            return Err(files::blame(&paths[0], format!("one upload holds at most {MAX_FILE_BYTES} bytes; split it")));
+        }
+        let (size, sha256) = measure(Reader(&contents, 0)).map_err(|why| files::blame(&paths[0], why))?;
+        Ok((contents, Manifest { name, size, sha256 }))
+    }
+
+    pub fn read_exact_at(&self, mut bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let place = self.0.partition_point(|(end, _)| *end <= offset);
+            let (end, part) = self.0.get(place).ok_or(io::ErrorKind::UnexpectedEof)?;
+            let within = offset - self.0[..place].last().map_or(0, |(start, _)| *start);
+            let (own, rest) = bytes.split_at_mut((end - offset).min(bytes.len() as u64) as usize);
+            match part {
+                Part::Bytes(all) => own.copy_from_slice(&all[within as usize..][..own.len()]),
+                Part::Zeros => own.fill(0),
+                Part::File(file) => file.read_exact_at(own, within)?,
+                Part::Path(path) => File::open(path)
+                    .and_then(|file| file.read_exact_at(own, within))
+                    .map_err(|why| io::Error::other(files::blame(path, why)))?,
+                Part::Spooled(file, key) => file.read_exact_at(own, within).map(|()| key.apply(within, own))?,
+            }
+            (offset, bytes) = (offset + own.len() as u64, rest);
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> u64 {
+        self.0.last().map_or(0, |(end, _)| *end)
+    }
+
+    fn add(&mut self, (size, part): (u64, Part)) {
+        self.0.push((self.size() + size, part));
+    }
+
+    fn add_alone(&mut self, path: &Path, spool: &Path) -> io::Result<()> {
+        // Standard input may be a socket, or a file of which some is read already.
+        let part = match (path != STDIN).then(|| path.metadata()).transpose()? {
+            None => drain(io::stdin().as_fd().try_clone_to_owned()?.into(), spool)?,
+            Some(about) if about.is_file() => (about.len(), Part::File(File::open(path)?)),
+            Some(about) if about.file_type().is_fifo() => drain(File::open(path)?, spool)?,
+            Some(_) => return Err(io::Error::other("it is not a plain file, a folder or a pipe")),
+        };
+        self.add(part);
+        Ok(())
+    }
+
+    /// Returns its name, which is its folder's if it has only that.
+    fn add_archive(&mut self, sources: &Sources, is_one_folder: bool, spool: &Path) -> Result<String, BadInput> {
+        for (inside, path) in sources.files() {
+            self.add_entry(inside, path, spool).map_err(|why| files::blame(path, why))?;
+        }
+        self.add((2 * BLOCK_BYTES, Part::Zeros));
+        let folder = sources.files().next().and_then(|(inside, _)| inside.split('/').next()).filter(|_| is_one_folder);
+        Ok(format!("{}.tar", folder.unwrap_or("files")))
+    }
+
+    fn add_entry(&mut self, inside: &str, path: &Path, spool: &Path) -> io::Result<()> {
+        let about = path.metadata()?;
+        let (size, part) =
+            if about.is_file() { (about.len(), Part::Path(path.into())) } else { drain(File::open(path)?, spool)? };
+        let (mut header, mut archive) = (tar::Header::new_gnu(), tar::Builder::new(Vec::new()));
+        header.set_size(size);
+        header.set_mode(0o644);
+        header.set_uid(0);
+        header.set_gid(0);
+        header.set_mtime(ARCHIVE_TIME_S);
+        archive.append_data(&mut header, inside, io::empty())?;
+        let headers = std::mem::take(archive.get_mut());
+        self.add((headers.len() as u64, Part::Bytes(headers)));
+        self.add((size, part));
+        self.add((size.next_multiple_of(BLOCK_BYTES) - size, Part::Zeros));
+        Ok(())
+    }
+}
+
+/// Reads a pipe to its end, or to just past the limit.
+fn drain(pipe: File, spool: &Path) -> io::Result<(u64, Part)> {
+    let no_room = |why| io::Error::other(format!("its bytes cannot wait in {}: {why}", spool.display()));
+    let mut pipe = BufReader::with_capacity(1 << 16, pipe.take(MAX_FILE_BYTES + 1));
+    let (mut file, key, mut size) = (tempfile::tempfile_in(spool).map_err(no_room)?, Key::fresh(), 0);
+    loop {
+        let mut bytes = pipe.fill_buf()?.to_vec();
+        match (bytes.len(), size) {
+            (0, 0) => return Err(io::Error::other("nothing came from it; did the command before it fail?")),
+            (0, _) => return Ok((size, Part::Spooled(file, key))),
+            (count, _) => pipe.consume(count),
+        }
+        key.apply(size, &mut bytes);
+        file.write_all(&bytes).map_err(no_room)?;
+        size += bytes.len() as u64;
+    }
+}
+
+struct Reader<'a>(&'a Contents, u64);
+
+impl Read for Reader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = (self.0.size() - self.1).min(buffer.len() as u64);
+        self.0.read_exact_at(&mut buffer[..count as usize], self.1)?;
+        self.1 += count;
+        Ok(count as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    /// Its name, and its bytes as they are read in pieces from the last to the first.
+    fn read(folder: &Path, paths: &[&str]) -> Result<(String, Vec<u8>), BadInput> {
+        let paths = Vec::from_iter(paths.iter().map(|path| folder.join(path)));
+        let (contents, manifest) = Contents::read(&paths, &Home::new(folder.join("home")), folder)?;
+        let mut bytes = vec![1; manifest.size as usize];
+        for (place, piece) in bytes.chunks_mut(333).enumerate().rev() {
+            contents.read_exact_at(piece, 333 * place as u64).unwrap();
+        }
+        assert_eq!(measure(&bytes[..]).unwrap().1, manifest.sha256);
+        Ok((manifest.name, bytes))
+    }
+
+    fn unpack(archive: &[u8]) -> Vec<(String, String)> {
+        let entry =
+            |entry: tar::Entry<_>| (entry.path().unwrap().display().to_string(), io::read_to_string(entry).unwrap());
+        tar::Archive::new(archive).entries().unwrap().map(|it| entry(it.unwrap())).collect()
+    }
+
+    /// Its path, which lasts as long as the other value.
+    fn pipe(text: String) -> (String, io::PipeReader) {
+        let (reader, mut writer) = io::pipe().unwrap();
+        std::thread::spawn(move || writer.write_all(text.as_bytes()));
+        (format!("/dev/fd/{}", reader.as_raw_fd()), reader)
+    }
+
+    #[test]
+    fn a_folder_is_an_archive_that_is_the_same_whenever_its_files_were_written() {
+        let (folder, long) = (tempfile::tempdir().unwrap(), format!("photos/año/{}", "ж".repeat(120)));
+        let files = [(long, 70_001), ("photos/b".into(), 512), ("photos/empty".into(), 0)];
+        let files = files.map(|(path, size)| (path, "abcdefg".chars().cycle().take(size).collect::<String>()));
+        fs::create_dir_all(folder.path().join("photos/año")).unwrap();
+        files.iter().for_each(|(path, text)| fs::write(folder.path().join(path), text).unwrap());
+        let (name, archive) = read(folder.path(), &["photos"]).unwrap();
+        assert!(name == "photos.tar" && unpack(&archive) == files);
+        File::open(folder.path().join("photos/b")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert!(read(folder.path(), &["photos/año/.."]).unwrap() == (name, archive));
+    }
+
+    #[test]
+    fn a_pipe_is_taken_alone_or_beside_files_unless_it_is_empty() {
+        let (folder, text) = (tempfile::tempdir().unwrap(), "a secret ".repeat(30_000));
+        let [alone, beside, empty] = [text.clone(), text.clone(), String::new()].map(pipe);
+        assert!(read(folder.path(), &[&alone.0]).unwrap().1 == text.as_bytes());
+        fs::write(folder.path().join("a.txt"), "a").unwrap();
+        let (name, archive) = read(folder.path(), &["a.txt", "a.txt", &beside.0]).unwrap();
+        let entries = unpack(&archive);
+        assert!(name == "files.tar" && entries[1] == ("a (2).txt".into(), "a".into()) && entries[2].1 == text);
+        assert!(read(folder.path(), &[&empty.0]).unwrap_err().0.contains("nothing came"));
+        assert!(read(folder.path(), &["/dev/zero"]).unwrap_err().0.contains("not a plain file"));
+    }
+}

@@ -1,0 +1,86 @@
+//! Getting each item's certificate from the log.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use alibi_base::files;
+use alibi_log::calls::Refusal;
+use alibi_log::{Shards, Vouch};
+use alibi_records::Network;
+use alibi_records::receipts::Attempts;
+use alibi_records::word::Word;
+use alibi_verify::{Certificate, Listing};
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+
+const ANSWER_TIME: Duration = Duration::from_secs(30);
+/// An item can be fetched a moment before its sender's last receipts are saved.
+const CLOSING_TIME: Duration = Duration::from_secs(3);
+const ASK_GAP: Duration = Duration::from_millis(300);
+/// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
+const OPEN_DAYS: u16 = 30;
+
+/// What an item's certificate says of it.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Facts {
+    pub content_proved: bool,
+    pub attempts: Attempts,
+}
+
+pub struct Certifier<'a> {
+    shards: &'a Shards,
+    network: &'a Network,
+    /// No other item then waits for the log.
+    has_failed: AtomicBool,
+}
+
+impl<'a> Certifier<'a> {
+    pub fn new(shards: &'a Shards, network: &'a Network) -> Self {
+        Self { shards, network, has_failed: AtomicBool::new(false) }
+    }
+
+    /// Writes the certificate in an item's folder, unless one is there that no later one would better.
+    ///
+    /// `None` if the log has no word on the item, or the editor has removed its list of files.
+    pub async fn certify(&self, folder: &Path) -> anyhow::Result<Option<Facts>> {
+        let path = folder.join(Certificate::FILE);
+        let kept = std::fs::read(&path).ok().and_then(|bytes| Certificate::read(&bytes).ok()?);
+        let mut word = kept.and_then(|certificate| self.word_of(&certificate));
+        let is_final =
+            |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
+        let patience = Instant::now() + CLOSING_TIME * u32::from(word.is_none());
+        while !word.as_ref().is_some_and(is_final)
+            && let Ok(listing) = Listing::read(folder)
+            && let Some((certificate, newer)) =
+                self.ask(listing).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+        {
+            files::write_durably(&path, certificate.to_json().as_bytes())
+                .with_context(|| path.display().to_string())?;
+            if is_final(word.insert(newer)) || Instant::now() >= patience {
+                break;
+            }
+            sleep(ASK_GAP).await;
+        }
+        Ok(word.map(|Word { content_proved, attempts, .. }| Facts { content_proved, attempts }))
+    }
+
+    async fn ask(&self, listing: Listing) -> anyhow::Result<Option<(Certificate, Word)>> {
+        ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
+        let call = Vouch { client: listing.statement.sender, item: listing.statement.item };
+        let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
+            // Its sender gave its sessions another story.
+            Err(why) if why.is::<Refusal>() => None,
+            signed => signed?,
+        };
+        let Some(certificate) = signed.map(|signed| Certificate::new(listing, signed)) else { return Ok(None) };
+        let word = self.word_of(&certificate);
+        ensure!(word.as_ref().is_none_or(|word| !word.attempts.is_unanswered), "a shard of the log did not answer");
+        Ok(word.map(|word| (certificate, word)))
+    }
+
+    fn word_of(&self, certificate: &Certificate) -> Option<Word> {
+        Some(certificate.check(self.network, None).ok()?.word.clone())
+    }
+}
