@@ -17,7 +17,7 @@ use alibi_records::receipts::Day;
 pub enum Command {
     /// Fetch receipts from the log, recheck them, and say what they show and what is missing
     Audit(Box<audit::Audit>),
-    /// Recheck exported receipts, or a bundle, offline
+    /// Recheck exported receipts, a bundle or an item's certificate, offline
     Verify(verify::Verify),
     /// Show what the log keeps, hold receipts, or prune old ones
     #[command(subcommand)]

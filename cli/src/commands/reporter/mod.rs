@@ -37,7 +37,7 @@ pub enum Command {
     Replies(mail::Replies),
     /// Send a message; exits 0 only if it was delivered, Proved and saved
     Send(send::Send),
-    /// Send a file, or resume sending it; exits 0 only if all of it was delivered, Proved and saved
+    /// Send files, a folder or a pipe, or resume that; exits 0 only if all of it was delivered, Proved and saved
     SendFile(send_file::SendFile),
     /// Run a SOCKS5 and HTTP proxy to the bureau's services, for curl, git, ssh or a browser
     Proxy(proxy::Proxy),
