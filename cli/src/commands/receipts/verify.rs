@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Hash, files};
+use alibi_records::receipts::{CosignerKey, Cosigners};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Certificate, Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
@@ -38,11 +39,19 @@ pub struct Verify {
     /// The signed list of disowned anchors [default: disowned.toml beside NETWORK_TOML, if it is there]
     #[arg(long, value_name = "DISOWNED_TOML")]
     disowned: Option<PathBuf>,
+    /// Fail each receipt whose checkpoint this outside cosigner has not signed; may be repeated
+    #[arg(long, value_name = "NAME+ID+KEY")]
+    cosigner: Vec<CosignerKey>,
+    /// How many of those cosigners are enough [default: all]
+    #[arg(long, value_name = "NUMBER", requires = "cosigner")]
+    cosigners_needed: Option<usize>,
 }
 
 impl Verify {
     /// Says whether everything holds.
     pub fn run(self) -> anyhow::Result<bool> {
+        let needs_cosigners = !self.cosigner.is_empty();
+        let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
         let trust = network.map(Trust::Network).or(self.fingerprint.map(Trust::Fingerprint)).expect("clap needs one");
         let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
@@ -54,8 +63,8 @@ impl Verify {
         let (mut rest, mut start) = (open(&self.file)?, Vec::new());
         (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;
         if let Some(certificate) = Certificate::read(&start).map_err(|why| files::blame(&self.file, why))? {
-            let Trust::Network(network) = &trust else {
-                return Err(BadInput::new("a certificate needs --network").into());
+            let (Trust::Network(network), false) = (&trust, needs_cosigners) else {
+                return Err(BadInput::new("a certificate needs --network, and has no cosigners").into());
             };
             let folder = files::folder_of(&self.file);
             return super::certificate::verify(&certificate, folder, &self.item_files, network, disowned.as_ref());
@@ -63,7 +72,7 @@ impl Verify {
         if !self.item_files.is_empty() {
             return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());
         }
-        let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref())
+        let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
 
         let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle, as_of }) =

@@ -21,6 +21,8 @@ pub struct Trace {
     is_partial: bool,
     is_unanswered: bool,
     founded: Option<Day>,
+    /// No shard can have a session that was not expected.
+    names_all: bool,
     pub(super) evidence: Evidence,
 }
 
@@ -37,8 +39,8 @@ impl Trace {
     pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES + Evidence::MOST_BYTES;
 
     /// Before any shard has answered. The witnesses that name these sessions were `founded` anew on that day, if ever.
-    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>) -> Self {
-        let mut trace = Self { founded, ..Self::default() };
+    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>, are_current: bool) -> Self {
+        let mut trace = Self { founded, names_all: are_current && founded.is_none(), ..Self::default() };
         sessions.into_iter().for_each(|session| _ = trace.admits(session));
         trace.sessions.values_mut().for_each(|claimed| claimed.is_lost = true);
         trace
@@ -97,7 +99,7 @@ impl Trace {
 
     /// Whether no other shard can have a round trip to add.
     pub fn is_whole(&self) -> bool {
-        self.founded.is_none() && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
+        self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
     }
 
     pub fn total(&self) -> Attempts {
@@ -166,7 +168,7 @@ mod tests {
     #[test]
     fn a_silent_shard_matters_only_if_an_attempt_is_not_whole_or_the_witnesses_may_have_forgotten_one() {
         let outcome = |named: &[SessionId], founded, shard| {
-            let mut all = Trace::expecting(named.iter().copied(), founded);
+            let mut all = Trace::expecting(named.iter().copied(), founded, true);
             [None, Some(shard)].into_iter().for_each(|shard| all.add(shard));
             (all.total().is_unanswered, all.total().lost)
         };
@@ -175,6 +177,7 @@ mod tests {
         assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(2))), (true, 0));
         assert_eq!(outcome(&[SESSION], None, Trace::default()), (true, 1));
         assert_eq!(outcome(&[], Some(Day(1)), Trace::default()), (true, 0));
+        assert!(!Trace::expecting([], None, false).is_whole());
     }
 
     #[test]

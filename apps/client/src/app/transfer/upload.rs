@@ -181,15 +181,16 @@ impl Upload {
     /// Goes as far as one stream lasts.
     async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
-        let stream = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await?;
+        let opened = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await;
         if let Some((bureau, session)) = line.client().last_sent() {
-            line.client().keep_to(bureau.clone());
+            let bureau = opened.is_ok().then_some(bureau).inspect(|bureau| line.client().keep_to(bureau.clone()));
             let recorded = self.record.lock().change(|kept| {
-                kept.bureaus.insert(self.choice.clone(), bureau);
+                kept.bureaus.extend(bureau.map(|bureau| (self.choice.clone(), bureau)));
                 kept.sessions.insert(session);
             });
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
+        let stream = opened?;
         let outcome = tokio::select! {
             // A stream that fails closes the pipe, and knows better why.
             biased;
