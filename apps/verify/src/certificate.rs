@@ -86,9 +86,9 @@ impl Certificate {
     /// `None` for a file of another kind.
     pub fn read(bytes: &[u8]) -> Result<Option<Self>, BadInput> {
         let Ok(text) = str::from_utf8(bytes) else { return Ok(None) };
-        let format = from_json::<serde_json::Value>(&text).ok().and_then(|json| json.get("certificate").cloned());
+        let format = from_json::<serde_json::Value>(text).ok().and_then(|json| json.get("certificate").cloned());
         let read = |format| match format == FORMAT {
-            true => from_json(&text),
+            true => from_json(text),
             false => Err(BadInput(format!("this version reads only certificates of format {FORMAT}"))),
         };
         format.map(read).transpose()
