@@ -2,6 +2,7 @@
 //!
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
+mod certificates;
 mod files;
 mod mail;
 mod messages;
@@ -94,6 +95,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "parcel", run: alibi_parcel::fuzz::hostile_sender, seeds: alibi_parcel::fuzz::seeds },
     Target { name: "mail", run: mail::asks, seeds: mail::seeds },
     Target { name: "pieces", run: files::pieces, seeds: samples::pieces },
+    Target { name: "certificate", run: certificates::check, seeds: certificates::seeds },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {
