@@ -107,6 +107,7 @@ fn a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
 fn a_shard_that_is_down_leaves_the_count_open_only_for_a_file_with_an_attempt_in_it() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
+    network.grow_witnesses();
     write_files(network, &["note", "new"]);
     network.join("bo");
     is_a_first_attempt(send(network, REPORTER, "note", &[]));
@@ -122,6 +123,22 @@ fn a_shard_that_is_down_leaves_the_count_open_only_for_a_file_with_an_attempt_in
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
     assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");
+}
+
+#[test]
+fn a_lone_witness_that_starts_blank_hides_no_attempt() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    write_files(network, &["note"]);
+    copy_home(network, REPORTER, "old");
+    send(network, REPORTER, "note", &[]);
+
+    network.kill(WITNESS);
+    let witness = Home::new(network.home_of(WITNESS));
+    fs::remove_dir_all(witness.data()).and_then(|()| alibi_witness::create(&witness)).unwrap();
+    network.start_node(WITNESS);
+    await_service(network);
+    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
 }
 
 #[test]

@@ -162,15 +162,13 @@ fn sessions_of(held: &BTreeSet<Attempt>, mark: ItemMark) -> impl Iterator<Item =
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::codec;
-
     use super::*;
 
     #[tokio::test]
     async fn no_choice_of_items_makes_one_file_large_and_too_many_attempts_stay_too_many() {
         let folder = tempfile::tempdir().unwrap();
         let items = Items::new(folder.path(), &Identity::from_seed([1; 32]));
-        let mark = |byte: u8| codec::decode_prefix::<ItemMark>(&[&[0][..], &[byte; 64]].concat()).unwrap().0;
+        let mark = |byte: u8| ItemMark(u128::from(byte).to_be_bytes());
         let flood = (0..5 * MOST_ATTEMPTS as u128).map(|number| (mark(0), SessionId(number.to_le_bytes())));
         items.clone().add(flood.chain((1..=20).map(|byte| (mark(byte), SessionId([7; 16])))).collect()).await.unwrap();
         assert_eq!(items.clone().find(mark(0)).await.unwrap().len(), MOST_ATTEMPTS + 2);

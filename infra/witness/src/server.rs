@@ -93,11 +93,7 @@ impl Server {
         let node = Node::bind_for(&identity, address, CALLS_PER_CALLER)?;
         tracing::info!(%address, "witness started");
         let items = Items::new(&home.data(), &identity);
-        Ok(Self::serve(
-            node,
-            home.clone(),
-            Witness { identity, network: network.into(), store, items },
-        ))
+        Ok(Self::serve(node, home.clone(), Witness { identity, network: network.into(), store, items }))
     }
 
     pub fn peer(&self) -> Peer {

@@ -151,7 +151,11 @@ mod tests {
         let role = Role::Endpoint { surveyed: alibi_proof::Disc::new("48.9,2.4".parse().unwrap(), 1000), steady: true };
         for number in 1..=2 * crate::joinings::MOST {
             let key = PublicKey(Hash::of("key", &number).0);
-            std::sync::Arc::make_mut(&mut state.view.roster).insert(Member { key, name: format!("bureau-{number:05}"), role: role.clone() });
+            std::sync::Arc::make_mut(&mut state.view.roster).insert(Member {
+                key,
+                name: format!("bureau-{number:05}"),
+                role: role.clone(),
+            });
             state.marks.change(&key, Change::Add((0..20).map(|byte| [byte; 8]).collect()), &state.view.roster);
             state.joinings.note(&key, &key);
             if number == 300 {

@@ -69,7 +69,8 @@ mod tests {
     fn any_number_join_on_one_order_and_the_head_shows_no_key() {
         const ALL: usize = 30_000;
         let ((mut state, _folder), key) = (blank(), |kind: u8, n: usize| PublicKey(Hash::of("key", &(kind, n)).0));
-        let enrolled = (0..ALL).map(|n| Member { key: key(0, n), name: "ana".into(), role: Role::Invitation }).collect();
+        let enrolled =
+            (0..ALL).map(|n| Member { key: key(0, n), name: "ana".into(), role: Role::Invitation }).collect();
         state.apply(Command::Order(Order { id: 1, turn: None, enrolled, removed: Vec::new() }, Vec::new())).unwrap();
         let ledgers = [0..ALL - MOST - 1, ALL - MOST - 1..ALL - MOST, ALL - MOST..ALL].map(|some| {
             some.for_each(|n| drop(state.apply(Command::Join { invitation: key(0, n), client: key(1, n) }).unwrap()));

@@ -67,7 +67,8 @@ impl Marks {
         let each = (HEAD_BYTES / 8 / size_of::<Mark>() / self.0.len().max(1)).clamp(1, MOST_IN_HEAD);
         let (enrolled, revoked): (Vec<_>, Vec<_>) = self.0.iter().partition(|(key, _)| roster.is_node(key));
         let all = enrolled.into_iter().chain(revoked);
-        let all = all.map(|(key, (bureau, marks))| (*key, (bureau.clone(), marks[marks.len().saturating_sub(each)..].to_vec())));
+        let all = all
+            .map(|(key, (bureau, marks))| (*key, (bureau.clone(), marks[marks.len().saturating_sub(each)..].to_vec())));
         let mut bytes = 0;
         let fits = |entry: &_| {
             bytes += codec::encode(entry).len();

@@ -90,7 +90,8 @@ impl Restoring<'_> {
     /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
     pub fn lacks_orders(&self) -> io::Result<bool> {
         let Legacy { last_order, joinings, .. } = &self.legacy;
-        let has_all = |done: &BTreeSet<u64>| last_order.is_none_or(|id| done.contains(&id)) && joinings.go_on_from(done);
+        let has_all =
+            |done: &BTreeSet<u64>| last_order.is_none_or(|id| done.contains(&id)) && joinings.go_on_from(done);
         Ok(!has_all(&self.seen.orders) && !has_all(&ledger_in(self.source)?.done))
     }
 

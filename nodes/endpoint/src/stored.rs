@@ -179,7 +179,8 @@ impl Stored {
         let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
         let missing = missing.unwrap_or_default();
         // The roll then reports these too, so no later restore of the directory ends the alarm.
-        let (stored, off_roll) = (self.clone(), Vec::from_iter(missing.iter().filter(|it| !on_roll.contains(&it.mark())).cloned()));
+        let (stored, off_roll) =
+            (self.clone(), Vec::from_iter(missing.iter().filter(|it| !on_roll.contains(&it.mark())).cloned()));
         if !off_roll.is_empty() {
             spawn_blocking(move || stored.roll.note(&off_roll)).await??;
         }

@@ -3,6 +3,7 @@
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
 mod certificates;
+mod directory;
 mod files;
 mod mail;
 mod messages;
@@ -91,6 +92,8 @@ pub const TARGETS: &[Target] = &[
         seeds: || vec![codec::encode(&Slice { offset: 0, bytes: vec![1], standing: Standing::default() })],
     },
     Target { name: "calls", run: messages::calls, seeds: samples::calls },
+    Target { name: "marks", run: directory::marks, seeds: directory::marks_seeds },
+    Target { name: "disowned", run: directory::disowned, seeds: directory::disowned_seeds },
     Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
     Target { name: "parcel", run: alibi_parcel::fuzz::hostile_sender, seeds: alibi_parcel::fuzz::seeds },
     Target { name: "mail", run: mail::asks, seeds: mail::seeds },

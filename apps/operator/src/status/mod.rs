@@ -77,6 +77,7 @@ impl Session {
         problems.extend(bureaus.iter().flat_map(|instance| instance.problems(groups)));
         problems.extend(listing.iter().flat_map(Listing::problems));
         problems.extend(listing.iter().flat_map(|listing| listing.obstacles(bureaus)));
+        status.notes.extend(listing.iter().flat_map(|listing| listing.notes.clone()));
         status.healthy = status.problems.is_empty();
         status
     }

@@ -32,7 +32,8 @@ impl Census {
         let others = named.iter().chain(known).copied().filter(|session| Some(*session) != question.own);
         // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
         let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
-        let mut trace = Trace::expecting(others, founded, is_named);
+        // A lone witness that has gone back, or started blank, has no other to make up for it.
+        let mut trace = Trace::expecting(others, founded, is_named && set.members.len() > 1);
         if trace.is_whole() {
             return Some(trace);
         }

@@ -7,8 +7,8 @@
 //! of the witnesses note it. So every attempt that sent a byte is named, whatever becomes of her home, the directory or any
 //! shard. An attempt that the log has lost is then seen to be lost, and an item with no other attempt needs no shard at all.
 //!
-//! Witnesses that were founded anew lack the earlier attempts. Every shard must then answer, and name those that it has.
-//! Her home names those that it has in any case.
+//! Witnesses that were founded anew lack the earlier attempts, and a lone one may. Every shard must then answer, and name
+//! those that it has. Her home names those that it has in any case.
 
 mod census;
 mod evidence;

@@ -154,6 +154,21 @@ fn story(number: u8) -> Filter {
     Filter { stories: Some([format!("story-{number}")].into()), ..Filter::default() }
 }
 
+/// A directory that has gone back with its witnesses can use a number again, until it closes.
+#[tokio::test]
+async fn claims_under_two_snapshots_of_one_number_are_each_served_with_their_own() {
+    let (mut log, context, rng) = (new_log(SMALL).await, context(1, 1), &mut StdRng::seed_from_u64(0));
+    for byte in [2, 1] {
+        let mut run = run(&context, rng);
+        let snapshot = SnapshotId { number: 7, hash: Some([byte; 8]) };
+        run.body = Body::Claims(vec![Claim { snapshot, ..run.claims()[0] }].into());
+        log.apply(append(&log, Day(1), &[(context.clone(), run)])).unwrap();
+    }
+    let found = read(&log, &Filter::default(), log.tree());
+    let hashes = Vec::from_iter(found.iter().map(|(.., record)| record.run.claims()[0].snapshot.hash));
+    assert_eq!(hashes, [Some([2; 8]), Some([1; 8])]);
+}
+
 #[tokio::test]
 async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_all_that_was_saved() {
     for seed in 0..6 {

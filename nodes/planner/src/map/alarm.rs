@@ -53,7 +53,8 @@ impl Map {
     pub(super) fn note_if_too_fast(&mut self, Report { feedback, circle }: &Report) {
         let Some((from, to)) = self.too_fast(feedback) else { return };
         let suspects = [from].into_iter().chain(to).chain(self.endpoints().filter(|_| to.is_none()));
-        let said = Said { at_s: self.now_s, discs: suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect() };
+        let said =
+            Said { at_s: self.now_s, discs: suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect() };
         let (from, to) = (from.id(), to.map(|node| node.entry.key));
         self.alarms.entry(from).or_default().said.entry(to).or_default().insert(*circle, said);
     }
@@ -103,7 +104,10 @@ mod tests {
         let mut after = |reporter, to| {
             let (relays, outcome) = (Hops::from_iter([0, 200, to].map(id)), Outcome::TooFast { stage: 1 });
             map.now_s += REPEAT_S;
-            map.heard(&Report::new(&key(reporter), Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None }));
+            map.heard(&Report::new(
+                &key(reporter),
+                Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None },
+            ));
             BTreeMap::from_iter(map.alarms().into_iter().map(|alarm| (alarm.to.unwrap(), alarm.is_seconded)))
         };
         (0..5).for_each(|_| assert_eq!(after(0, 201), [(key(201), false)].into()));

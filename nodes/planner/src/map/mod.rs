@@ -162,6 +162,7 @@ impl Map {
 
     /// Takes what a client learned of a circuit.
     pub fn heard(&mut self, report @ Report { feedback, .. }: &Report) {
+        self.note_if_too_fast(report);
         self.tables = Tables::default();
         for (relays, pings_us) in feedback.relays.windows(2).zip(feedback.pings_us.windows(2)) {
             self.pinged(relays[0], relays[1], pings_us);
