@@ -4,9 +4,11 @@ use std::fs;
 
 use alibi_directory::Follower;
 
-use crate::common::{ANCHORS, Network, WITNESS, eventually};
+use crate::common::{ANCHORS, LOG_PORTS, Network, WITNESS, eventually};
 use crate::losing::LOST;
 use crate::replaced::AUDIT;
+
+const ENDPOINT: &str = "endpoint-7400";
 
 impl Network {
     fn await_cause(&self, cause: &str) {
@@ -17,7 +19,7 @@ impl Network {
     #[tokio::main]
     async fn assert_closed(&self) {
         let [ana, eve, bureau] =
-            [self.path("ana"), self.path("eve"), self.home_of("endpoint-7400")].map(|home| self.caller_from(&home));
+            [self.path("ana"), self.path("eve"), self.home_of(ENDPOINT)].map(|home| self.caller_from(&home));
         let bureau = Follower::start(&bureau.0, &bureau.1);
         let ask = async |(node, file): &(alibi_rpc::Node, alibi_records::Network)| {
             let directory = alibi_replica::Group::new(node, &file.directory_peers());
@@ -100,7 +102,7 @@ fn a_directory_that_goes_back_with_its_witness_is_closed_by_what_the_log_has_sto
     network.start_node(WITNESS);
     network.start_volunteer(6);
     network.await_status("7 volunteer relays");
-    network.restart("endpoint-7400");
+    network.restart(ENDPOINT);
     network.await_send();
 
     let others = [network.stop("log"), network.stop("endpoint")].concat();
@@ -113,29 +115,54 @@ fn a_directory_that_goes_back_with_its_witness_is_closed_by_what_the_log_has_sto
     network.await_send();
 }
 
-/// No snapshot follows the revocation, and the old disks pass its position before the nodes that saw it are heard.
-#[test]
-fn a_directory_that_loses_a_revocation_with_its_witness_closes_however_far_it_has_come_since() {
+/// Revokes a reporter, with no snapshot after that, and has `cut_off` end the endpoint's news. The log stops, and the
+/// operator's folder goes back. Returns the directory's replicas and the witness, which have disks from before.
+fn lose_a_revocation(cut_off: impl FnOnce(&mut Network)) -> (Network, Vec<String>) {
     let mut network = Network::start();
     network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
     network.kill(WITNESS);
     network.copy(&network.home_of(WITNESS).join("data"), WITNESS);
     let old = [network.keep_directory_disks(), vec![WITNESS.into()]].concat();
     network.start_node(WITNESS);
     network.await_send();
-    let orders = network.path("alibi-network/orders");
+    let (orders, bookmark) = (network.path("alibi-network/orders"), network.home_of(ENDPOINT).join("data/bookmark"));
     let old_orders = fs::read(&orders).unwrap();
     network.run(&["admin", "revoke", "ana"]).ok();
-    network.join("bo");
-
+    // The first write after it may be of an earlier bookmark.
+    for name in ["bo", "cy"] {
+        let before = fs::read(&bookmark).ok();
+        network.join(name);
+        eventually("a newer bookmark", || (fs::read(&bookmark).ok() != before).then_some(()).ok_or(()));
+    }
     network.stop("log");
-    network.signal("endpoint-7400", rustix::process::Signal::STOP);
-    network.roll_back(&old);
+    cut_off(&mut network);
     fs::write(&orders, old_orders).unwrap();
+    (network, old)
+}
+
+#[test]
+fn a_directory_that_loses_a_revocation_with_its_witness_closes_however_far_it_has_come_since() {
+    let (mut network, old) = lose_a_revocation(|network| network.kill(ENDPOINT));
+    network.roll_back(&old);
     network.await_directory();
-    ["cy", "di", "ed", "flo"].iter().for_each(|name| drop(network.invite(name)));
-    network.signal("endpoint-7400", rustix::process::Signal::CONT);
+    (0..8).for_each(|number| drop(network.invite(&format!("reporter-{number}"))));
+    network.start_node(ENDPOINT);
     network.await_cause("directory_closed");
+}
+
+#[test]
+fn a_restore_by_a_witness_that_has_gone_back_is_closed_by_an_endpoint_that_saw_more() {
+    let (mut network, _) = lose_a_revocation(|network| network.signal(ENDPOINT, rustix::process::Signal::STOP));
+    network.stop("directory");
+    network.roll_back(&[WITNESS.into()]);
+    network.restore(&["backup", "--group", "directory"]);
+    network.signal(ENDPOINT, rustix::process::Signal::CONT);
+    network.await_cause("directory_closed");
+    network.confirm_members();
+    LOG_PORTS.iter().for_each(|port| network.start_node(&format!("log-{port}")));
+    network.survey(&ANCHORS);
+    network.await_send();
 }
 
 #[test]

@@ -2,7 +2,11 @@
 //!
 //! A position alone cannot show it, since a directory on old disks comes to the same position again by other events.
 
+use std::path::{Path, PathBuf};
+
+use alibi_base::{Hash, codec, files};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::state::State;
 use crate::trail::Footprint;
@@ -18,8 +22,56 @@ impl Bookmark {
         Self { position: state.view.position, trail: state.trail.end() }
     }
 
-    /// A restore or a closing answers for all that came before it.
+    /// Nodes are told only what is witnessed, so none has a position that the last restore leapt over.
     pub(crate) fn is_lost_to(&self, state: &State) -> bool {
-        self.position > state.leapt_to && !state.trail.has(self.trail)
+        if self.position > state.leapt_to {
+            return !state.trail.has(self.trail);
+        }
+        state.leapt_from.is_some_and(|from| from < self.position && self.position < state.leapt_to)
+    }
+
+    /// A file that is missing or damaged says nothing against the directory.
+    pub(crate) fn read(path: &Path) -> Self {
+        let kept = std::fs::read(path).ok().and_then(|bytes| codec::decode::<(Self, Hash)>(&bytes).ok());
+        kept.filter(|(bookmark, sum)| bookmark.sum() == *sum).map_or_else(Self::default, |(bookmark, _)| bookmark)
+    }
+
+    /// Writes the newest after each order or joining. No read of the directory waits for that.
+    pub(crate) async fn keep(mut newest: watch::Receiver<Self>, path: PathBuf) {
+        let mut kept = Self::read(&path).trail;
+        while let Ok(bookmark) = newest.wait_for(|it| it.trail != kept).await.map(|it| *it) {
+            kept = bookmark.trail;
+            let (path, bytes) = (path.clone(), codec::encode(&(bookmark, bookmark.sum())));
+            let write =
+                move || std::fs::create_dir_all(files::folder_of(&path)).and(files::write_durably(&path, &bytes));
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
+                tracing::warn!(%error, "cannot note how far the directory has come");
+            }
+        }
+    }
+
+    fn sum(&self) -> Hash {
+        Hash::of("alibi bookmark 1", self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_damage_to_a_kept_bookmark_makes_it_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, trail) = (folder.path().join("bookmark"), crate::trail::Trail::from(5).end());
+        let (_, newest) = watch::channel(Bookmark { position: 9, trail });
+        Bookmark::keep(newest, path.clone()).await;
+        assert_eq!(Bookmark::read(&path).position, 9);
+        let sound = std::fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, bytes).unwrap();
+            assert_eq!(Bookmark::read(&path).position, 0);
+        }
     }
 }

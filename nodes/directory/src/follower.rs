@@ -62,7 +62,7 @@ struct Following {
     read: watch::Sender<Option<Read>>,
     /// Whether the directory was behind this view at the last read, as it can be once its witnesses are lost too.
     is_ahead: AtomicBool,
-    bookmark: Mutex<Bookmark>,
+    bookmark: watch::Sender<Bookmark>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -73,13 +73,17 @@ struct Following {
 impl Follower {
     /// Starts following, inside a tokio runtime.
     pub fn start(node: &Node, network: &Network) -> Self {
+        Self::start_at(node, network, Bookmark::default())
+    }
+
+    fn start_at(node: &Node, network: &Network, bookmark: Bookmark) -> Self {
         let follower = Self(Arc::new(Following {
             node: node.clone(),
             group: Group::new(node, &network.directory_peers()).into(),
             view: RwLock::default(),
             read: watch::Sender::new(None),
             is_ahead: AtomicBool::default(),
-            bookmark: Mutex::default(),
+            bookmark: watch::Sender::new(bookmark),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
@@ -90,8 +94,19 @@ impl Follower {
 
     /// As [`Self::start`], for a node that runs for long: it also tries the replicas of each file that is handed out.
     pub fn of_home(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
-        let follower = Self::start(node, network);
-        let (following, runtime) = (Arc::downgrade(&follower.0), Handle::current());
+        Self::start(node, network).following_file(network, home)
+    }
+
+    /// The same for an endpoint. Its disk is off the directory's sites, and keeps its bookmark through a power cut.
+    pub fn of_endpoint(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
+        let path = home.data().join("bookmark");
+        let follower = Self::start_at(node, network, Bookmark::read(&path));
+        tokio::spawn(Bookmark::keep(follower.0.bookmark.subscribe(), path));
+        follower.following_file(network, home)
+    }
+
+    fn following_file(self, network: &Network, home: &Home) -> io::Result<Self> {
+        let (following, runtime) = (Arc::downgrade(&self.0), Handle::current());
         network.clone().follow_file(home, move |network| {
             let (Some(following), _entered) = (following.upgrade(), runtime.enter()) else { return };
             // The file may be older than what this node has heard.
@@ -100,7 +115,7 @@ impl Follower {
             replicas.dedup();
             *following.group.lock() = Group::new(&following.node, &replicas);
         })?;
-        Ok(follower)
+        Ok(self)
     }
 
     /// Hold it briefly: updates wait for it.
@@ -247,12 +262,9 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
-        let call = Follow { after, wait, bookmark: *self.bookmark.lock() };
+        let call = Follow { after, wait, bookmark: *self.bookmark.borrow() };
         let (feed, bookmark) = self.group().call_any(&call, TIMEOUT).await?;
-        {
-            let mut own = self.bookmark.lock();
-            *own = std::cmp::max_by_key(bookmark, *own, |it| it.position);
-        }
+        self.bookmark.send_modify(|own| *own = std::cmp::max_by_key(bookmark, *own, |it| it.position));
         if let Feed::Whole(whole) = &feed {
             self.compare(whole).await?;
         }

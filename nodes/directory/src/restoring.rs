@@ -59,6 +59,7 @@ pub struct RosterPart {
 pub struct Succession {
     /// Positions and snapshots count on from here.
     pub start: u64,
+    pub reached: Option<u64>,
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
@@ -115,8 +116,8 @@ impl Restoring<'_> {
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
         let closes = self.closes()?;
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
-        let Legacy { last_order, key_changes, joinings, marks, .. } = legacy.clone();
-        let last = Command::Succeed(Succession { start, last_order, key_changes, joinings, marks, closes });
+        let Legacy { reached, last_order, key_changes, joinings, marks, .. } = legacy.clone();
+        let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
         let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }
@@ -125,6 +126,24 @@ impl Restoring<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_joining_that_no_longer_fits_in_the_head_is_owed_as_an_order_is() {
+        let (folder, first) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let source = &folder.path().join("source");
+        alibi_replica::create(source, &[Peer { key: first, address: ([192, 0, 2, 1], 1).into() }]).unwrap();
+        let lacks = |joinings: &Joinings, orders: &[u64]| {
+            let seen = &Seen { orders: orders.iter().copied().collect(), ..Seen::default() };
+            let legacy = Legacy { joinings: joinings.clone(), ..Legacy::default() };
+            Restoring { source, seen, legacy }.lacks_orders().unwrap()
+        };
+        let (mut joinings, other) = (Joinings::default(), PublicKey([2; 32]));
+        joinings.note(&first, &first);
+        (1..crate::joinings::MOST).for_each(|_| joinings.note(&other, &other));
+        assert!(!lacks(&joinings, &[]));
+        joinings.note(&other, &other);
+        assert!(lacks(&joinings, &[]) && !lacks(&joinings, &[Ledger::id_of_joining(&first)]));
+    }
 
     #[tokio::test]
     async fn an_order_that_is_given_up_is_still_owed_from_the_first_entry_on() {

@@ -47,6 +47,8 @@ pub struct State {
     /// Snapshots below this number may have been signed on old disks, in the place of newer ones.
     pub sound_from: u64,
     pub released_marks: released::ShardMarks,
+    /// The witnessed position before the last leap. `None` if the operator has answered for all before it.
+    pub leapt_from: Option<u64>,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -69,6 +71,7 @@ pub struct Saved {
     pub is_closed: bool,
     pub sound_from: u64,
     pub released_marks: released::ShardMarks,
+    pub leapt_from: Option<u64>,
 }
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
@@ -148,7 +151,7 @@ impl Machine for State {
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
         let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, .. } = saved;
-        let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, .. } = saved;
+        let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, leapt_from, .. } = saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (history, recent) = (History::open(files)?, VecDeque::new());
@@ -165,6 +168,7 @@ impl Machine for State {
             is_closed,
             sound_from,
             released_marks,
+            leapt_from,
             history,
             recent,
         })
@@ -246,7 +250,7 @@ impl Machine for State {
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
-        let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks);
+        let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from);
         codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest))
     }
 
@@ -315,12 +319,12 @@ impl State {
         self.record(Event::Roster { enrolled, removed: Vec::new() });
     }
 
-    fn succeed(&mut self, Succession { start, last_order, key_changes, joinings, marks, closes }: Succession) {
+    fn succeed(&mut self, Succession { start, reached, last_order, key_changes, joinings, marks, closes }: Succession) {
         self.marks.absorb(marks);
         let invitations = self.view.roster.members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
         used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));
-        self.is_closed = false;
+        (self.is_closed, self.leapt_from) = (false, reached);
         if closes {
             self.close();
         }
@@ -335,7 +339,7 @@ impl State {
         let role = Role::auditor(Some(Vec::new()));
         let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
         self.record(Event::Roster { enrolled, removed: Vec::new() });
-        self.is_closed = true;
+        (self.is_closed, self.leapt_from) = (true, None);
     }
 
     /// Begins an epoch.

@@ -58,7 +58,7 @@ pub static GENUINE_LINES: LazyLock<Vec<Value>> = LazyLock::new(|| {
 });
 
 pub struct Receipt {
-    context: Context,
+    pub context: Context,
     record: Record,
     pub listing: Listing,
     pub checkpoint: Checkpoint,

@@ -71,13 +71,13 @@ impl Session {
         status.notes = witnesses.notes(status.groups.iter().flat_map(GroupState::addresses));
         status.problems.extend(witnesses.problems());
         status.witnesses = witnesses;
-        let Status { problems, groups, bureaus, listing, .. } = &mut status;
+        let Status { problems, notes, groups, bureaus, listing, .. } = &mut status;
         problems.extend(folder_fault.map(|why| Cause::FolderUnusable.of("the operator's folder", format!("{why:#}"))));
         problems.extend(groups.iter().flat_map(GroupState::problems));
         problems.extend(bureaus.iter().flat_map(|instance| instance.problems(groups)));
         problems.extend(listing.iter().flat_map(Listing::problems));
         problems.extend(listing.iter().flat_map(|listing| listing.obstacles(bureaus)));
-        status.notes.extend(listing.iter().flat_map(|listing| listing.notes.clone()));
+        notes.extend(listing.iter().flat_map(|listing| listing.notes.clone()));
         status.healthy = status.problems.is_empty();
         status
     }
