@@ -42,10 +42,8 @@ impl Taker {
         let (mut others, mut failure) = (Vec::new(), None);
         for (bureau, held) in copies {
             let mut taken = self.open(bureau, *held).await;
-            // Damage to a cover can look as if it were another's.
-            if taken.as_ref().is_err_and(|why| {
-                matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::NotYours | Unopened::Io(_)))
-            }) {
+            if taken.as_ref().is_err_and(|why| matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::Io(_))))
+            {
                 taken = match bureau.ask(Ask::Inspect(held.file)).await {
                     Ok(_) => self.open(bureau, *held).await,
                     Err(why) => Err(why.into()),

@@ -134,7 +134,9 @@ pub(crate) fn seal_text(text: &[u8], signature: Signature, recipients: &[PublicK
     sealing.write_all(&signature.0)?;
     sealing.write_all(text)?;
     let mut sealed = sealing.finish()?;
-    sealed.extend((sealed.len() as u32).to_be_bytes());
+    // Without the hash, a damaged cover could pass for one that is sealed to somebody else.
+    let (length, hash) = (sealed.len() as u32, Hash::of_parts(&[&sealed]));
+    sealed.extend(length.to_be_bytes().into_iter().chain(hash.0));
     sealed.extend(MARK);
     Ok(sealed)
 }

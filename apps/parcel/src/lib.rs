@@ -3,7 +3,7 @@
 //! ```text
 //! body     an age file, sealed to a key of this parcel's own: the files' bytes, one after another
 //! cover    an age file, sealed to the recipients: the message, the list of files, the body's key, and a signature
-//! trailer  the cover's length, and a mark
+//! trailer  the cover's length and SHA-256, and a mark
 //! ```
 //!
 //! The cover comes last, so that a parcel is written in one pass, before its recipients are known, and is addressed by

@@ -6,13 +6,13 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use age::DecryptError;
-use alibi_base::Identity;
+use alibi_base::{Hash, Identity};
 
 use crate::cover::MARK;
 use crate::pack::{BUFFER_BYTES, copy};
 use crate::{Cover, Draft, MAX_COVER_BYTES, MESSAGE, keys};
 
-const TRAILER_BYTES: usize = size_of::<u32>() + MARK.len();
+const TRAILER_BYTES: usize = size_of::<u32>() + size_of::<Hash>() + MARK.len();
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unopened {
@@ -43,13 +43,15 @@ impl<R: Read + Seek> Parcel<R> {
         let mut trailer = [0; TRAILER_BYTES];
         source.seek(SeekFrom::Start(end))?;
         source.read_exact(&mut trailer).map_err(unread)?;
-        let length =
-            trailer.strip_suffix(MARK).and_then(|it| it.first_chunk()).map(|it| u32::from_be_bytes(*it).into());
-        let length: u64 = length.filter(|length| *length <= end.min(MAX_COVER_BYTES)).ok_or(Unopened::Damaged)?;
-        let (body_bytes, mut opened) = (source.seek(SeekFrom::Start(end - length))?, Vec::new());
-        keys::opening(recipient, BufReader::new((&mut source).take(length)))?
-            .read_to_end(&mut opened)
-            .map_err(unread)?;
+        let (length, hash) = trailer.strip_suffix(MARK).and_then(<[u8]>::split_first_chunk).ok_or(Unopened::Damaged)?;
+        let length = Some(u64::from(u32::from_be_bytes(*length))).filter(|it| *it <= end.min(MAX_COVER_BYTES));
+        let (mut sealed, mut opened) = (vec![0; length.ok_or(Unopened::Damaged)? as usize], Vec::new());
+        let body_bytes = source.seek(SeekFrom::Start(end - sealed.len() as u64))?;
+        source.read_exact(&mut sealed).map_err(unread)?;
+        if Hash::of_parts(&[&sealed]).0 != hash {
+            return Err(Unopened::Damaged);
+        }
+        keys::opening(recipient, &sealed[..])?.read_to_end(&mut opened).map_err(unread)?;
         Ok(Self { cover: Cover::check(&opened, &recipient.public())?, source, body_bytes })
     }
 

@@ -137,9 +137,15 @@ fn a_parcel_that_is_changed_or_cut_anywhere_does_not_open() {
         let mut changed = parcel.clone();
         changed[at] ^= 0x10;
         for other in [&changed, &parcel[..at], &parcel[at + 1..]] {
-            assert!(matches!(fuzz::open(other), Err(Unopened::Damaged | Unopened::NotYours)), "{at}");
+            assert!(matches!(fuzz::open(other), Err(Unopened::Damaged)), "{at}");
         }
     }
+}
+
+#[test]
+fn a_header_that_never_ends_is_refused() {
+    let endless = std::io::Read::chain(&b"age-encryption.org/v1\n-> X25519 "[..], std::io::repeat(b'A'));
+    assert!(keys::opening(&person(2), std::io::BufReader::new(endless)).is_err());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Nothing but the stores says what there is. A file's record never changes, so each is read only once.
 
 use std::collections::HashMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,20 +11,26 @@ use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, editors_file}
 use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
-use super::Stores;
+use super::{Member, Stores};
 use crate::item::Name;
 
 /// For one store to give a span, before the next is asked.
 const READING: Duration = Duration::from_secs(10);
 /// For a store to give the records that are new, or to read a copy through.
 const LONG_READING: Duration = Duration::from_secs(600);
+/// Once a majority has answered, the other stores get at least this long. After a loss, one of them may have the last copy.
+const STRAGGLING: Duration = Duration::from_secs(1);
 
 pub struct Parcels {
     stores: Stores,
-    /// Every file met so far. Looks at the stores take turns by this lock.
-    known: Mutex<HashMap<UploadId, Option<Arc<Parcel>>>>,
+    known: Arc<Known>,
+    /// Looks at the stores take turns by this lock.
+    turn: Mutex<()>,
     latest: Mutex<Option<Arc<Look>>>,
 }
+
+/// Every file met so far.
+type Known = Mutex<HashMap<UploadId, Option<Arc<Parcel>>>>;
 
 struct Parcel {
     held: Held,
@@ -47,7 +53,7 @@ impl Parcel {
 
 impl Parcels {
     pub fn new(stores: Stores) -> Self {
-        Self { stores, known: Mutex::default(), latest: Mutex::default() }
+        Self { stores, known: Arc::default(), turn: Mutex::default(), latest: Mutex::default() }
     }
 
     pub fn list(&self, is_wanted: impl Fn(&Label) -> bool) -> Result<Vec<Held>, Failure> {
@@ -62,7 +68,14 @@ impl Parcels {
         let span = offset.min(size)..offset.saturating_add(SPAN_BYTES).min(size);
         let read_from = |holder| {
             let (path, span) = (path.clone(), span.clone());
-            self.ask_one(holder, READING, move |member| member.medium.read_span(&path, span.clone()).ok())
+            let read = move |store, member: &Member| match store == holder {
+                true => member
+                    .medium
+                    .read_span(&path, span.clone())
+                    .inspect_err(|_| _ = member.inspect(&Name::of_file(file))),
+                false => Ok(Vec::new()),
+            };
+            self.stores.ask(READING, read).swap_remove(holder).ok()
         };
         holders.into_iter().find_map(read_from).ok_or_else(|| {
             self.latest.lock().take();
@@ -84,50 +97,43 @@ impl Parcels {
 
     /// A look at a majority of the stores that begins after this call does. Those who wait together share one.
     fn look(&self) -> Result<Arc<Look>, Failure> {
-        let (asked, mut known) = (Instant::now(), self.known.lock());
+        let (asked, _turn) = (Instant::now(), self.turn.try_lock_for(LONG_READING).ok_or(Failure::StoresUnread)?);
         if let Some(look) = self.latest.lock().clone().filter(|look| look.begun > asked) {
             return Ok(look);
         }
-        let (begun, survey) = (Instant::now(), self.stores.survey());
-        let (mut found, mut read) = (HashMap::<_, (_, Vec<_>)>::new(), 0);
-        for (index, stock) in survey.0.iter().enumerate() {
-            let Ok(stock) = stock else { continue };
-            let files = Vec::from_iter(stock.recorded.iter().filter(|it| stock.has_copy(it)).filter_map(Name::file));
-            let unmet = Vec::from_iter(files.iter().copied().filter(|file| !known.contains_key(file)));
-            let Some(records) = self.records(index, unmet) else { continue };
-            known.extend(records.into_iter().map(|(file, manifest)| (file, Parcel::of(file, manifest))));
-            for parcel in files.iter().filter_map(|file| known.get(file)?.clone()) {
-                found.entry(parcel.held.file).or_insert((parcel, Vec::new())).1.push(index);
+        let (begun, known) = (Instant::now(), self.known.clone());
+        let listings = self.stores.start(move |_, member| parcels_in(member, &known));
+        let (mut found, mut read, mut until) = (HashMap::<_, (_, Vec<_>)>::new(), 0, begun + LONG_READING);
+        while let Ok((store, listing)) = listings.recv_timeout(until.saturating_duration_since(Instant::now())) {
+            let Ok(parcels) = listing else { continue };
+            for parcel in parcels {
+                found.entry(parcel.held.file).or_insert((parcel, Vec::new())).1.push(store);
             }
             read += 1;
+            if read == self.stores.majority() {
+                until = Instant::now() + STRAGGLING.max(begun.elapsed());
+            }
         }
         if read < self.stores.majority() {
             return Err(Failure::StoresUnread);
         }
+        found.values_mut().for_each(|(_, holders)| holders.sort());
         Ok(self.latest.lock().insert(Arc::new(Look { begun, found })).clone())
     }
+}
 
-    /// `None` if the store fails. A record that is damaged only leaves its copy out.
-    fn records(&self, store: usize, files: Vec<UploadId>) -> Option<Vec<(UploadId, Manifest)>> {
-        if files.is_empty() {
-            return Some(Vec::new());
-        }
-        self.ask_one(store, LONG_READING, move |member| {
-            let record = |file: &UploadId| match member.read_record(&Name::of_file(*file)) {
-                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => None,
-                read => Some(read.ok().map(|manifest| (*file, manifest))),
+/// A record that is damaged only leaves its copy out.
+fn parcels_in(member: &Member, known: &Known) -> io::Result<Vec<Arc<Parcel>>> {
+    let (stock, mut parcels) = (member.take_stock(false)?, Vec::new());
+    for file in stock.recorded.iter().filter(|name| stock.has_copy(name)).filter_map(Name::file) {
+        if !known.lock().contains_key(&file) {
+            match member.read_record(&Name::of_file(file)) {
+                Ok(manifest) => known.lock().insert(file, Parcel::of(file, manifest)),
+                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => continue,
+                Err(error) => return Err(error),
             };
-            files.iter().filter_map(record).collect()
-        })
+        }
+        parcels.extend(known.lock()[&file].clone());
     }
-
-    fn ask_one<T: Send + 'static>(
-        &self,
-        store: usize,
-        limit: Duration,
-        work: impl Fn(&super::Member) -> Option<T> + Send + Sync + 'static,
-    ) -> Option<T> {
-        let mut answers = self.stores.ask(limit, move |index, member| Ok((index == store).then(|| work(member))));
-        answers.swap_remove(store).ok().flatten().flatten()
-    }
+    Ok(parcels)
 }

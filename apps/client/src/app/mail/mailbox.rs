@@ -155,7 +155,7 @@ impl<'a> Mailbox<'a> {
             all.sort_by_key(|held| held.size);
             for held in all.iter().filter(|held| !self.path_of(held.label.id).exists()) {
                 let mut opened = self.download(counter, held).await?;
-                if matches!(opened, Err(Unopened::Damaged | Unopened::NotYours)) {
+                if matches!(opened, Err(Unopened::Damaged)) {
                     counter.ask(&Ask::Inspect(held.file)).await?;
                     counter.answer(READ_PATIENCE).await?;
                     if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
