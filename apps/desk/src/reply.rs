@@ -1,16 +1,33 @@
-//! Answering an item's sender.
+//! Answering an item's sender, and storing the answer again if its bureau loses it.
 
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io::{Seek, Write};
+use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_parcel::{Cover, Heading, ReplyHeading, Sources, pack};
+use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, ids_in, pack};
 use alibi_protocol::mail::{ItemId, Kind, Label};
 use anyhow::Context;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::desk::{Connection, Record};
+use crate::bureau::Bureau;
+use crate::desk::{Connection, Record, read_json, write_json};
 use crate::{Desk, Item};
+
+/// Has a folder for each recent reply, which she cannot open herself.
+const REPLIES: &str = "replies";
+const PARCEL: &str = "reply.sealed";
+const ADDRESS: &str = "address.json";
+/// Nothing tells an editor when a reporter has her reply.
+const KEPT_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
+
+#[derive(Serialize, Deserialize)]
+struct Address {
+    bureau: String,
+    label: Label,
+}
 
 /// A reply that is in a majority of a bureau's stores.
 #[derive(Debug, Clone, Serialize)]
@@ -39,16 +56,44 @@ impl Desk {
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
         let seal = move || {
-            let mut parcel = tempfile::tempfile_in(&desk.data).with_context(|| desk.data.display().to_string())?;
+            let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
+            let mut parcel = File::create_new(draft.path().join(PARCEL))?;
             let contents = pack(sources, &story, &desk.identity, &parcel)?;
             let cover = Cover { contents, recipients, heading: Heading::Reply(ReplyHeading { item: id, editor }) };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
             parcel.rewind()?;
-            anyhow::Ok((cover.contents.id(), parcel))
+            anyhow::Ok((cover.contents.id(), parcel, draft))
         };
-        let (id, parcel) = spawn_blocking(seal).await??;
-        let put = bureau.put(Label { kind: Kind::Reply, id, shelf: mailbox }, Some(&parcel)).await;
+        let (id, parcel, draft) = spawn_blocking(seal).await??;
+        let label = Label { kind: Kind::Reply, id, shelf: mailbox };
+        write_json(&draft.path().join(ADDRESS), &Address { bureau: bureau.name.clone(), label })?;
+        let put = bureau.put(label, Some(&parcel)).await;
         put.with_context(|| format!("the bureau {} has not said that it has the reply", bureau.name))?;
+        spawn_blocking(move || draft.finish(&id.to_string()))
+            .await?
+            .context("the reply is stored, but no copy is kept")?;
         Ok(Replied { id, bureau: bureau.name.clone(), item })
+    }
+
+    /// Gives a bureau those of her recent replies that it has lost, and drops her copies of older ones.
+    pub(crate) async fn renew_replies(&self, bureau: &Bureau) -> anyhow::Result<()> {
+        let (all, mut kept) = (self.data.join(REPLIES), BTreeMap::new());
+        for id in ids_in(&all, "")? {
+            let folder = all.join(id.to_string());
+            if folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_FOR) {
+                fs::remove_dir_all(folder)?;
+            } else if let Some(address) =
+                read_json::<Address>(&folder.join(ADDRESS))?.filter(|it| it.bureau == bureau.name)
+            {
+                kept.insert(id, (address.label, folder.join(PARCEL)));
+            }
+        }
+        for held in bureau.list_items(&Vec::from_iter(kept.keys().copied())).await? {
+            kept.remove(&held.label.id);
+        }
+        for (label, parcel) in kept.values() {
+            bureau.put(*label, Some(&File::open(parcel).with_context(|| parcel.display().to_string())?)).await?;
+        }
+        Ok(())
     }
 }

@@ -40,6 +40,7 @@ fn a_revoked_editor_gets_nothing_new_and_what_she_never_fetched_goes_to_her_succ
         Admin::new(&node, &network).enrol(vec![nina]).await.unwrap();
     });
     room.until("outbox --home ana", has_trouble("sign-editors"));
+    room.run_until("status", |ran| ran.out.contains("sign-editors"));
     assert!(room.run("admin sign-editors").ok().contains("nina: editor of harbour"));
 
     room.tend_outbox();

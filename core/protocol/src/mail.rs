@@ -131,7 +131,7 @@ pub struct Held {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Search {
-    /// These items, and the word that they were fetched.
+    /// These items or replies, and the word that they were fetched.
     Items(Vec<ItemId>),
     /// The replies in one reporter's mailbox.
     Mailbox(ShelfKey),

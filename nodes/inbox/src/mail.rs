@@ -41,7 +41,7 @@ impl Store {
             Search::Items(ids) if ids.is_empty() => Ok(Vec::new()),
             Search::Items(ids) => {
                 let ids = HashSet::<_>::from_iter(ids);
-                self.parcels.list(|label| label.kind != Kind::Reply && ids.contains(&label.id))
+                self.parcels.list(|label| ids.contains(&label.id))
             }
             Search::Mailbox(key) => on(Kind::Reply, Some([key.shelf()].into())),
             Search::Stories(shelves) => on(Kind::Item, shelves.map(HashSet::from_iter)),

@@ -68,7 +68,7 @@ impl Session {
             Status { problems: vec![problem], ..Status::default() }
         });
         status.groups.insert(0, directory);
-        status.notes = witnesses.notes(status.groups.iter().flat_map(GroupState::addresses));
+        status.notes.extend(witnesses.notes(status.groups.iter().flat_map(GroupState::addresses)));
         status.problems.extend(witnesses.problems());
         status.witnesses = witnesses;
         let Status { problems, groups, bureaus, listing, .. } = &mut status;
@@ -100,6 +100,10 @@ impl Session {
         let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
         let problems =
             closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
-        Ok(Status { problems, groups, bureaus, listing: Some(listing?), ..Status::default() })
+        let unsigned = view.roster.members().any(|member| member.is_unsigned_editor());
+        let notes = Vec::from_iter(
+            unsigned.then(|| "some editors get no items until you run `alibi admin sign-editors`".into()),
+        );
+        Ok(Status { problems, notes, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

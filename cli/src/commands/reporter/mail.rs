@@ -24,7 +24,7 @@ pub struct Post {
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Text of up to 1 MB. With `-`, or with no path either, it is read from standard input
-    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+    #[arg(long, short, value_name = "TEXT")]
     message: Option<String>,
     /// Only seal it into your outbox; nothing is sent now
     #[arg(long)]
