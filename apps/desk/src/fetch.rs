@@ -126,6 +126,10 @@ impl Desk {
         report.absent = stock.absent(&memory, taker);
         memory.troubled = report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)).collect();
         report.troubles.extend(memory.save(self).err());
+        for bureau in bureaus.iter().filter(|bureau| !stock.silent.contains(&bureau.name)) {
+            let renewed = self.renew_replies(bureau).await;
+            report.troubles.extend(renewed.with_context(|| format!("{} may lack replies of yours", bureau.name)).err());
+        }
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
             let names =
