@@ -126,7 +126,9 @@ impl Parcels {
 fn parcels_in(member: &Member, known: &Known) -> io::Result<Vec<Arc<Parcel>>> {
     let (stock, mut parcels) = (member.take_stock(false)?, Vec::new());
     for file in stock.recorded.iter().filter(|name| stock.has_copy(name)).filter_map(Name::file) {
-        if !known.lock().contains_key(&file) {
+        // The lock is not held while a store is read, since that may hang.
+        let is_known = known.lock().contains_key(&file);
+        if !is_known {
             match member.read_record(&Name::of_file(file)) {
                 Ok(manifest) => known.lock().insert(file, Parcel::of(file, manifest)),
                 Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => continue,
