@@ -22,7 +22,7 @@ Stores that are lost or go back lack their newest items, so 16,384 marks (128 kB
 drops marks, and only those of items that it has just found. If the directory dropped the oldest by itself, a flood after a loss would hide it.
 
 The price is one commit of the directory before each "stored", side by side with the roll's sync. Items that come together share it. Across sites
-that should be a round trip to the leader and one from there to a follower; it was not measured. While the directory is down she hears
+that should be a round trip to the leader and one from there to a follower; it was [measured later](stores-and-restores-under-test.md). While the directory is down she hears
 "may have arrived", in the 30 s for which her lease still lets her send.
 
 `alibi inbox lost` cannot call under the endpoint's key: the directory calls an endpoint back on the newest connection with that key, so `status`

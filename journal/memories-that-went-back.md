@@ -52,4 +52,4 @@ The tenure is what bounds it.
 
 - A restore with `--replace` of a shard's host takes 31 s longer.
 - A group that restarts whole after its witnesses were lost needs a restore, even if its disks are sound.
-- At most 1,500 reporters can join between two orders, since a head has 64 KiB. Each invitation is an order.
+- At most 1,500 reporters can join between two orders, since a head has 64 KiB. Each invitation is an order. [That limit was removed.](stores-and-restores-under-test.md)
