@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_onion::CHUNK_BYTES;
 use alibi_protocol::service::{RETRY_WITHIN, Request};
 use alibi_prover::InFlight;
 use alibi_records::snapshot::CircuitKey;
 
 use crate::Offer;
+use crate::congestion::pacer::Ticket;
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -48,6 +50,7 @@ pub struct Flight {
     /// Its request's, and its reply's once that has come.
     pub cells: u32,
     pub left: Option<Left>,
+    pub ticket: Ticket,
 }
 
 pub struct Left {
@@ -60,6 +63,12 @@ impl Attempt {
     /// A stream's steps have numbers of their own, and whoever runs the stream sends them again.
     pub fn is_message(&self) -> bool {
         matches!(self.offer.request, Request::Message { .. })
+    }
+
+    /// Whether it is a stream's step that sends much, or only fetches. All else goes before those.
+    pub fn is_bulk(&self) -> bool {
+        let request = &self.offer.request;
+        !self.is_message() && (request.cargo().len() > CHUNK_BYTES / 2 || request.cargo().is_empty() && request.room() > 0)
     }
 
     /// Whether it may leave for this `memory` now. She may have slept or been paused for any time since the last.

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_onion::CHUNK_BYTES;
 use alibi_proof::{Timing, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId};
+use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 
 use crate::Refusal;
 
@@ -55,6 +57,8 @@ pub enum Event {
     Bell { stream: u64 },
     /// What the log has of her other sessions for this one's item, once that was asked for.
     Attempts(Attempts),
+    /// Her streams should size their round trips anew.
+    Flow(Flow),
     /// Payload can leave now.
     Ready(Outlook),
     /// Payload cannot leave, and a short wait will not help. The client keeps trying.
@@ -75,6 +79,33 @@ pub struct Outlook {
     pub timing: Timing,
     /// How long a request waits before it leaves, under [`Timing::Echo`].
     pub cue: Duration,
-    /// The most that its relays say they could carry, if they carried nothing else.
+    /// The rate at which bulk would start, and the most that its relays allow her.
+    pub bytes_per_s: [u64; 2],
+}
+
+/// How much her streams should have in flight, to keep the path busy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Flow {
+    /// The most that one round trip should move, each way.
+    pub piece_cells: u32,
+    pub window_cells: u32,
     pub cells_per_s: u32,
+    /// What one cell holds on this circuit.
+    pub cell_bytes: u32,
+}
+
+impl Default for Flow {
+    fn default() -> Self {
+        Self { piece_cells: 1, window_cells: 1, cells_per_s: 1, cell_bytes: CHUNK_BYTES as u32 }
+    }
+}
+
+impl Flow {
+    pub fn piece_bytes(&self) -> usize {
+        PIECE_BYTES.min((self.piece_cells * self.cell_bytes) as usize - ENVELOPE_BYTES)
+    }
+
+    pub fn bytes_per_s(&self) -> u64 {
+        self.piece_bytes() as u64 * u64::from(self.cells_per_s) / u64::from(self.piece_cells)
+    }
 }

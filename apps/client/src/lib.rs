@@ -37,7 +37,7 @@ pub use app::town::Town;
 pub use app::transfer;
 pub use app::way_back::find_hosts;
 pub use driver::{ClientId, Driver};
-pub use event::{Event, Offer, Outlook};
+pub use event::{Event, Flow, Offer, Outlook};
 pub use platform::steadiness::timing;
 pub use platform::store::{Kept, Slot};
 pub use profile::{Bureaus, Profile, bureau_names};

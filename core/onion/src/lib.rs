@@ -53,7 +53,7 @@ pub const MAX_HELLO_BYTES: usize = 256;
 /// The longest welcome or reason for a refusal.
 pub const MAX_GREETING_BYTES: usize = 512;
 /// A round trip or probe may start only while the oldest unfinished one is fewer than this many before it.
-pub const WINDOW: u32 = 1024;
+pub const WINDOW: u32 = 8192;
 /// Relays and endpoints forget a circuit on which the client has sent nothing for this long.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 

@@ -40,10 +40,9 @@ impl Pacer {
         self.since + self.debt.saturating_sub(self.longest_lead.min(self.gap * (self.burst - 1)))
     }
 
-    /// How many events may come together after a pause.
-    pub(crate) fn burst(&self) -> usize {
-        let in_lead = self.longest_lead.as_nanos().checked_div(self.gap.as_nanos()).unwrap_or(u128::MAX);
-        in_lead.clamp(1, self.burst.into()) as usize
+    /// How many events fall within this time, at the pace.
+    pub(crate) fn events_in(&self, time: Duration) -> usize {
+        time.as_nanos().checked_div(self.gap.as_nanos()).map_or(usize::MAX, |gaps| gaps as usize + 1)
     }
 
     #[must_use]
@@ -56,9 +55,14 @@ impl Pacer {
     pub fn take_several(&mut self, now: Stamp, weight: u32) -> bool {
         let ready = now.raw_ns >= self.ready_at().raw_ns;
         if ready {
-            let repaid = Duration::from_nanos(now.raw_ns - self.since.raw_ns);
-            (self.debt, self.since) = (self.debt.saturating_sub(repaid) + self.gap * weight, now);
+            self.owe(now, self.gap * weight);
         }
         ready
+    }
+
+    /// Counts the time of an event that could not wait.
+    pub(crate) fn owe(&mut self, now: Stamp, time: Duration) {
+        let repaid = Duration::from_nanos(now.raw_ns.saturating_sub(self.since.raw_ns));
+        (self.debt, self.since) = (self.debt.saturating_sub(repaid) + time, now);
     }
 }

@@ -96,6 +96,10 @@ impl Course {
         &self.anchors
     }
 
+    pub fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
+    }
+
     /// The cells that a request or a reply takes.
     pub fn cells(&self, message: &[u8]) -> u32 {
         message.len().div_ceil(self.chunk_bytes).max(1) as u32

@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use tokio::sync::{broadcast, oneshot, watch};
 
 use super::town::Follower;
-use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter};
+use crate::{ClientId, Driver, Event, Flow, Offer, Outlook, Profile, Refusal, Reporter};
 
 /// How soon a client notices that another command has set or confirmed her town.
 const TOWN_POLL: Duration = Duration::from_millis(500);
@@ -29,6 +29,7 @@ pub struct Client {
     orders: mpsc::Sender<Order>,
     waker: Waker,
     status: watch::Receiver<Status>,
+    flow: watch::Receiver<Flow>,
     last_bureau: watch::Receiver<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
@@ -120,7 +121,6 @@ impl Waiters {
 
 enum Order {
     Offer(Request, Waiters),
-    Pace(Duration),
     KeepTo(String),
     Attempts(oneshot::Sender<Attempts>),
     Close,
@@ -162,7 +162,9 @@ impl Client {
         set_up(&mut driver, id);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
         let (sent_to, last_bureau) = watch::channel(None);
+        let (flows, flow) = watch::channel(Flow::default());
         let worker = Worker {
+            flows,
             town,
             town_due: Stamp::default(),
             sent_to,
@@ -176,7 +178,7 @@ impl Client {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
         })?;
-        Ok(Self { orders, waker, status, last_bureau, bells })
+        Ok(Self { orders, waker, status, flow, last_bureau, bells })
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -184,7 +186,7 @@ impl Client {
         self.offer(request, true)
     }
 
-    /// For setting a pace: the verdict comes at once, and must count for nothing until it is saved.
+    /// For a stream: the verdict comes at once, and must count for nothing until it is saved.
     pub(crate) fn paced_round_trip(&self, request: Request) -> Trip {
         self.offer(request, false)
     }
@@ -204,9 +206,9 @@ impl Client {
         Trip { reply: reply.1, verdict: verdict.1, saved: saved.1 }
     }
 
-    /// Sets the least time between payload cells, each of which holds 1 KiB.
-    pub fn set_pace(&self, gap: Duration) {
-        self.order(Order::Pace(gap));
+    /// How much her streams should have in flight.
+    pub(crate) fn flow(&self) -> &watch::Receiver<Flow> {
+        &self.flow
     }
 
     /// The bureau that the latest round trip left for.
@@ -296,6 +298,7 @@ struct Worker {
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
     attempts: Option<oneshot::Sender<Attempts>>,
+    flows: watch::Sender<Flow>,
     sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
@@ -320,7 +323,6 @@ impl Worker {
                         self.waiters.insert(tag, waiters);
                         self.driver.offer(self.id, Offer { tag, request });
                     }
-                    Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Attempts(answer)) => {
                         self.attempts = Some(answer);
@@ -343,6 +345,9 @@ impl Worker {
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
                     self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                }
+                if let Event::Flow(flow) = event {
+                    self.flows.send_replace(flow);
                 }
                 if let Event::Attempts(attempts) = event {
                     self.attempts.take().map(|waiter| waiter.send(attempts));

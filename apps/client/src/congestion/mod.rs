@@ -3,7 +3,12 @@
 pub mod allowance;
 pub mod backlog;
 pub mod lateness;
+mod look;
 pub mod own_link;
+pub mod pace;
+pub mod pacer;
+mod policer;
+mod size;
 pub mod slack;
 pub mod slowness;
 pub mod traffic;

@@ -87,6 +87,10 @@ impl Slack {
         self.mean_us as u32
     }
 
+    pub fn jitter_us(&self) -> f32 {
+        self.jitter_us
+    }
+
     /// How far jitter may take a time from the mean.
     pub fn reach_us(&self) -> f32 {
         REACH * self.jitter_us

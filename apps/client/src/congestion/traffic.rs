@@ -7,6 +7,8 @@ use alibi_base::{PublicKey, Stamp};
 use super::allowance::Allowance;
 use super::lateness::Lateness;
 use super::own_link::OwnLink;
+use super::pace::Pace;
+use crate::Flow;
 use crate::turn::Turn;
 
 /// A plan, or a circuit's handshakes, cost the network about as much as this many cells.
@@ -16,16 +18,17 @@ pub struct Traffic {
     pub allowance: Allowance,
     pub lateness: Lateness,
     pub own_link: OwnLink,
-    /// The least time between payload cells, if a transfer has set one.
-    pub pace: Option<Duration>,
+    pub pace: Pace,
+    /// What her streams were last told.
+    pub flow: Flow,
     /// When any circuit last took a datagram.
     pub last_heard: Stamp,
 }
 
 impl Traffic {
     pub fn new(client: &PublicKey, now: Stamp) -> Self {
-        let (lateness, own_link) = Default::default();
-        Self { allowance: Allowance::new(client), lateness, own_link, pace: None, last_heard: now }
+        let (lateness, own_link, pace, flow) = Default::default();
+        Self { allowance: Allowance::new(client), lateness, own_link, pace, flow, last_heard: now }
     }
 
     /// When anything last answered, unless that was through a queue. There the nearer hops answer first, which says

@@ -221,11 +221,6 @@ impl Driver {
         self.order(client, |core, _, _| core.keep_to(bureau));
     }
 
-    /// Sets the least time between payload cells, on this circuit and later ones.
-    pub fn set_pace(&mut self, client: ClientId, gap: Duration) {
-        self.order(client, |core, _, _| core.set_pace(gap));
-    }
-
     /// Gives a client another address to send from.
     pub fn network_changed(&mut self, client: ClientId, address: IpAddr) {
         self.seats[client.0 as usize].source = Source::Given(address);

@@ -19,7 +19,7 @@ pub const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Offers {
-    /// Oldest first.
+    /// Bulk last, and otherwise the oldest first.
     pub waiting: VecDeque<Attempt>,
     pub backlog: Backlog,
     /// None waits any more, and none is tried again.
@@ -30,7 +30,7 @@ pub struct Offers {
 
 impl Offers {
     pub fn wait_again(&mut self, attempt: Attempt) {
-        let place = self.waiting.partition_point(|earlier| earlier.since <= attempt.since);
+        let place = self.waiting.partition_point(|earlier| (earlier.is_bulk(), earlier.since) <= (attempt.is_bulk(), attempt.since));
         self.waiting.insert(place, attempt);
     }
 

@@ -42,11 +42,6 @@ impl Core {
         }
     }
 
-    pub fn set_pace(&mut self, gap: Duration) {
-        self.traffic.pace = Some(gap);
-        self.circuits.iter_mut().for_each(|circuit| circuit.wire.set_pace(gap));
-    }
-
     /// Stops all payload, and plans anew.
     fn start_over(&mut self, turn: &mut Turn) {
         self.leave_all(turn);
@@ -94,7 +89,7 @@ impl Core {
 
     /// What she has learned of her own link, and of who answers, may be of another place.
     fn forget_path(&mut self) {
-        (self.traffic.own_link, self.traffic.lateness) = Default::default();
+        (self.traffic.own_link, self.traffic.lateness, self.traffic.pace) = Default::default();
         self.dialer.start_afresh();
     }
 

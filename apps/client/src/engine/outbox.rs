@@ -32,7 +32,7 @@ const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
 const AWAITED: u8 = 16;
 /// Runs that may await the log's answer at once; one only, while it does not answer.
-const WINDOW: usize = 8;
+const WINDOW: usize = CAPACITY / MAX_CLAIMS;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);

@@ -2,7 +2,7 @@
 
 use alibi_base::{Stamp, codec};
 use alibi_onion::LinkId;
-use alibi_onion::client::{Flaw, Trip};
+use alibi_onion::client::{Flaw, Passage, Trip};
 use alibi_proof::Timings;
 use alibi_protocol::service::{Failure, Reply};
 
@@ -40,7 +40,7 @@ impl Core {
 
     pub(super) fn spoiled(&mut self, id: LinkId, trip: Trip, flaw: Flaw, turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }) }) = proving.flights.get_mut(&trip)
+        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), .. }) = proving.flights.get_mut(&trip)
             && !owed.is_counted()
         {
             let cells = *cells + if owed.replied().is_some() { 0 } else { proving.reply_cells };
@@ -53,7 +53,7 @@ impl Core {
 
     pub(super) fn replied(&mut self, id: LinkId, trip: Trip, reply: &[u8], turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        if let Some(Flight { attempt, cells, left: Some(left) }) = proving.flights.get_mut(&trip) {
+        if let Some(Flight { attempt, cells, left: Some(left), .. }) = proving.flights.get_mut(&trip) {
             left.owed.take_reply(turn.now);
             proving.reply_cells = proving.course.cells(reply);
             *cells += proving.reply_cells;
@@ -63,10 +63,21 @@ impl Core {
         }
     }
 
+    /// Takes what a round trip that has ended shows of the path's rate.
+    pub(super) fn pace_by(&mut self, id: LinkId, trip: Trip, flaw: Option<Flaw>, passage: Passage, now: Stamp) {
+        let flight = self.circuits[id].proving.as_ref().and_then(|proving| proving.flights.get(&trip));
+        let Some(Flight { ticket, left: Some(left), .. }) = flight else { return };
+        match flaw {
+            None => self.traffic.pace.answered(*ticket, left.first_payload, passage, now),
+            Some(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
+            Some(_) => {}
+        }
+    }
+
     /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[id];
-        let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
+        let Some(Flight { attempt, cells, left, .. }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
         else {
             return;
         };

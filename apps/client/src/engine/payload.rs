@@ -22,17 +22,19 @@ impl Core {
     /// Returns whether it calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
         self.streams.offered(&offer.request, now);
-        self.traffic.allowance.offered(matches!(offer.request, Request::Message { .. }), now);
+        let is_message = matches!(offer.request, Request::Message { .. });
+        self.traffic.allowance.offered(is_message, now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
-            _ if self.offers.waiting.len() >= MOST_WAITING => Refusal::Congested,
+            // Streams keep to their window.
+            _ if is_message && self.offers.waiting.partition_point(|it| !it.is_bulk()) >= MOST_WAITING => Refusal::Congested,
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
                 let is_held = self.traffic.allowance.holds_messages()
                     && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
-                self.offers.waiting.push_back(Attempt {
+                self.offers.wait_again(Attempt {
                     offer,
                     offered: now,
                     since: now,
@@ -170,8 +172,9 @@ impl Core {
         let bar = self.bar(turn);
         let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause));
         self.report(&ready, bar.is_some(), turn);
-        if ready.is_err() {
-            self.offers.backlog.hold();
+        match ready.as_ref().ok().and_then(|&id| self.circuits[id].path()) {
+            Some(path) => self.traffic.pace.follow(path),
+            None => self.offers.backlog.hold(),
         }
         self.offers.refuse_excess(&self.traffic.allowance, turn);
         let blocked = matches!(self.status, Status::Blocked { .. });
@@ -202,6 +205,12 @@ impl Core {
             }
             self.offers.refuse(&attempt, cause, turn);
         }
+        if ready.is_ok() && self.streams.has_had_any() {
+            let flow = self.traffic.pace.flow();
+            if std::mem::replace(&mut self.traffic.flow, flow) != flow {
+                turn.tell(Event::Flow(flow));
+            }
+        }
         sent
     }
 
@@ -229,14 +238,19 @@ impl Core {
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
-        if !self.offers.backlog.may_send(gap, turn) {
+        let paced = proving.paced_cells(&attempt);
+        if attempt.is_message() && !self.offers.backlog.may_send(gap, turn) || !self.traffic.pace.allows(paced, turn) {
             return Some((attempt, Refusal::Congested));
         }
         self.traffic.allowance.spend(f32::from(attempt.is_message()));
         let request = attempt.offer.request.encode(message);
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
-            Ok(trip) => proving.flights.insert(trip, Flight { attempt, cells, left: None }).and(None),
+            Ok(trip) => {
+                let (ticket, gap) = self.traffic.pace.take(paced.max(cells), turn.now);
+                circuit.wire.set_pace(gap);
+                proving.flights.insert(trip, Flight { attempt, cells, left: None, ticket }).and(None)
+            }
             Err(SendError::TooLong { .. }) => Some((attempt, Refusal::TooLarge)),
             Err(_) => Some((attempt, Refusal::Congested)),
         }
@@ -254,7 +268,8 @@ impl Core {
         if status != self.status {
             match (&status, ready.as_ref().ok().and_then(|id| self.circuits[*id].proving.as_ref())) {
                 (Status::Ready(id), Some(proving)) => {
-                    turn.tell(Event::Ready(proving.outlook(self.circuits[*id].wire.cue_time())))
+                    let circuit = &self.circuits[*id];
+                    turn.tell(Event::Ready(proving.outlook(&circuit.path().unwrap_or_default(), circuit.wire.cue_time())))
                 }
                 (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
                 _ => {}

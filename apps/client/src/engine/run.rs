@@ -6,6 +6,7 @@ use alibi_base::Stamp;
 use alibi_onion::{LinkId, Outgoing};
 
 use super::state::{Core, Phase};
+use crate::routing::circuit::Role;
 use crate::turn::{DriverState, Turn};
 
 /// Left alone, each list would stay as large as its worst moment ever made it. This waits for a turn that is taken anyway.
@@ -59,7 +60,12 @@ impl Core {
     /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
         let turn = &mut Turn::new(now, shared);
-        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        // On a slow link, payload must not wait behind another circuit's packets.
+        for is_active in [true, false] {
+            let circuits = self.circuits.iter_mut().filter(|circuit| (circuit.role == Role::Active) == is_active);
+            circuits.for_each(|circuit| circuit.wire.transmit(now, out));
+        }
+        self.yield_to_upkeep(now);
         self.progress.send_challenges(now, out);
         self.dialer.roll_call.transmit(now, out);
         let again = self.drain(turn);
@@ -67,6 +73,15 @@ impl Core {
         self.give_back_room(now);
         let deadlines = self.circuits.iter().filter_map(|circuit| circuit.wire.deadline());
         deadlines.fold(if again { now } else { self.wake }, Stamp::min)
+    }
+
+    /// Claims, probes and handshakes take her link too. Bulk that fills it must make room for them.
+    fn yield_to_upkeep(&mut self, now: Stamp) {
+        let cells = self.circuits.iter_mut().map(|circuit| circuit.wire.take_upkeep()).sum();
+        if cells > 0 && self.streams.has_had_any() {
+            let time = self.traffic.pace.yield_to(cells, now);
+            self.circuits.iter_mut().for_each(|circuit| circuit.wire.defer(now, time));
+        }
     }
 
     fn give_back_room(&mut self, now: Stamp) {

@@ -16,6 +16,7 @@ use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
+use crate::congestion::pace::Path;
 use crate::congestion::slack::Slack;
 use crate::congestion::slowness::Slowness;
 use crate::routing::chooser::Choice;
@@ -128,7 +129,18 @@ impl Proving {
         time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
     }
 
-    pub fn outlook(&self, cue: Duration) -> Outlook {
+    /// The cells of an attempt's longer direction, if its reply is like the latest.
+    pub fn paced_cells(&self, attempt: &Attempt) -> u32 {
+        let (request, cells) = (&attempt.offer.request, |bytes: usize| 1 + (bytes / self.course.chunk_bytes()) as u32);
+        let back = match request.room() {
+            _ if attempt.is_message() => self.reply_cells,
+            room if request.cargo().is_empty() => cells(room as usize),
+            room => self.reply_cells.min(cells(room as usize)),
+        };
+        cells(request.cargo().len()).max(back)
+    }
+
+    pub fn outlook(&self, path: &Path, cue: Duration) -> Outlook {
         let sealed = self.course.context();
         let max_rtt_us =
             |last: Timings| Some(last.rtt_us.saturating_add_signed(self.course.terms().tightest(&last)?.1 as i32));
@@ -140,7 +152,7 @@ impl Proving {
             landmarks: sealed.context().landmarks().count(),
             cue,
             timing: self.course.timing(),
-            cells_per_s: self.cells_per_s,
+            bytes_per_s: [path.first_rate(), path.greatest_rate(u32::MAX)].map(|rate| (rate * f64::from(path.cell_bytes)) as u64),
         }
     }
 }
@@ -215,6 +227,22 @@ impl Circuit {
     /// Now, by her clocks and by its endpoint's date, once it has opened.
     pub fn moment(&self, now: Stamp) -> Option<Moment> {
         self.calendar?.moment(&self.wire, now)
+    }
+
+    /// What the pace needs to know of it.
+    pub fn path(&self) -> Option<Path> {
+        let (proving, slack, seconds) = (self.proving.as_ref()?, &self.health.slack, |us: u32| f64::from(us) / 1e6);
+        Some(Path {
+            link: Some(self.id()),
+            least_s: seconds(proving.least_rtt_us),
+            rtt_s: seconds(proving.least_rtt_us) + 2.0 * self.wire.cue_time().as_secs_f64(),
+            nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
+            slack_s: seconds(slack.mean_us()),
+            jitter_s: seconds(slack.jitter_us() as u32),
+            cells_per_s: proving.cells_per_s,
+            cell_bytes: proving.course.chunk_bytes() as u32,
+            is_echoed: proving.course.timing() == Timing::Echo,
+        })
     }
 
     /// Lets cells wait for an echo for a quarter of the time that it usually has to spare.

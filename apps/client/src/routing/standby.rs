@@ -11,7 +11,8 @@ use crate::turn::Turn;
 
 /// A standby costs about three round trips, so a session gets one only once it has sent this many.
 const FEW_ROUND_TRIPS: u64 = 30;
-/// Clients that start together need the network for their first circuits.
+/// Clients that start together need the network for their first circuits. One that has sent many need not wait.
+const MANY_ROUND_TRIPS: u64 = 300;
 const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
@@ -57,7 +58,7 @@ impl Search {
             // In a crowd it would take the place of somebody who has no circuit at all.
             && active.proving.as_ref().is_none_or(|proving| !proving.choice.is_crowded())
             && sent > FEW_ROUND_TRIPS
-            && self.next_at.is_some_and(|at| turn.reached(at))
+            && self.next_at.is_some_and(|at| self.tries == 0 && sent > MANY_ROUND_TRIPS || turn.reached(at))
     }
 }
 

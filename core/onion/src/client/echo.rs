@@ -18,8 +18,6 @@ const USUAL_WAIT: Duration = Duration::from_millis(1);
 const MOST_STALE: u8 = 2;
 /// The anchor answers at least this often, long before it would have to forget an arrival.
 const MOST_UNANSWERED: usize = MOST_ARRIVALS / 3;
-/// How many gaps ahead of the pace a question may leave if it rides on a request cell.
-const RIDING_LEAD: u32 = 6;
 /// Each silence doubles the wait for an answer, this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -43,6 +41,8 @@ pub struct Echo {
     pub wait: Duration,
     /// The first stage's smoothed RTT by her clock.
     pub usual_rtt: Duration,
+    /// Those that asked for a cue in a cell of their own, since this was last taken.
+    pub lone_questions: u32,
     next_number: u32,
     open: VecDeque<Open>,
     /// The sum of the open questions' cells.
@@ -66,6 +66,7 @@ impl Echo {
         Self {
             wait: USUAL_WAIT,
             usual_rtt: expected_rtt,
+            lone_questions: 0,
             next_number: 0,
             open: VecDeque::new(),
             ordered: 0,
@@ -129,7 +130,8 @@ impl Echo {
         let cue = self.cue.as_mut()?;
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
-            None => pacer.take(now).then_some(())?,
+            // Among cells that the pacer counted a whole cue ago, one more would come too close.
+            None => (self.ordered == 0 && pacer.take(now)).then_some(())?,
         }
         Some(cue.left_us)
     }
@@ -148,17 +150,14 @@ impl Echo {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
         let mut cells = 0;
         while self.ordered + cells < unsent {
-            let burst = pacer.burst().min(unsent - self.ordered - cells);
-            let by = now + pacer.gap * RIDING_LEAD.max(burst as u32) * u32::from(rides && cells == 0);
+            let burst = pacer.events_in(self.wait / 2).min(unsent - self.ordered - cells);
+            let by = now + self.wait * u32::from(rides && cells == 0);
             if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
                 break;
             }
             cells += burst;
         }
-        // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
-        if cells > 0 && !rides {
-            let _always_ready = pacer.take(pacer.ready_at().max(now));
-        }
+        self.lone_questions += u32::from(cells > 0 && !rides);
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);
         }

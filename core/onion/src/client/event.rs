@@ -6,6 +6,8 @@ use alibi_base::Stamp;
 use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
+use super::Passage;
+
 /// A round trip's or probe's number on its circuit.
 pub type Trip = u32;
 
@@ -38,6 +40,8 @@ pub enum Event {
         outcome: Result<Timings, Flaw>,
         /// The endpoint's raw clock before the last of the reply's cells left, or 0 if none came.
         left_us: u64,
+        /// Its times mean nothing if there is a flaw.
+        passage: Passage,
     },
     /// The only event of every probe.
     Probed {

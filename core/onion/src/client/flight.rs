@@ -12,12 +12,13 @@ use alibi_proof::{LONGEST_PAIR_US, Timing, Timings};
 
 use super::echo::Echo;
 use super::pairs::{Arrival, Departure, Pairs};
+use super::passage::Crossing;
 use super::{Event, Flaw, Trip};
 use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
 use crate::question::Answer;
 use crate::shape::Shape;
-use crate::timing::{Turn, own_stage_us};
+use crate::timing::{Turn, own_stage_us, raw_us};
 
 /// How much later than usual a list of holds or an echo may be. The reply has come, so nobody waits meanwhile.
 const GRACE: Duration = Duration::from_millis(200);
@@ -112,6 +113,8 @@ pub struct Flight {
     unsent: Chunks,
     cells: usize,
     pairs: Pairs,
+    out: Crossing,
+    back: Crossing,
     reply: Assembly,
     /// When the reply became whole.
     replied: Option<Stamp>,
@@ -137,6 +140,8 @@ impl Flight {
             unsent: Chunks::all_of(cargo.request(), shape),
             cells: chunk_count(cargo.request(), shape).into(),
             pairs: Pairs::default(),
+            out: Crossing::default(),
+            back: Crossing::default(),
             reply: Assembly::default(),
             replied: None,
             left_us: 0,
@@ -248,6 +253,10 @@ impl Flight {
         // Any reply shows that the endpoint has the whole request.
         (self.unsent, self.ask) = (Chunks::default(), None);
         self.pair(cell, 0, held, shared);
+        self.back.note(chunk.index.into(), cell.left_us, raw_us(now));
+        if self.flaw.is_none() {
+            (self.out.arrived, self.back.arrived) = (self.cells as u32, self.back.arrived + 1);
+        }
         if chunk.index == 0
             && self.flaw.is_none()
             && let Some(rtt_us @ ..LONGEST_PAIR_US) = own_stage_us(now, self.pairs.sent[0].at, Turn::held(held.hold_us))
@@ -268,6 +277,8 @@ impl Flight {
     /// Times a request cell against an endpoint's cell.
     fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) {
         self.unpaired.remove(request_cell);
+        let came_us = cell.left_us.wrapping_sub(held.hold_us.into());
+        self.out.note(request_cell, raw_us(self.pairs.sent[request_cell].at), came_us);
         self.pairs.request(request_cell, cell, held).unwrap_or_else(|flaw| self.spoil(flaw, shared));
     }
 
@@ -281,6 +292,9 @@ impl Flight {
     fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut CircuitState) {
         let missing = Chunks::all_of(self.cargo.request(), shared.shape).without(received);
         let overdue = std::mem::take(&mut self.overdue);
+        if self.flaw.is_none() {
+            self.out.arrived = (self.cells - missing.len()) as u32;
+        }
         // Queries that are answered in time meet loss, and no queue. Backing off would only use up the round trip's time.
         if !overdue && (replied || !missing.is_empty()) {
             self.doublings = 0;
@@ -371,7 +385,7 @@ impl Flight {
         if !std::mem::replace(&mut self.finished, true) {
             shared.events.push_back(match self.cargo {
                 Cargo::Probe => Event::Probed { trip, outcome },
-                Cargo::Payload { .. } => Event::Finished { trip, outcome, left_us: self.left_us },
+                Cargo::Payload { .. } => Event::Finished { trip, outcome, left_us: self.left_us, passage: self.out.and_back(&self.back) },
             });
         }
     }

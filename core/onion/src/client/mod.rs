@@ -5,6 +5,7 @@ mod echo;
 mod event;
 mod flight;
 mod pairs;
+mod passage;
 mod planted;
 mod route;
 mod transmit;
@@ -21,6 +22,7 @@ use self::echo::Echo;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Cargo, CircuitState, Flight};
 use self::pairs::Arrival;
+pub use self::passage::Passage;
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
 use crate::frame::{Frame, Left, frames};
@@ -63,6 +65,8 @@ pub struct ClientCircuit {
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
     prompt: bool,
+    /// The packets that have left or come beside round trips and their questions, since that was last asked.
+    upkeep: u32,
     far_reading: Option<(u64, Stamp)>,
     /// The first anchor's clock in its latest answer, and when that came.
     answer_reading: Option<(u64, Stamp)>,
@@ -120,6 +124,7 @@ impl ClientCircuit {
             confirm_by: None,
             last_sent: now,
             prompt: false,
+            upkeep: 0,
             far_reading: None,
             answer_reading: None,
             missed_us: 0,
@@ -265,6 +270,17 @@ impl ClientCircuit {
         self.pacer.gap = gap.min(LONGEST_GAP);
     }
 
+    /// How many packets have left or come that the pace did not count, since this was last asked.
+    pub fn take_upkeep(&mut self) -> u32 {
+        let questions = self.shared.echo.as_mut().map_or(0, |echo| std::mem::take(&mut echo.lone_questions));
+        std::mem::take(&mut self.upkeep).saturating_add(questions)
+    }
+
+    /// Has the next payload cell wait so much longer.
+    pub fn defer(&mut self, now: Stamp, time: Duration) {
+        self.pacer.owe(now, time);
+    }
+
     /// Under `echo`, sets how old a cue may be, and how long a cell in mid-reply may wait to share a question. A longer wait
     /// saves packets, and may add as much to the first stage.
     pub fn set_echo_wait(&mut self, wait: Duration) {
@@ -379,7 +395,9 @@ impl ClientCircuit {
         let (left, text) = postcard::take_from_bytes::<Left>(text).ok()?;
         let (cell, gap) = (Arrival { now, stamps, left_us: left.us() }, self.pacer.gap);
         (self.far_reading, self.missed_us) = (self.far_reading.max(Some((cell.left_us, now))), 0);
+        let mut is_paced = false;
         for frame in frames(text) {
+            is_paced |= matches!(frame, Frame::Reply { .. } | Frame::Answer(_));
             match frame {
                 Frame::Reply { trip, .. } | Frame::Holds { trip, .. } | Frame::Status { trip, .. } => {
                     self.with_flight(trip, |flight, shared| flight.receive(cell, frame, gap, shared));
@@ -393,6 +411,7 @@ impl ClientCircuit {
                 _ => {}
             }
         }
+        self.upkeep = self.upkeep.saturating_add((!is_paced).into());
         Some(())
     }
 

@@ -50,14 +50,23 @@ impl Onion {
 impl ClientCircuit {
     /// Hands out every packet that is due. The caller sends them after `now`.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        match (self.is_open() && self.onion.entry.link.is_some(), &self.shared.echo) {
+            (true, Some(_)) => self.send_echoed(now, out),
+            (true, None) => self.send_requests(now, out),
+            (false, _) => {}
+        }
+        let mut upkeep = self.upkeep;
+        self.send_upkeep(now, &mut |packet| {
+            upkeep = upkeep.saturating_add(1);
+            out(packet);
+        });
+        self.upkeep = upkeep;
+    }
+
+    fn send_upkeep(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         match (&mut self.state, &mut self.onion.entry.link) {
             (State::Building(builder), _) => builder.transmit(now, &self.onion.entry, &self.onion.layers, out),
             (State::Open, Some(_)) => {
-                if self.shared.echo.is_some() {
-                    self.send_echoed(now, out)
-                } else {
-                    self.send_requests(now, out)
-                }
                 self.send_pings(now, out);
                 self.send_the_rest(now, out);
             }
@@ -115,6 +124,7 @@ impl ClientCircuit {
     /// A flight's next cell, and its tag.
     fn request_cell(&mut self, at: usize, departure: Departure) -> Option<(Draft, u64)> {
         let (mut draft, gap_us) = (self.draft(), self.pacer.gap.as_micros() as u16);
+        self.upkeep = self.upkeep.saturating_add(self.flights[at].is_probe().into());
         let (frame, tag) = self.flights[at].next_cell(departure, gap_us, &mut self.shared)?;
         draft.push(&frame);
         Some((draft, tag))

@@ -218,7 +218,11 @@ impl Circuit {
         }
         while answer.is_some() || !self.notices.is_empty() || self.outbound.claim_cell(now) {
             let mut draft = Draft::new(shape, &left);
-            answer.take().inspect(|answer| draft.push(answer));
+            match answer.take() {
+                Some(answer) => draft.push(&answer),
+                // A reply that came close behind it would queue on her link.
+                None => self.pacer.owe(now, self.pacer.gap),
+            }
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
             send(&mut self.layer, &mut self.link, &mut draft, 0, out);

@@ -1,54 +1,40 @@
-//! One client's round trips, paced and counted.
+//! One client's round trips, kept within its window and counted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Client, NoReply, Refusal, Status, Trip, Unfinished};
-use alibi_proof::Verdict;
+use crate::{Client, Flow, NoReply, Refusal, Status, Trip, Unfinished};
 use alibi_protocol::service::{Reply, Request};
-use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use tokio::sync::{Mutex, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
 
-use crate::app::transfer::pace::{CELL_BYTES, Pace};
-use crate::app::transfer::size::Size;
 use crate::app::transfer::{Count, Tally};
 
-/// Timers fire late by about this much, which a turn may make up.
-const TIMER_SLACK: Duration = Duration::from_millis(2);
-/// Cells leave a little faster than turns are given, so that small round trips never queue long behind bulk.
-const CELL_GAP_SHARE: f64 = 0.9;
-
-/// Clones share one pace and one tally.
+/// Clones share one window and one tally.
 #[derive(Clone)]
 pub struct Line(Arc<State>);
 
 struct State {
     client: Client,
-    /// When the next turn is due. Its queue is first come, first served.
-    gate: Mutex<Instant>,
-    flow: watch::Sender<Flow>,
+    /// Its queue is first come, first served.
+    gate: Mutex<()>,
+    window: watch::Sender<Window>,
     tally: watch::Sender<Tally>,
     /// Each round trip that is still being followed holds a receiver.
     followed: watch::Sender<()>,
 }
 
-struct Flow {
-    pace: Pace,
-    size: Size,
-    cells_in_flight: usize,
+/// What is taken of the client's window.
+#[derive(Default)]
+struct Window {
+    cells: u32,
     /// The room in flight for bytes that may not exist. It has a window of its own, so that it never holds up bulk.
-    spare_cells: usize,
+    spare_cells: u32,
 }
 
-impl Flow {
-    fn new() -> Self {
-        Self { pace: Pace::new(Instant::now()), size: Size::default(), cells_in_flight: 0, spare_cells: 0 }
-    }
-
-    /// Grants all of these cells or none.
-    fn spare(&mut self, cells: usize) -> usize {
-        let granted = if self.spare_cells < self.pace.window() { cells } else { 0 };
+impl Window {
+    /// Grants a piece's cells or none.
+    fn spare(&mut self, flow: Flow) -> u32 {
+        let granted = if self.spare_cells < flow.window_cells { flow.piece_cells } else { 0 };
         self.spare_cells += granted;
         granted
     }
@@ -57,23 +43,19 @@ impl Flow {
 /// A place in the window, held until the reply has come.
 pub struct Turn {
     line: Line,
-    cells: usize,
-    spare_cells: usize,
+    cells: u32,
+    spare_cells: u32,
 }
 
 impl Line {
-    /// It must be made inside a runtime.
     pub fn new(client: Client) -> Self {
-        let line = Self(Arc::new(State {
+        Self(Arc::new(State {
             client,
-            gate: Mutex::new(Instant::now()),
-            flow: watch::Sender::new(Flow::new()),
+            gate: Mutex::default(),
+            window: watch::Sender::default(),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
-        }));
-        line.set_gap(&line.0.flow.borrow().pace);
-        tokio::spawn(line.clone().follow_circuits());
-        line
+        }))
     }
 
     pub fn client(&self) -> &Client {
@@ -91,35 +73,38 @@ impl Line {
         (*self.0.tally.borrow(), closed)
     }
 
-    /// The most that a round trip should move, each way.
-    pub(crate) fn piece_bytes(&self) -> usize {
-        PIECE_BYTES.min(self.0.flow.borrow().size.cells() * CELL_BYTES - ENVELOPE_BYTES)
+    pub fn flow(&self) -> Flow {
+        *self.0.client.flow().borrow()
     }
 
-    /// Waits until a round trip that moves this many bytes fits the pace. One that fills no cell never waits.
+    /// The most that a round trip should move, each way.
+    pub(crate) fn piece_bytes(&self) -> usize {
+        self.flow().piece_bytes()
+    }
+
+    /// Waits until a round trip that moves this many bytes fits the window. One of under half a cell never waits.
     pub(crate) async fn turn(&self, bytes: usize) -> Turn {
-        if bytes + ENVELOPE_BYTES < CELL_BYTES {
-            return Turn { line: self.clone(), cells: 0, spare_cells: 0 };
+        let cell_bytes = self.flow().cell_bytes;
+        let cells = (bytes as u32 + cell_bytes / 2) / cell_bytes;
+        if cells > 0 {
+            let _first = self.0.gate.lock().await;
+            let (mut flow, mut window) = (self.0.client.flow().clone(), self.0.window.subscribe());
+            while window.borrow_and_update().cells >= flow.borrow_and_update().window_cells {
+                tokio::select! {
+                    Ok(()) = flow.changed() => {}
+                    _ = window.changed() => {}
+                }
+            }
+            self.0.window.send_modify(|window| window.cells += cells);
         }
-        let (cells, mut due) = (cells(bytes as u64), self.0.gate.lock().await);
-        let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window();
-        drop(self.0.flow.subscribe().wait_for(has_room).await);
-        if Instant::now() < *due {
-            self.0.flow.send_modify(|flow| flow.pace.held_back());
-            sleep_until(*due).await;
-        }
-        self.0.flow.send_modify(|flow| {
-            *due = (Instant::now() - TIMER_SLACK).max(*due) + flow.pace.gap() * cells as u32;
-            flow.cells_in_flight += cells;
-        });
         Turn { line: self.clone(), cells, spare_cells: 0 }
     }
 
     /// A piece, unless many replies could then come in one burst. One cell is enough to learn what waits.
     pub(crate) fn spare_room(&self, turn: &mut Turn) -> usize {
-        let piece_bytes = self.piece_bytes();
-        self.0.flow.send_modify(|flow| turn.spare_cells = flow.spare(cells(piece_bytes as u64)));
-        if turn.spare_cells > 0 { piece_bytes } else { CELL_BYTES - ENVELOPE_BYTES }
+        let flow = self.flow();
+        self.0.window.send_modify(|window| turn.spare_cells = window.spare(flow));
+        Flow { piece_cells: turn.spare_cells.max(1), ..flow }.piece_bytes()
     }
 
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
@@ -142,7 +127,6 @@ impl Line {
     }
 
     async fn follow(&self, trip: Trip, mut count: Count, room: u64, answer: oneshot::Sender<Result<Reply, NoReply>>) {
-        let (began, piece_bytes) = (Instant::now(), self.piece_bytes() as u64);
         let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
@@ -150,28 +134,11 @@ impl Line {
             tally.pending.received_bytes += count.received_bytes;
             tally.unproved.received_bytes += if reply == Err(NoReply::Lost) { room } else { 0 };
         });
-        // A smaller round trip has fewer cells to be late, so it shows nothing of the pace.
-        let (replied, is_bulk) = (reply.is_ok(), count.bytes() >= piece_bytes);
-        if replied && is_bulk {
-            self.change_pace(|pace| pace.replied(began.elapsed()));
-        }
         answer.send(reply).ok();
         if refused {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
-        let Ok((mut verdict, timings)) = trip.verdict.await else { return };
-        // One whose circuit died before its echo came has no times, but lost no cell.
-        if replied && verdict != Verdict::Unproved(alibi_proof::Reason::TimedOut) {
-            self.learn_size(cells(count.sent_bytes) + cells(count.received_bytes), timings.is_none());
-        }
-        // A queue shows as delay long before it drops a cell, so a loss is the link's own, and slowing would not help.
-        if let Some(timings) = timings.filter(|_| is_bulk) {
-            let (rtt, now) = (Duration::from_micros(timings.rtt_us.into()), Instant::now());
-            self.change_pace(|pace| match verdict {
-                Verdict::Proved { .. } => pace.proved(began, rtt, cells(count.bytes()), now),
-                Verdict::Unproved(_) => pace.late(began, now),
-            });
-        }
+        let Ok((mut verdict, _)) = trip.verdict.await else { return };
         // Only the log can say Proved, but the client's own word is enough for Unproved.
         if verdict.is_proved() {
             let Ok((_, saved)) = trip.saved.await else { return };
@@ -184,45 +151,6 @@ impl Line {
         });
     }
 
-    async fn follow_circuits(self) {
-        let (mut status, mut relays) = (self.0.client.status(), Vec::new());
-        loop {
-            if let Status::Ready(outlook) = &*status.borrow_and_update()
-                && outlook.relays != relays
-            {
-                relays.clone_from(&outlook.relays);
-                self.change_pace(|pace| pace.change_circuit(outlook, Instant::now()));
-            }
-            if status.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-
-    fn learn_size(&self, cells: usize, lost: bool) {
-        self.0.flow.send_modify(|flow| {
-            let before = flow.size.cells();
-            flow.size.learn(cells, lost);
-            if flow.size.cells() > before {
-                flow.pace.pieces_grew(Instant::now());
-            }
-        });
-    }
-
-    fn change_pace(&self, change: impl FnOnce(&mut Pace)) {
-        self.0.flow.send_modify(|flow| {
-            let before = flow.pace.gap();
-            change(&mut flow.pace);
-            if flow.pace.gap() != before {
-                self.set_gap(&flow.pace);
-            }
-        });
-    }
-
-    fn set_gap(&self, pace: &Pace) {
-        self.0.client.set_pace(pace.gap().mul_f64(CELL_GAP_SHARE));
-    }
-
     /// Whether the client has stopped, so that no wait will bring a reply.
     pub(crate) fn is_over(&self, why: &NoReply) -> bool {
         matches!(why, NoReply::Refused(Refusal::Closed | Refusal::Stopped { .. }))
@@ -230,15 +158,11 @@ impl Line {
     }
 }
 
-fn cells(bytes: u64) -> usize {
-    (bytes as usize + ENVELOPE_BYTES).div_ceil(CELL_BYTES)
-}
-
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.line.0.flow.send_modify(|flow| {
-            flow.cells_in_flight -= self.cells;
-            flow.spare_cells -= self.spare_cells;
+        self.line.0.window.send_modify(|window| {
+            window.cells -= self.cells;
+            window.spare_cells -= self.spare_cells;
         });
     }
 }
@@ -249,8 +173,8 @@ mod tests {
 
     #[test]
     fn many_streams_at_once_leave_room_for_about_one_window() {
-        let mut flow = Flow::new();
-        let (window, granted) = (flow.pace.window(), (0..500).map(|_| flow.spare(32)).sum::<usize>());
-        assert!((window..window + 32).contains(&granted), "{granted} cells");
+        let (mut window, flow) = (Window::default(), Flow { piece_cells: 32, window_cells: 200, ..Flow::default() });
+        let granted: u32 = (0..500).map(|_| window.spare(flow)).sum();
+        assert!((200..200 + 32).contains(&granted), "{granted} cells");
     }
 }

@@ -1,16 +1,14 @@
 //! What a reporter does with many round trips: a SOCKS5 proxy, and sending files.
 //!
-//! Both run on a [`Line`], which paces one client's round trips and counts what became of them. Circuits, verdicts
+//! Both run on a [`Line`], which keeps one client's round trips within its window and counts what became of them. Circuits, verdicts
 //! and receipts are the client's.
 
 mod account;
 mod carrying;
 mod headway;
 mod line;
-mod pace;
 pub mod proxy;
 mod record;
-mod size;
 mod tally;
 pub mod upload;
 

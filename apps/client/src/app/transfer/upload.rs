@@ -27,7 +27,7 @@ use crate::app::transfer::carrying::{News, PATIENCE};
 pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
 use crate::app::transfer::record::Record;
-use crate::app::transfer::{Account, Line, Tally, pace};
+use crate::app::transfer::{Account, Line, Tally};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
 pub(crate) const FIRST_WAIT: Duration = Duration::from_millis(100);
@@ -80,7 +80,7 @@ impl Upload {
 
     /// The least and the longest time that the whole file takes on this circuit, if no queue forms.
     pub fn forecast(&self, outlook: &Outlook) -> [Duration; 2] {
-        pace::forecast(outlook, self.manifest.size)
+        [1, 0].map(|end| Duration::from_secs_f64(self.manifest.size as f64 / outlook.bytes_per_s[end].max(1) as f64))
     }
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.

@@ -8,7 +8,7 @@ use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Verdict};
 use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
-use alibi_protocol::service::{Failure, Reply, Request, Step, Token};
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, Token};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
@@ -29,6 +29,8 @@ pub struct Bureau {
     /// What it answers in place of every plan.
     pub instead: Option<Answer>,
     pub routes: Vec<Vec<u8>>,
+    /// What plans predict.
+    pub rtt_us: u32,
     pub snapshot: u64,
     /// The number of its record of her messages.
     pub record: u64,
@@ -54,6 +56,7 @@ pub struct Bureau {
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
     pub answers_streams: bool,
+    pub fills_replies: bool,
     /// Those that were opened at this instance. What they carry is thrown away.
     pub streams: BTreeSet<u64>,
     /// The number of each session's latest opening.
@@ -93,6 +96,9 @@ impl Bureau {
             Request::Stream { id, step: Step::Open { .. } } => {
                 self.streams.insert(id);
                 Reply::Opened(Token::default())
+            }
+            Request::Stream { step: Step::Exchange(Exchange { room, .. }), .. } if self.fills_replies => {
+                Reply::Slice(Slice { offset: 0, bytes: vec![0; room.into()], standing: Default::default() })
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
@@ -174,7 +180,7 @@ impl Bureau {
             .iter()
             .map(|hops| Route {
                 hops: hops.iter().copied().collect(),
-                rtt_us: 24_000,
+                rtt_us: self.rtt_us,
                 slack_us: 10_000,
                 crowded: false,
             })

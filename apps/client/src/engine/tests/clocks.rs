@@ -369,7 +369,6 @@ fn the_rest_of_a_request_waits_once_the_lease_has_run_out() {
     let mut sim = working(81);
     sim.load(1, 2.0);
     sim.bureau.cut_off_since = Some(sim.now);
-    sim.core.set_pace(ms(60));
     sim.load(26, 2.0);
     sim.request_bytes = 60_000;
     sim.offer();
@@ -382,7 +381,6 @@ fn the_rest_of_a_request_waits_once_the_lease_has_run_out() {
 #[test]
 fn the_rest_of_a_request_waits_while_its_circuit_is_unfit() {
     let mut sim = working(75);
-    sim.core.set_pace(ms(20));
     sim.diversion = ms(35);
     sim.offer();
     sim.run(LINK);

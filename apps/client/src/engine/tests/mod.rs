@@ -8,6 +8,7 @@ mod entries;
 mod history;
 mod home;
 mod instances;
+mod links;
 mod places;
 mod printing;
 mod room;

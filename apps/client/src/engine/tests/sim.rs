@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey, Stamp, codec};
+use alibi_earth::{Bottleneck, Direction};
 use alibi_onion::client::Cause;
 use alibi_onion::endpoint::Decision;
 use alibi_onion::relay::{Application, Host, Relay};
@@ -113,6 +114,7 @@ pub struct Sim {
     pub queue: Duration,
     /// The share of packets that her own link loses, and the mean of its jitter, each way.
     pub last_mile: (f64, Duration),
+    pub bottleneck: Option<Bottleneck>,
     /// Added to payload cells only, as by someone who can tell them from probes.
     pub diversion: Duration,
     /// The same, on their way back.
@@ -165,7 +167,7 @@ impl Sim {
         bureau.listed = (0..=ENDPOINT).map(entry).collect();
         bureau.planned = bureau.listed[..RELAYS].to_vec();
         bureau.routes = (0..64).map(|n| vec![n / 16 * 3, n / 4 % 4 * 3 + 1, n % 4 * 3 + 2]).collect();
-        bureau.snapshot = 10;
+        (bureau.snapshot, bureau.rtt_us) = (10, 24_000);
         let mut profile = Profile {
             identity: Identity::from_seed([100; 32]),
             hint: Some(place("52.52,13.40").into()),
@@ -216,6 +218,7 @@ impl Sim {
             mtu: usize::MAX,
             queue: Duration::ZERO,
             last_mile: Default::default(),
+            bottleneck: None,
             diversion: Duration::ZERO,
             diversion_back: Duration::ZERO,
             detour: Box::new(|_, _, _| Some(Duration::ZERO)),
@@ -428,6 +431,11 @@ impl Sim {
             let delay =
                 LINK + detour + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
+            let direction = if from == CLIENT { Direction::Up } else { Direction::Down };
+            let narrow = self.bottleneck.as_mut().filter(|_| from == CLIENT || to == CLIENT);
+            let wait_ns = narrow.map_or(Some(0), |link| link.wait_ns(direction, bytes.len(), self.now.raw_ns));
+            if from.max(to) == CLIENT && crate::congestion::pace::knob("TRACE", 0.0) > 1.0 { eprintln!("{:.3} P {from}>{to} {} tag {tag} wait {:?}", self.now.raw_ns as f64 / 1e9, bytes.len(), wait_ns.map(|it| it / 100_000)); } // TRACE
+            let Some(delay) = wait_ns.map(|ns| delay + Duration::from_nanos(ns)) else { continue };
             let is_long = self.is_abroad && from.max(to) < RELAYS && from % 3 + to % 3 == 3;
             let delay = delay + LONG_HAUL * u32::from(is_long);
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);

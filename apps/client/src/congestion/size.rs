@@ -1,11 +1,11 @@
-//! How many cells one bulk round trip holds; no I/O.
+//! How many cells one bulk round trip holds.
 //!
 //! One lost cell leaves its whole round trip Unproved, and each round trip costs a receipt. So they are as large as the
 //! measured loss allows.
 
-/// The share of round trips that loss may spoil, unless even single cells fare worse.
-const SPOILED_SHARE: f64 = 0.02;
-const MOST_CELLS: usize = 32;
+/// The share of round trips that loss may spoil, unless even the smallest fare worse.
+const SPOILED_SHARE: f64 = 0.01;
+const MOST_CELLS: u32 = 32;
 /// The loss is an average over about this many cells.
 const CELLS_REMEMBERED: f64 = 8_000.0;
 
@@ -24,15 +24,17 @@ impl Default for Size {
 
 impl Size {
     /// Takes a round trip that had its reply, with the cells of both directions, and whether one went missing.
-    pub fn learn(&mut self, cells: usize, lost: bool) {
-        let kept = 1.0 - cells as f64 / CELLS_REMEMBERED;
-        (self.cells, self.lost) = (self.cells * kept + cells as f64, self.lost * kept + f64::from(lost));
+    pub fn learn(&mut self, cells: u32, lost: bool) {
+        let kept = 1.0 - f64::from(cells) / CELLS_REMEMBERED;
+        (self.cells, self.lost) = (self.cells * kept + f64::from(cells), self.lost * kept + f64::from(lost));
     }
 
     /// A power of two, so that it seldom changes. One more cell goes the other way.
-    pub fn cells(&self) -> usize {
-        let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as usize;
-        1 << affordable.clamp(1, MOST_CELLS).ilog2()
+    pub fn cells(&self) -> u32 {
+        let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as u32;
+        // Single cells take a third more packets, and twice the receipts.
+        let least = if self.lost < SPOILED_SHARE * self.cells { 2 } else { 1 };
+        1 << affordable.clamp(least, MOST_CELLS).ilog2()
     }
 }
 
@@ -50,7 +52,7 @@ mod tests {
             let cells = size.cells();
             let lost = (0..=cells).any(|_| random.random_bool(loss));
             size.learn(cells + 1, lost);
-            (sent, spoiled, trips) = (sent + cells, spoiled + cells * usize::from(lost), trips + 1);
+            (sent, spoiled, trips) = (sent + cells, spoiled + cells * u32::from(lost), trips + 1);
         }
         (spoiled as f64 / sent as f64, trips)
     }
