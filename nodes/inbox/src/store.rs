@@ -55,6 +55,7 @@ impl Folders {
 
 pub struct Store {
     pub(crate) stores: Stores,
+    pub(crate) folder: PathBuf,
     pub(crate) parcels: Parcels,
     files: Files,
     /// Keeps a second inbox out of the folder.
@@ -80,12 +81,18 @@ impl Store {
             lock.try_lock().context("another inbox is using it")?;
             let format = folder.join(FORMAT_FILE);
             if !format.exists() {
-                files::write_durably(&format, format!("{FORMAT}\n").as_bytes())?;
+                stores.make_desk(&folder)?;
             } else if files::read_text(&format)?.trim() != FORMAT {
                 return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
             }
             let parcels = Parcels::new(stores.clone());
-            anyhow::Ok(Self { parcels, files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
+            anyhow::Ok(Self {
+                parcels,
+                files: Files::new(Folders(folder.clone()), stores.clone()),
+                stores,
+                folder,
+                _lock: lock,
+            })
         };
         open().with_context(|| folder.display().to_string())
     }
@@ -95,6 +102,7 @@ impl Store {
         let answer = match ask {
             Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
+            Ask::Recall { sha256, uploads } => self.files.recall(sha256, &uploads),
         };
         answer.unwrap_or_else(refusal)
     }

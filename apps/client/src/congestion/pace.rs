@@ -172,7 +172,7 @@ impl Pace {
     }
 
     pub fn flow(&self) -> Flow {
-        let in_time = if self.is_searching() { self.spacing().train_cells() } else { (self.rate * PIECE_S * if self.path.is_echoed { knob("PS", 2.0) } else { 1.0 }) as u32 };
+        let in_time = if self.is_searching() { self.spacing().train_cells() } else { (self.rate * PIECE_S * if self.path.is_echoed { knob("PS", 1.0) } else { 1.0 }) as u32 };
         let piece_cells = self.size.cells().min(in_time.max(2));
         let in_flight = self.rate * (1.25 * self.path.rtt_s + self.path.room_s());
         Flow { piece_cells, window_cells: in_flight as u32 + 3 * piece_cells, cells_per_s: self.rate.ceil() as u32, cell_bytes: self.path.cell_bytes }

@@ -29,9 +29,6 @@ const JUST_HEARD: Duration = Duration::from_secs(1);
 const NO_QUEUE_US: u32 = 6_000;
 /// The least and the most that cells may wait to share an echo, which spares packets and spends slack.
 const ECHO_WAITS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(5)];
-/// Under `echo` a cell may bring a question and an answer, until cells come so fast that they share those.
-const ECHOED_PACKETS: u32 = 3;
-const MOST_ECHO_PACKETS_PER_S: u32 = 4_000;
 
 /// In the order in which circuits are taken for control messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,22 +80,13 @@ pub struct Proving {
 
 impl Proving {
     fn new(course: Course, hops: &[Entry], choice: Choice) -> Box<Self> {
-        let echoed = if course.timing() == Timing::Echo {
-            hops.iter().position(Entry::is_anchor).map_or(hops.len(), |first| first + 1)
-        } else {
-            0
-        };
-        let cells_per_s = |(hop, &Entry { capacity, .. }): (usize, &Entry)| match hop < echoed {
-            true => (capacity / ECHOED_PACKETS).max(capacity.saturating_sub(MOST_ECHO_PACKETS_PER_S)),
-            false => capacity,
-        };
         Box::new(Self {
             memory: Memory { process: course.process(), record: 0 },
             course,
             gate: Gate::default(),
             hops: hops.to_vec(),
             flights: HashMap::default(),
-            cells_per_s: hops.iter().enumerate().map(cells_per_s).fold(u32::MAX, u32::min),
+            cells_per_s: hops.iter().map(|hop| hop.capacity).fold(u32::MAX, u32::min),
             choice,
             service: Service::default(),
             slowness: Slowness::default(),
@@ -232,6 +220,9 @@ impl Circuit {
     /// What the pace needs to know of it.
     pub fn path(&self) -> Option<Path> {
         let (proving, slack, seconds) = (self.proving.as_ref()?, &self.health.slack, |us: u32| f64::from(us) / 1e6);
+        let is_echoed = proving.course.timing() == Timing::Echo;
+        // A cell may bring a question and an answer, until cells come so fast that they share those.
+        let echoes = if is_echoed { (2.0 / self.echo_wait().as_secs_f64()) as u32 } else { 0 };
         Some(Path {
             link: Some(self.id()),
             least_s: seconds(proving.least_rtt_us),
@@ -239,15 +230,19 @@ impl Circuit {
             nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
             slack_s: seconds(slack.mean_us()),
             jitter_s: seconds(slack.jitter_us() as u32),
-            cells_per_s: proving.cells_per_s,
+            cells_per_s: proving.cells_per_s - echoes.min(proving.cells_per_s / 3 * 2),
             cell_bytes: proving.course.chunk_bytes() as u32,
-            is_echoed: proving.course.timing() == Timing::Echo,
+            is_echoed,
         })
     }
 
     /// Lets cells wait for an echo for a quarter of the time that it usually has to spare.
     pub fn spend_slack(&mut self) {
-        self.wire.set_echo_wait((time(self.health.slack.mean_us()) / 4).clamp(ECHO_WAITS[0], ECHO_WAITS[1]));
+        self.wire.set_echo_wait(self.echo_wait());
+    }
+
+    fn echo_wait(&self) -> Duration {
+        (time(self.health.slack.mean_us()) / 4).clamp(ECHO_WAITS[0], ECHO_WAITS[1])
     }
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.

@@ -52,6 +52,8 @@ pub struct Echo {
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
     wants_answer: bool,
+    /// Since when the pace has allowed a request cell for which no cue is ordered.
+    wanted_since: Option<Stamp>,
     /// The questions that have left since one wanted an answer.
     unanswered: usize,
     /// How often the wait for an answer has run out, since one last came in time.
@@ -74,6 +76,7 @@ impl Echo {
             stale_cues: 0,
             due: None,
             wants_answer: false,
+            wanted_since: None,
             unanswered: 0,
             silences: 0,
             counted: 0,
@@ -86,9 +89,10 @@ impl Echo {
         self.next_number
     }
 
-    /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
+    /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, and the
+    /// last may wait for a request cell to ride on.
     pub fn follow(&mut self, now: Stamp, gap: Duration, is_last: bool) {
-        let by = if is_last || gap >= self.wait { Stamp::default() } else { now + self.wait };
+        let by = if is_last && self.ordered == 0 || gap >= self.wait { Stamp::default() } else { now + self.wait };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
         self.wants_answer |= is_last;
     }
@@ -148,22 +152,15 @@ impl Echo {
         rides: bool,
     ) -> Option<Question> {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
-        let mut cells = 0;
-        while self.ordered + cells < unsent {
-            let burst = pacer.events_in(self.wait / 2).min(unsent - self.ordered - cells);
-            let by = now + self.wait * u32::from(rides && cells == 0);
-            if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
-                break;
-            }
-            cells += burst;
-        }
-        self.lone_questions += u32::from(cells > 0 && !rides);
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);
         }
-        if cells == 0 && self.due.is_none_or(|due| due > now) {
+        let is_free = rides || self.due.is_some_and(|due| due <= now);
+        let cells = self.order(now, pacer, unsent.saturating_sub(self.ordered), is_free);
+        if cells == 0 && !(is_free && self.due.is_some()) {
             return None;
         }
+        self.lone_questions += u32::from(!is_free);
         let number = self.next_number;
         let wants_answer = rides || cells > 0 || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
@@ -174,6 +171,28 @@ impl Echo {
         (self.due, self.wants_answer) = (None, false);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
+    }
+
+    /// How many of the cells that are `wanted` the next cue will release. A question `is_free` if it takes no packet of its
+    /// own. While cues are coming, cells may be ordered a little early or late in order to share one of those.
+    fn order(&mut self, now: Stamp, pacer: &mut Pacer, wanted: usize, is_free: bool) -> usize {
+        let is_due = wanted > 0 && pacer.ready_at() <= now;
+        self.wanted_since = is_due.then(|| self.wanted_since.unwrap_or(now));
+        if !is_free && self.lone_at().is_none_or(|at| now < at) {
+            return 0;
+        }
+        let (from, until) = (self.wanted_since.take().unwrap_or(now), now + self.leeway());
+        (0..wanted).take_while(|_| pacer.take(pacer.ready_at().max(from).min(until))).count()
+    }
+
+    fn leeway(&self) -> Duration {
+        static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LEE").map_or(2, |it| it.parse().unwrap()));
+        self.wait / *K
+    }
+
+    /// When cells that the pace allows have waited long enough for a free question.
+    fn lone_at(&self) -> Option<Stamp> {
+        self.wanted_since.map(|since| since + self.leeway() * u32::from(self.ordered > 0))
     }
 
     fn overdue_at(&self, lateness: Duration) -> Option<Stamp> {
@@ -197,7 +216,7 @@ impl Echo {
 
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
-        let paced = (unsent > self.ordered).then(|| pacer.ready_at());
+        let paced = (unsent > self.ordered).then(|| pacer.ready_at().max(self.lone_at().unwrap_or_default()));
         [cued, paced, self.due, self.overdue_at(lateness)].into_iter().flatten().min()
     }
 }

@@ -9,10 +9,12 @@ use alibi_protocol::service::{Exchange, Failure, Slice, Standing};
 
 use crate::queue::Queue;
 use crate::reassembly::Reassembly;
-use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES, WINDOW_BYTES};
+use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES, WIDEST_WINDOW_BYTES, WINDOW_BYTES};
 
 /// Once an endpoint's streams hold this much, each gets only the least window.
 const AMPLE_BYTES: usize = 256 << 20;
+/// A lost exchange holds up all that follow it for about this many RTTs.
+const RTTS_HELD: u64 = 4;
 const PIECE: u64 = PIECE_BYTES as u64;
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub struct State {
     /// What fell to each answered exchange from the floor up.
     dealt: BTreeMap<u64, Range<u64>>,
     floor: u64,
+    /// The most that the client has had in flight, one way, if its exchanges were all of one size.
+    in_flight: u64,
     /// One more than the highest exchange number heard, and than the highest answered.
     heard_to: u64,
     answered_to: u64,
@@ -50,7 +54,7 @@ impl State {
 
     /// Takes the client's half of an exchange.
     pub fn hear(&mut self, exchange: Exchange) -> Result<(), Failure> {
-        let Exchange { number, floor, consumed, offset, bytes, last, .. } = exchange;
+        let Exchange { number, floor, consumed, offset, bytes, last, room, .. } = exchange;
         let end = offset.saturating_add(bytes.len() as u64);
         let numbered = number < u64::MAX && number.checked_sub(floor).is_some_and(|ahead| ahead < MAX_EXCHANGES);
         let past_end = self.up_end.is_some_and(|up_end| end > up_end);
@@ -60,6 +64,7 @@ impl State {
         if !bytes.is_empty() && end > self.standing().limit.max(self.up.whole_to()) {
             return Err(Failure::Busy);
         }
+        self.in_flight = self.in_flight.max((number - floor) * bytes.len().max(room.into()) as u64);
         if !self.up.add(offset, bytes) {
             return Err(Failure::Malformed);
         }
@@ -144,7 +149,8 @@ impl State {
     }
 
     fn window(&self) -> u64 {
-        if self.all_held.load(Relaxed) < AMPLE_BYTES { WINDOW_BYTES } else { LEAST_WINDOW_BYTES }
+        let by_path = (RTTS_HELD * self.in_flight).clamp(WINDOW_BYTES, WIDEST_WINDOW_BYTES);
+        if self.all_held.load(Relaxed) < AMPLE_BYTES { by_path } else { LEAST_WINDOW_BYTES }
     }
 
     pub fn has_room(&self) -> bool {

@@ -10,6 +10,7 @@ mod line;
 pub mod proxy;
 mod record;
 mod tally;
+mod untagged;
 pub mod upload;
 
 pub use account::{Account, Gap};
