@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::LinkId;
-use alibi_onion::client::Passage;
+use alibi_onion::client::{Cueing, Passage};
 use alibi_protocol::advice::queue::full_load;
 
 use super::look::{Answer, Look, Trains};
@@ -115,8 +115,13 @@ impl Path {
         self.first_rate().min(0.5 / self.rtt_s)
     }
 
+    /// How old a cue may be.
+    fn cue_s(&self) -> f64 {
+        if self.is_echoed { (self.slack_s / knob("CP", 2.5)).min(2.0 * SLACKS_S[1]) } else { 0.0 }
+    }
+
     fn room_s(&self) -> f64 {
-        self.slack_s.clamp(SLACKS_S[0], SLACKS_S[1] + knob("RJ", 6.0) * self.jitter_s)
+        (self.slack_s - knob("CR", 0.6) * self.cue_s()).clamp(SLACKS_S[0], SLACKS_S[1] + knob("RJ", 6.0) * self.jitter_s)
     }
 
     fn queue_s(&self) -> f64 {
@@ -163,6 +168,19 @@ impl Pace {
         (self.pacer.take(cells, &spacing, seconds(now)), Duration::from_secs_f64(gap))
     }
 
+    /// The time between cells, on average, and how far behind that a circuit may fall before round trips wait for it.
+    pub fn gap_and_lag(&self) -> [Duration; 2] {
+        [1.0 / self.rate, self.path.queue_s() * knob("LAG", 1.0)].map(Duration::from_secs_f64)
+    }
+
+    /// Under `echo`, the cues for round trips like this one, of which so many cells are the request's.
+    pub fn cueing(&self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
+        let every_s = f64::from(ticket.cells) / f64::from(request_cells) / self.rate;
+        let lasts_s = self.path.rtt_s + f64::from(ticket.cells) / self.rate;
+        let [oldest, every, lasts] = [self.path.cue_s(), every_s, lasts_s].map(Duration::from_secs_f64);
+        Cueing { oldest, every, until: now + lasts }
+    }
+
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
     /// that waited would measure nothing, so then only the next one does.
     pub fn yield_to(&mut self, cells: u32, now: Stamp) -> Duration {
@@ -172,15 +190,18 @@ impl Pace {
     }
 
     pub fn flow(&self) -> Flow {
-        let in_time = if self.is_searching() { self.spacing().train_cells() } else { (self.rate * PIECE_S * if self.path.is_echoed { knob("PS", 1.0) } else { 1.0 }) as u32 };
+        let in_time = if self.is_searching() { self.spacing().train_cells() } else { (self.rate * PIECE_S * if self.path.is_echoed { knob("PS", 2.0) } else { 1.0 }) as u32 };
         let piece_cells = self.size.cells().min(in_time.max(2));
         let in_flight = self.rate * (1.25 * self.path.rtt_s + self.path.room_s());
         Flow { piece_cells, window_cells: in_flight as u32 + 3 * piece_cells, cells_per_s: self.rate.ceil() as u32, cell_bytes: self.path.cell_bytes }
     }
 
     /// Takes a round trip whose every cell was timed.
-    pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, now: Stamp) {
+    pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
+        if !self.is_searching() && f64::from(spare_us) / 1e6 < self.path.slack_s * knob("NEAR", 0.3) {
+            (self.changed, self.steps_left) = (self.pacer.place(), CALM_STEPS);
+        }
         if ticket.place < self.cut {
             return;
         }

@@ -60,7 +60,7 @@ impl Core {
                 self.replied(id, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome, left_us, passage } => {
-                self.pace_by(id, trip, outcome.err(), passage, turn.now);
+                self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
             // The circuit's health has its own timer for those, and the close that follows says more.

@@ -10,6 +10,7 @@ use super::outbox::Mark;
 use super::state::Core;
 use crate::Event;
 use crate::attempt::{Flight, Left};
+use crate::congestion::slack::slack_us;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::standby;
@@ -66,13 +67,13 @@ impl Core {
     }
 
     /// Takes what a round trip that has ended shows of the path's rate.
-    pub(super) fn pace_by(&mut self, id: LinkId, trip: Trip, flaw: Option<Flaw>, passage: Passage, now: Stamp) {
-        let flight = self.circuits[id].proving.as_ref().and_then(|proving| proving.flights.get(&trip));
-        let Some(Flight { ticket, left: Some(left), .. }) = flight else { return };
-        match flaw {
-            None => self.traffic.pace.answered(*ticket, left.first_payload, passage, now),
-            Some(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
-            Some(_) => {}
+    pub(super) fn pace_by(&mut self, id: LinkId, trip: Trip, outcome: Result<Timings, Flaw>, passage: Passage, now: Stamp) {
+        let Some(proving) = &self.circuits[id].proving else { return };
+        let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
+        match outcome.map(|timings| slack_us(proving.course.terms(), &timings)) {
+            Ok(Some(spare_us)) => self.traffic.pace.answered(*ticket, left.first_payload, passage, spare_us, now),
+            Err(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
+            _ => {}
         }
     }
 

@@ -238,6 +238,11 @@ impl Core {
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
+        let [gap_on_average, lag] = self.traffic.pace.gap_and_lag();
+        if circuit.wire.is_behind(lag) {
+            circuit.wire.set_pace(gap_on_average);
+            return Some((attempt, Refusal::Congested));
+        }
         let paced = proving.paced_cells(&attempt);
         if attempt.is_message() && !self.offers.backlog.may_send(gap, turn) || !self.traffic.pace.allows(paced, turn) {
             return Some((attempt, Refusal::Congested));
@@ -249,6 +254,9 @@ impl Core {
             Ok(trip) => {
                 let (ticket, gap) = self.traffic.pace.take(paced.max(cells), turn.now);
                 circuit.wire.set_pace(gap);
+                if attempt.is_bulk() && ticket.was_held {
+                    circuit.wire.keep_cueing(self.traffic.pace.cueing(&ticket, cells, turn.now));
+                }
                 proving.flights.insert(trip, Flight { attempt, cells, left: None, ticket }).and(None)
             }
             Err(SendError::TooLong { .. }) => Some((attempt, Refusal::TooLarge)),

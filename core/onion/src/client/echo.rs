@@ -37,6 +37,23 @@ struct Cue {
     cells: usize,
 }
 
+/// While requests leave close together, she keeps cues coming. Cells then leave at their pace, on whichever cue is fresh.
+#[derive(Debug, Clone, Copy)]
+pub struct Cueing {
+    /// How old a cue may be.
+    pub oldest: Duration,
+    /// About how far apart request cells leave.
+    pub every: Duration,
+    pub until: Stamp,
+}
+
+impl Cueing {
+    /// The longest time between questions. The rest of a cue's life is for jitter.
+    fn interval(&self) -> Duration {
+        self.oldest * 3 / 4
+    }
+}
+
 pub struct Echo {
     pub wait: Duration,
     /// The first stage's smoothed RTT by her clock.
@@ -48,12 +65,13 @@ pub struct Echo {
     /// The sum of the open questions' cells.
     ordered: usize,
     cue: Option<Cue>,
+    cueing: Option<Cueing>,
+    /// When the latest question left.
+    asked: Stamp,
     stale_cues: u8,
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
     wants_answer: bool,
-    /// Since when the pace has allowed a request cell for which no cue is ordered.
-    wanted_since: Option<Stamp>,
     /// The questions that have left since one wanted an answer.
     unanswered: usize,
     /// How often the wait for an answer has run out, since one last came in time.
@@ -73,10 +91,11 @@ impl Echo {
             open: VecDeque::new(),
             ordered: 0,
             cue: None,
+            cueing: None,
+            asked: Stamp::default(),
             stale_cues: 0,
             due: None,
             wants_answer: false,
-            wanted_since: None,
             unanswered: 0,
             silences: 0,
             counted: 0,
@@ -84,15 +103,27 @@ impl Echo {
         }
     }
 
+    /// It has no effect if cells are too far apart to carry the questions.
+    pub fn keep_cueing(&mut self, cueing: Cueing) {
+        self.cueing = Some(cueing).filter(|it| it.every < it.interval());
+    }
+
+    pub fn is_cueing(&self) -> bool {
+        self.cueing.is_some()
+    }
+
     /// The number of the first question that has yet to be made.
     pub fn next_number(&self) -> u32 {
         self.next_number
     }
 
-    /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, and the
-    /// last may wait for a request cell to ride on.
+    /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
     pub fn follow(&mut self, now: Stamp, gap: Duration, is_last: bool) {
-        let by = if is_last && self.ordered == 0 || gap >= self.wait { Stamp::default() } else { now + self.wait };
+        let by = match self.cueing {
+            Some(cueing) => self.asked + cueing.interval(),
+            None if is_last || gap >= self.wait => Stamp::default(),
+            None => now + self.wait,
+        };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
         self.wants_answer |= is_last;
     }
@@ -120,8 +151,12 @@ impl Echo {
 
     /// Begins a transmission, by dropping a cue that is too old.
     pub fn freshen(&mut self, now: Stamp) {
-        let Some(cue) = &self.cue else { return };
-        match (now.at_most_since(cue.came) <= self.wait, cue.cells > 0) {
+        self.cueing.take_if(|cueing| cueing.until <= now);
+        let Some(cue) = &mut self.cue else { return };
+        if self.cueing.is_some() {
+            cue.cells = 0;
+        }
+        match (now.at_most_since(cue.came) <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
             (true, true) => self.stale_cues = 0,
             (true, false) => {}
             (false, true) if self.stale_cues == MOST_STALE => {}
@@ -135,7 +170,7 @@ impl Echo {
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
             // Among cells that the pacer counted a whole cue ago, one more would come too close.
-            None => (self.ordered == 0 && pacer.take(now)).then_some(())?,
+            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take(now)).then_some(())?,
         }
         Some(cue.left_us)
     }
@@ -152,47 +187,33 @@ impl Echo {
         rides: bool,
     ) -> Option<Question> {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
+        let mut cells = 0;
+        while self.cueing.is_none() && self.ordered + cells < unsent {
+            let burst = pacer.events_in(self.wait / 2).min(unsent - self.ordered - cells);
+            let by = now + self.wait * u32::from(rides && cells == 0);
+            if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
+                break;
+            }
+            cells += burst;
+        }
+        self.lone_questions += u32::from(cells > 0 && !rides);
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);
         }
-        let is_free = rides || self.due.is_some_and(|due| due <= now);
-        let cells = self.order(now, pacer, unsent.saturating_sub(self.ordered), is_free);
-        if cells == 0 && !(is_free && self.due.is_some()) {
+        let is_cue_due = self.cueing.is_some_and(|it| self.asked + it.interval() <= now + it.every * u32::from(rides));
+        if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
         }
-        self.lone_questions += u32::from(!is_free);
         let number = self.next_number;
-        let wants_answer = rides || cells > 0 || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+        let wants_answer = rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }
         self.unanswered = if wants_answer { 0 } else { self.unanswered + 1 };
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
-        (self.due, self.wants_answer) = (None, false);
+        (self.due, self.wants_answer, self.asked) = (None, false, now);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
-    }
-
-    /// How many of the cells that are `wanted` the next cue will release. A question `is_free` if it takes no packet of its
-    /// own. While cues are coming, cells may be ordered a little early or late in order to share one of those.
-    fn order(&mut self, now: Stamp, pacer: &mut Pacer, wanted: usize, is_free: bool) -> usize {
-        let is_due = wanted > 0 && pacer.ready_at() <= now;
-        self.wanted_since = is_due.then(|| self.wanted_since.unwrap_or(now));
-        if !is_free && self.lone_at().is_none_or(|at| now < at) {
-            return 0;
-        }
-        let (from, until) = (self.wanted_since.take().unwrap_or(now), now + self.leeway());
-        (0..wanted).take_while(|_| pacer.take(pacer.ready_at().max(from).min(until))).count()
-    }
-
-    fn leeway(&self) -> Duration {
-        static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LEE").map_or(2, |it| it.parse().unwrap()));
-        self.wait / *K
-    }
-
-    /// When cells that the pace allows have waited long enough for a free question.
-    fn lone_at(&self) -> Option<Stamp> {
-        self.wanted_since.map(|since| since + self.leeway() * u32::from(self.ordered > 0))
     }
 
     fn overdue_at(&self, lateness: Duration) -> Option<Stamp> {
@@ -216,7 +237,8 @@ impl Echo {
 
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
-        let paced = (unsent > self.ordered).then(|| pacer.ready_at().max(self.lone_at().unwrap_or_default()));
-        [cued, paced, self.due, self.overdue_at(lateness)].into_iter().flatten().min()
+        let is_paced = if self.is_cueing() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
+        let cueing = self.cueing.map(|cueing| self.asked + cueing.interval());
+        [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)].into_iter().flatten().min()
     }
 }

@@ -18,6 +18,7 @@ use alibi_proof::{MOST_RELAYS, Timing};
 use rand::prelude::*;
 
 use self::build::Builder;
+pub use self::echo::Cueing;
 use self::echo::Echo;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Cargo, CircuitState, Flight};
@@ -285,6 +286,20 @@ impl ClientCircuit {
     /// saves packets, and may add as much to the first stage.
     pub fn set_echo_wait(&mut self, wait: Duration) {
         self.shared.echo.iter_mut().for_each(|echo| echo.wait = wait);
+    }
+
+    /// Under `echo`, has cues come without each request's having to ask.
+    pub fn keep_cueing(&mut self, cueing: Cueing) {
+        self.shared.echo.iter_mut().for_each(|echo| echo.keep_cueing(cueing));
+    }
+
+    /// Whether so many request cells are overdue that their pace would take this long to let them out.
+    pub fn is_behind(&self, time: Duration) -> bool {
+        self.shared.echo.as_ref().is_none_or(|echo| echo.is_cueing()) && {
+            let earlier = self.flights.iter().rev().filter(|flight| !flight.is_probe()).skip(1);
+            let cells: usize = earlier.map(Flight::unsent_cells).take_while(|&cells| cells > 0).sum();
+            cells >= self.pacer.events_in(time)
+        }
     }
 
     pub fn close(&mut self) {

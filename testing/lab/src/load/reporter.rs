@@ -80,7 +80,7 @@ impl Reporter {
             Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
                 What::Replied { tag, intact: false }
             }
-            Event::Bell { .. } | Event::Attempts(_) | Event::Closed => return None,
+            Event::Bell { .. } | Event::Flow(_) | Event::Attempts(_) | Event::Closed => return None,
         })
     }
 

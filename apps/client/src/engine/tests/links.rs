@@ -87,7 +87,7 @@ impl Bulk {
             for (_, event) in self.sim.events.drain(..) {
                 match event {
                     Event::Flow(flow) => self.flow = flow,
-                    Event::Ready(_) => outcome.circuits += 1,
+                    Event::Ready(_) => { if std::env::var("TRACE").is_ok() { eprintln!("{:.3} READY", self.sim.now.raw_ns as f64 / 1e9) } outcome.circuits += 1 }
                     Event::Replied { tag, .. } if self.flying.contains_key(&tag) => {
                         let (cells, bytes) = self.flying.get_mut(&tag).unwrap();
                         (self.cells, outcome.bytes) = (self.cells - std::mem::take(cells), outcome.bytes + *bytes);
