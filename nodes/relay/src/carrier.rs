@@ -1,5 +1,6 @@
 //! All that a relay does with packets and time, with no I/O: its circuits, its uplink and its registration.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
@@ -7,15 +8,16 @@ use alibi_base::{Identity, Stamp};
 use alibi_net::udp::Outbox;
 use alibi_onion::relay::Limits;
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay, has_slept};
+use alibi_onion::{CELL_BYTES, Incoming, LinkId, NodeKeys, Relay, has_slept};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
 use rand::CryptoRng;
 
+use crate::held::{Create, Held};
 use crate::hook::{Controls, Hooked};
 use crate::neighbourhood::Neighbourhood;
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, is_caller};
 use crate::{Config, Hook};
 
 /// After each batch of datagrams, and at each deadline, call [`Self::tick`] and send what is in the outbox.
@@ -28,6 +30,7 @@ pub struct Carrier<H> {
     has_ipv4: bool,
     /// The first time that it was given.
     started: Option<Stamp>,
+    held: Held,
     pub hook: H,
 }
 
@@ -57,6 +60,7 @@ impl<H: Hook> Carrier<H> {
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             started: None,
+            held: Held::default(),
             hook,
         }
     }
@@ -80,10 +84,10 @@ impl<H: Hook> Carrier<H> {
 
     pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
         self.see_time(now).then_some(())?;
-        self.uplink.count(packet.bytes);
+        self.uplink.count(packet.from, packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
-                return None;
+                return self.release_held(now);
             }
             let Some(registration) = self.registrar.handle(packet.from, packet.bytes, now) else {
                 return Some(Heard::Standing);
@@ -94,14 +98,31 @@ impl<H: Hook> Carrier<H> {
         if packet.bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
             return None;
         }
-        let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6();
-        let challenged = self.hook.incoming(now, &mut packet)
-            && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
-        // The directory's check of a second address shows nothing about the first.
+        let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6() || is_caller(packet.from);
+        self.hook.incoming(now, &mut packet).then_some(())?;
+        let (Incoming { from, bytes, tag }, host) =
+            (packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
+        let challenged = self.relay.receive(now, Incoming { from, bytes, tag }, host);
+        if let Some(next) = self.uplink.awaited.take() {
+            self.held.add(Create { came: now, from, local: self.uplink.local, next, bytes: bytes.to_vec() });
+        }
+        // The directory's check of a second address shows nothing about the first, and nor does a connection.
         (challenged && !is_second).then(|| {
             self.registrar.challenged(now);
             Heard::Challenge
         })
+    }
+
+    fn release_held(&mut self, now: Stamp) -> Option<Heard> {
+        let near = self.uplink.neighbourhood.as_mut()?;
+        let Create { from, local, mut bytes, .. } = self.held.release(now, |next| near.allows(now, next).is_some())?;
+        self.uplink.local = local;
+        self.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 })
+    }
+
+    /// Takes word that the connection which carried a circuit has ended.
+    pub fn hang_up(&mut self, from: SocketAddr, link: LinkId) {
+        self.relay.hang_up(self.uplink.now, from, link, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
     }
 
     /// Does what is due. Returns whether it asked to be registered.
@@ -134,6 +155,11 @@ impl<H: Hook> Carrier<H> {
 
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.uplink.outbox
+    }
+
+    /// What is to go by [callers'](crate::caller_at) connections. A datagram's link id says by which.
+    pub fn for_callers(&mut self) -> &mut Outbox {
+        &mut self.uplink.for_callers
     }
 }
 

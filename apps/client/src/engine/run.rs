@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::{LinkId, Outgoing};
+use alibi_records::receipts::Link;
 
 use super::state::{Core, Phase};
 use crate::routing::circuit::Role;
@@ -13,10 +14,18 @@ use crate::turn::{DriverState, Turn};
 const TIDY_EVERY: Duration = Duration::from_secs(30);
 
 impl Core {
-    /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
+    /// Takes a UDP datagram, which arrived no later than `now`. Returns whether a circuit took it.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
+        if self.circuits.get_mut(id).is_some_and(|circuit| circuit.link() == Link::Tcp) {
+            return false;
+        }
+        self.way.heard(datagram);
+        self.take_datagram(id, datagram, now)
+    }
+
+    pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
-            self.progress.scout_answered(datagram, now);
+            self.progress.scout_answered(datagram, self.way.link(), now);
             self.dialer.receive(datagram, now);
             return false;
         };
@@ -40,6 +49,7 @@ impl Core {
         let mut riding = false;
         while self.phase != Phase::Closed {
             self.check_circuits(turn);
+            self.mind_connections(turn);
             self.mind_comeback(now);
             self.choose(turn);
             self.take_back(now);
@@ -63,11 +73,12 @@ impl Core {
         // On a slow link, payload must not wait behind another circuit's packets.
         for is_active in [true, false] {
             let circuits = self.circuits.iter_mut().filter(|circuit| (circuit.role == Role::Active) == is_active);
-            circuits.for_each(|circuit| circuit.wire.transmit(now, out));
+            circuits.for_each(|circuit| circuit.transmit(now, out));
         }
         self.yield_to_upkeep(now);
         self.progress.send_challenges(now, out);
-        self.dialer.roll_call.transmit(now, out);
+        self.dialer.transmit(now, out);
+        self.way.transmit(out);
         let again = self.drain(turn);
         self.circuits.drop_gone(turn);
         self.give_back_room(now);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::{Client, Flow, NoReply, Refusal, Status, Trip, Unfinished};
 use alibi_protocol::service::{Reply, Request};
+use alibi_stream::Proof;
 use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::app::transfer::{Count, Tally};
@@ -108,7 +109,7 @@ impl Line {
     }
 
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
-    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<Reply, NoReply>> + use<> {
+    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<(Reply, Proof), NoReply>> + use<> {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
         let ((answer, reply), room) = (oneshot::channel(), request.room());
@@ -126,7 +127,13 @@ impl Line {
         self.0.tally.send_modify(|tally| tally.unproved.received_bytes -= bytes);
     }
 
-    async fn follow(&self, trip: Trip, mut count: Count, room: u64, answer: oneshot::Sender<Result<Reply, NoReply>>) {
+    async fn follow(
+        &self,
+        trip: Trip,
+        mut count: Count,
+        room: u64,
+        answer: oneshot::Sender<Result<(Reply, Proof), NoReply>>,
+    ) {
         let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
@@ -134,19 +141,22 @@ impl Line {
             tally.pending.received_bytes += count.received_bytes;
             tally.unproved.received_bytes += if reply == Err(NoReply::Lost) { room } else { 0 };
         });
-        answer.send(reply).ok();
+        let (prove, proof) = oneshot::channel();
+        answer.send(reply.map(|reply| (reply, proof))).ok();
         if refused {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
         let Ok((mut verdict, _)) = trip.verdict.await else { return };
         // Only the log can say Proved, but the client's own word is enough for Unproved.
         if verdict.is_proved() {
+            prove.send(()).ok();
             let Ok((_, saved)) = trip.saved.await else { return };
             verdict = saved;
         }
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;
             *if verdict.is_proved() { &mut tally.proved } else { &mut tally.unproved } += count;
+            tally.is_overruled |= verdict.reason().is_some_and(|reason| !reason.is_seen_by_the_client());
             tally.last_reason = verdict.reason().or(tally.last_reason);
         });
     }
