@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 /// The IPv4 and UDP headers, which the link carries too.
-const HEADER_BYTES: usize = 28;
+pub const HEADER_BYTES: usize = 28;
 /// What a policer lets through at once, after a pause.
 const BURST_BYTES: usize = 64_000;
 /// Stalls have a Pareto distribution of this shape, between these lengths. The mean is 40 ms.

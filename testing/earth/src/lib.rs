@@ -30,7 +30,7 @@ use std::time::Duration;
 use alibi_net::clock;
 use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
-pub use bottleneck::{Bottleneck, Direction, Limits};
+pub use bottleneck::{Bottleneck, Direction, HEADER_BYTES, Limits};
 use common_clock::CommonClock;
 pub use courier::Courier;
 use held::Parcel;
