@@ -125,7 +125,7 @@ impl Server {
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
-        tasks.spawn(upkeep::compare_snapshots(replica.clone(), directory.clone()));
+        tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
@@ -179,6 +179,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
+    serve_readers(node, &log, crate::deliveries::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
     let it = log.clone();
