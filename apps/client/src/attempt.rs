@@ -68,7 +68,8 @@ impl Attempt {
     /// Whether it is a stream's step that sends much, or only fetches. All else goes before those.
     pub fn is_bulk(&self) -> bool {
         let request = &self.offer.request;
-        !self.is_message() && (request.cargo().len() > CHUNK_BYTES / 2 || request.cargo().is_empty() && request.room() > 0)
+        !self.is_message()
+            && (request.cargo().len() > CHUNK_BYTES / 2 || request.cargo().is_empty() && request.room() > 0)
     }
 
     /// Whether it may leave for this `memory` now. She may have slept or been paused for any time since the last.

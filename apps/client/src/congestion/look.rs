@@ -28,7 +28,7 @@ struct Ends(Mark, Mark);
 #[derive(Debug)]
 pub struct Look {
     ends: Ends,
-    pub answers: u32,
+    answers: u32,
     cells: u32,
     pub least_rtt_s: f64,
     pub was_held: bool,
@@ -74,7 +74,15 @@ impl Look {
     pub fn new(answer: &Answer) -> Self {
         let (ends, Ticket { train, was_held, .. }) = (Ends::of(answer), answer.ticket);
         let least_rtt_s = seconds(answer.passage.least_us);
-        Self { ends, answers: 1, cells: answer.ticket.cells, least_rtt_s, was_held, train: (train, ends), earlier: Trains::default() }
+        Self {
+            ends,
+            answers: 1,
+            cells: answer.ticket.cells,
+            least_rtt_s,
+            was_held,
+            train: (train, ends),
+            earlier: Trains::default(),
+        }
     }
 
     pub fn add(&mut self, answer: &Answer) {
@@ -98,9 +106,14 @@ impl Look {
         self.ends.gaps()
     }
 
-    /// The rest of its cells are lost, or late.
-    pub fn answered_share(&self) -> f64 {
-        f64::from(self.cells) / (self.gaps() + 1.0)
+    /// Whether it has answers enough, of cells that left over so long.
+    pub fn spans(&self, seconds: f64) -> bool {
+        self.answers > 1 && self.gaps() >= 3.0 && self.span_s() >= seconds
+    }
+
+    /// The share of the cells between its ends that are lost, or late.
+    pub fn missing_share(&self) -> f64 {
+        1.0 - f64::from(self.cells) / (self.gaps() + 1.0)
     }
 
     /// The time over which its cells left.
@@ -115,7 +128,11 @@ impl Look {
 
     pub fn trains(&self) -> Trains {
         let (Trains { gaps, through_s, growth_s }, last) = (self.earlier, self.train.1);
-        Trains { gaps: gaps + last.gaps(), through_s: through_s + last.through_s(), growth_s: growth_s + last.growth_s() }
+        Trains {
+            gaps: gaps + last.gaps(),
+            through_s: through_s + last.through_s(),
+            growth_s: growth_s + last.growth_s(),
+        }
     }
 }
 

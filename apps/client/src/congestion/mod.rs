@@ -7,6 +7,7 @@ mod look;
 pub mod own_link;
 pub mod pace;
 pub mod pacer;
+pub mod path;
 mod policer;
 mod size;
 pub mod slack;

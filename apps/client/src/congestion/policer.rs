@@ -3,20 +3,60 @@
 use super::pacer::Ticket;
 
 /// No link that is worth using loses this share at random, and chance adds no more than so many cells to it.
-const RANDOM_SHARE: f64 = 0.12;
+pub const RANDOM_SHARE: f64 = 0.12;
 const BY_CHANCE: f64 = 8.0;
+/// How long she stays below a policer's rate, at first and at most.
+const HEEDED_S: [f64; 2] = [8.0, 64.0];
+
+#[derive(Debug, Default)]
+pub struct Policer {
+    /// Cells a second, once one has been met.
+    rate: Option<f64>,
+    /// The pacer's place when it was last met.
+    met: u64,
+    heeded_s: f64,
+    until_s: f64,
+    spell: Option<Spell>,
+}
 
 /// The cells from one that was lost to the latest, while they have lost more than the random share.
 #[derive(Debug, Clone, Copy)]
-pub struct Spell {
-    pub first: Ticket,
+struct Spell {
+    first: Ticket,
     last: Ticket,
     lost: f64,
 }
 
+impl Policer {
+    /// Takes a round trip that lost so many cells. Returns the policer's rate if that shows one, and whether that is news.
+    /// A spell that is shorter than `least_s`, or that let next to nothing through, is an outage.
+    pub fn lost(&mut self, ticket: Ticket, cells: u32, least_s: f64, place: u64, now_s: f64) -> Option<(f64, bool)> {
+        let is_news = ticket.place >= self.met;
+        let earlier = self.spell.filter(|spell| (spell.first.place >= self.met) == is_news);
+        let spell = self.spell.insert(Spell::after(earlier, ticket, cells));
+        let (seconds, through) = (spell.last.at_s - spell.first.at_s, 1.0 - spell.lost / spell.cells());
+        (spell.excess() > BY_CHANCE && seconds >= least_s && through > RANDOM_SHARE / 4.0).then_some(())?;
+        if is_news {
+            self.heeded_s = self.rate.map_or(HEEDED_S[0], |_| (2.0 * self.heeded_s).min(HEEDED_S[1]));
+            (self.met, self.until_s) = (place, now_s + self.heeded_s);
+        }
+        // Its bucket is empty at each loss, so what got through between two is its rate.
+        Some((*self.rate.insert(through * (spell.last.place - spell.first.place) as f64 / seconds), is_news))
+    }
+
+    /// The most that a rate may rise to. Trains pass a policer, so near its rate only loss can tell.
+    pub fn limit(&mut self, rate: f64, now_s: f64) -> f64 {
+        self.rate.take_if(|policed| rate > 4.0 * *policed);
+        match self.rate {
+            None => f64::INFINITY,
+            Some(_) if now_s < self.until_s => rate,
+            Some(_) => rate * (1.0 + RANDOM_SHARE * 3.0 / 4.0),
+        }
+    }
+}
+
 impl Spell {
-    /// The spell after a round trip has lost so many cells.
-    pub fn after(spell: Option<Self>, ticket: Ticket, lost: u32) -> Self {
+    fn after(spell: Option<Self>, ticket: Ticket, lost: u32) -> Self {
         let new = Self { first: ticket, last: ticket, lost: lost.into() };
         let longer = spell.map(|Self { first, last, lost }| Self {
             first: if ticket.place < first.place { ticket } else { first },
@@ -32,13 +72,5 @@ impl Spell {
 
     fn excess(&self) -> f64 {
         self.lost - RANDOM_SHARE * self.cells()
-    }
-
-    /// The cells a second that got through, if the rest were policed. A policer's bucket is empty at each loss, so
-    /// that is its rate. A spell that is shorter than `least_s`, or that let next to nothing through, is an outage.
-    pub fn policed_rate(&self, least_s: f64) -> Option<f64> {
-        let (seconds, through) = (self.last.at_s - self.first.at_s, 1.0 - self.lost / self.cells());
-        let is_policed = self.excess() > BY_CHANCE && seconds >= least_s && through > RANDOM_SHARE / 4.0;
-        is_policed.then(|| through * (self.last.place - self.first.place) as f64 / seconds)
     }
 }

@@ -37,6 +37,7 @@ impl Core {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.traffic.own_link.explains(&service) },
             other => other,
         };
+        tracing::debug!(?ending, ?service, "leaving a circuit");
         self.progress.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
         if ending != Ending::Closed {
             self.prospects.failed(self.circuits[id].endpoint);

@@ -30,7 +30,9 @@ pub struct Offers {
 
 impl Offers {
     pub fn wait_again(&mut self, attempt: Attempt) {
-        let place = self.waiting.partition_point(|earlier| (earlier.is_bulk(), earlier.since) <= (attempt.is_bulk(), attempt.since));
+        let place = self
+            .waiting
+            .partition_point(|earlier| (earlier.is_bulk(), earlier.since) <= (attempt.is_bulk(), attempt.since));
         self.waiting.insert(place, attempt);
     }
 

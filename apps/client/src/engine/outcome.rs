@@ -68,7 +68,14 @@ impl Core {
     }
 
     /// Takes what a round trip that has ended shows of the path's rate.
-    pub(super) fn pace_by(&mut self, id: LinkId, trip: Trip, outcome: Result<Timings, Flaw>, passage: Passage, now: Stamp) {
+    pub(super) fn pace_by(
+        &mut self,
+        id: LinkId,
+        trip: Trip,
+        outcome: Result<Timings, Flaw>,
+        passage: Passage,
+        now: Stamp,
+    ) {
         let Some(proving) = &self.circuits[id].proving else { return };
         let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
         match outcome.map(|timings| slack_us(proving.course.terms(), &timings)) {
@@ -82,7 +89,8 @@ impl Core {
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
         let Some(settled) = self.settle(id, trip, outcome) else { return };
         let (circuit, outcome) = (&mut self.circuits[id], settled.outcome());
-        let Some(Flight { attempt, cells, left, .. }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
+        let Some(Flight { attempt, cells, left, .. }) =
+            circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
         else {
             return;
         };

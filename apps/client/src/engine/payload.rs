@@ -27,7 +27,9 @@ impl Core {
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             // Streams keep to their window.
-            _ if is_message && self.offers.waiting.partition_point(|it| !it.is_bulk()) >= MOST_WAITING => Refusal::Congested,
+            _ if is_message && self.offers.waiting.partition_point(|it| !it.is_bulk()) >= MOST_WAITING => {
+                Refusal::Congested
+            }
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
@@ -238,13 +240,10 @@ impl Core {
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
-        let [gap_on_average, lag] = self.traffic.pace.gap_and_lag();
-        if circuit.wire.is_behind(lag) {
-            circuit.wire.set_pace(gap_on_average);
-            return Some((attempt, Refusal::Congested));
-        }
         let paced = proving.paced_cells(&attempt);
-        if attempt.is_message() && !self.offers.backlog.may_send(gap, turn) || !self.traffic.pace.allows(paced, turn) {
+        if !self.traffic.pace.allows(paced, &mut circuit.wire, turn)
+            || attempt.is_message() && !self.offers.backlog.may_send(gap, turn)
+        {
             return Some((attempt, Refusal::Congested));
         }
         self.traffic.allowance.spend(f32::from(attempt.is_message()));
@@ -252,8 +251,7 @@ impl Core {
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
             Ok(trip) => {
-                let (ticket, gap) = self.traffic.pace.take(paced.max(cells), turn.now);
-                circuit.wire.set_pace(gap);
+                let ticket = self.traffic.pace.take(paced.max(cells), &mut circuit.wire, turn.now);
                 if attempt.is_bulk() && ticket.was_held {
                     circuit.wire.keep_cueing(self.traffic.pace.cueing(&ticket, cells, turn.now));
                 }
@@ -277,7 +275,9 @@ impl Core {
             match (&status, ready.as_ref().ok().and_then(|id| self.circuits[*id].proving.as_ref())) {
                 (Status::Ready(id), Some(proving)) => {
                     let circuit = &self.circuits[*id];
-                    turn.tell(Event::Ready(proving.outlook(&circuit.path().unwrap_or_default(), circuit.wire.cue_time())))
+                    turn.tell(Event::Ready(
+                        proving.outlook(&circuit.path().unwrap_or_default(), circuit.wire.cue_time()),
+                    ))
                 }
                 (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
                 _ => {}

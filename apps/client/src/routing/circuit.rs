@@ -17,7 +17,7 @@ use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
-use crate::congestion::pace::Path;
+use crate::congestion::path::Path;
 use crate::congestion::slack::Slack;
 use crate::congestion::slowness::Slowness;
 use crate::routing::chooser::Choice;
@@ -149,7 +149,8 @@ impl Proving {
             landmarks: sealed.context().landmarks().count(),
             cue,
             timing: self.course.timing(),
-            bytes_per_s: [path.first_rate(), path.greatest_rate(u32::MAX)].map(|rate| (rate * f64::from(path.cell_bytes)) as u64),
+            bytes_per_s: [path.first_rate(), path.greatest_rate(u32::MAX)]
+                .map(|rate| (rate * f64::from(path.cell_bytes)) as u64),
         }
     }
 }
@@ -275,7 +276,7 @@ impl Circuit {
         let echoes = if is_echoed { (2.0 / self.echo_wait().as_secs_f64()) as u32 } else { 0 };
         Some(Path {
             link: Some(self.id()),
-            least_s: seconds(proving.least_rtt_us),
+            least_rtt_s: seconds(proving.least_rtt_us),
             rtt_s: seconds(proving.least_rtt_us) + 2.0 * self.wire.cue_time().as_secs_f64(),
             nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
             slack_s: seconds(slack.mean_us()),

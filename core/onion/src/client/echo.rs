@@ -205,7 +205,8 @@ impl Echo {
             return None;
         }
         let number = self.next_number;
-        let wants_answer = rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+        let wants_answer =
+            rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }
@@ -239,6 +240,9 @@ impl Echo {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
         let is_paced = if self.is_cueing() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
         let cueing = self.cueing.map(|cueing| self.asked + cueing.interval());
-        [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)].into_iter().flatten().min()
+        [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

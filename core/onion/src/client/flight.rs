@@ -385,7 +385,9 @@ impl Flight {
         if !std::mem::replace(&mut self.finished, true) {
             shared.events.push_back(match self.cargo {
                 Cargo::Probe => Event::Probed { trip, outcome },
-                Cargo::Payload { .. } => Event::Finished { trip, outcome, left_us: self.left_us, passage: self.out.and_back(&self.back) },
+                Cargo::Payload { .. } => {
+                    Event::Finished { trip, outcome, left_us: self.left_us, passage: self.out.and_back(&self.back) }
+                }
             });
         }
     }

@@ -9,6 +9,7 @@ use alibi_protocol::service::{Exchange, Request, Step, Token, UPLOAD_PORT};
 
 use super::sim::{CLIENT, LANDMARK, Sim};
 use super::{RTT, TIMINGS};
+use crate::turn::time as time_of;
 use crate::{Event, Flow};
 
 /// The share of a link that TCP's payload can have.
@@ -32,7 +33,8 @@ struct Outcome {
     bytes: usize,
     sent_bytes: usize,
     unproved_bytes: usize,
-    circuits: usize,
+    longest_rtt: Duration,
+    proved_messages: Vec<u64>,
 }
 
 struct Bulk {
@@ -47,7 +49,16 @@ struct Bulk {
 
 fn link(mbit: f64) -> Case {
     let limits = Limits { mbit: Some(mbit), buffer_ms: 200.0, ..Limits::default() };
-    Case { limits, never: "CN", slack_ms: 15.0, loss: 0.0, jitter_ms: 0.1, timing: Timing::Own, is_down: false, seed: 1 }
+    Case {
+        limits,
+        never: "CN",
+        slack_ms: 15.0,
+        loss: 0.0,
+        jitter_ms: 0.1,
+        timing: Timing::Own,
+        is_down: false,
+        seed: 1,
+    }
 }
 
 impl Bulk {
@@ -87,15 +98,17 @@ impl Bulk {
             for (_, event) in self.sim.events.drain(..) {
                 match event {
                     Event::Flow(flow) => self.flow = flow,
-                    Event::Ready(_) => { if std::env::var("TRACE").is_ok() { eprintln!("{:.3} READY", self.sim.now.raw_ns as f64 / 1e9) } outcome.circuits += 1 }
                     Event::Replied { tag, .. } if self.flying.contains_key(&tag) => {
                         let (cells, bytes) = self.flying.get_mut(&tag).unwrap();
                         (self.cells, outcome.bytes) = (self.cells - std::mem::take(cells), outcome.bytes + *bytes);
                     }
                     Event::Ended { tag, verdict, timings, .. } => {
+                        outcome.longest_rtt = outcome.longest_rtt.max(time_of(timings.map_or(0, |it| it.rtt_us)));
+                        outcome
+                            .proved_messages
+                            .extend((verdict.is_proved() && !self.flying.contains_key(&tag)).then_some(tag));
                         let (cells, bytes) = self.flying.remove(&tag).unwrap_or_default();
                         (self.cells, outcome.sent_bytes) = (self.cells - cells, outcome.sent_bytes + bytes);
-                        if !verdict.is_proved() && std::env::var("TRACE").is_ok() { eprintln!("{:.3} UNPROVED {verdict:?} {timings:?}", self.sim.now.raw_ns as f64 / 1e9) }
                         outcome.unproved_bytes += bytes * usize::from(!verdict.is_proved());
                     }
                     Event::Refused { tag, .. } => self.cells -= self.flying.remove(&tag).unwrap_or_default().0,
@@ -126,24 +139,138 @@ impl Bulk {
     }
 }
 
+impl Case {
+    fn within(self, limits: impl FnOnce(&mut Limits)) -> Self {
+        let mut changed = self;
+        limits(&mut changed.limits);
+        changed
+    }
+
+    /// Checks an upload and a download.
+    #[track_caller]
+    fn gives(self, seconds: u64, least_goodput: f64, most_unproved: f64) {
+        for is_down in [false, true] {
+            let case = Self { is_down, ..self };
+            let (goodput, unproved) = Bulk::open(case).measure(seconds);
+            assert!(goodput >= least_goodput && unproved <= most_unproved, "{goodput:.3}, {unproved:.4}: {case:?}");
+        }
+    }
+}
+
 #[test]
-#[ignore = "it prints a table"]
+fn bulk_fills_a_clean_link_of_any_rate_and_its_own_queue_spoils_next_to_nothing() {
+    for (mbit, never, seconds) in
+        [(0.5, "SG", 30), (2.0, "CN", 20), (25.0, "NZ", 10), (60.0, "CN", 5), (120.0, "SG", 5)]
+    {
+        Case { never, ..link(mbit) }.gives(seconds, 0.75, 0.005);
+    }
+}
+
+#[test]
+fn under_echo_bulk_fills_most_of_a_link() {
+    for mbit in [10.0, 40.0] {
+        Case { timing: Timing::Echo, never: "SG", slack_ms: 50.0, ..link(mbit) }.gives(10, 0.7, 0.005);
+    }
+}
+
+#[test]
+fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
+    for (loss, least_goodput) in [(0.005, 0.7), (0.02, 0.6)] {
+        Case { loss, ..link(10.0) }.gives(30, least_goodput, 3.3 * loss);
+    }
+}
+
+#[test]
+fn jitter_does_not_pass_for_a_queue() {
+    Case { jitter_ms: 3.0, never: "SG", slack_ms: 40.0, ..link(15.0) }.gives(15, 0.7, 0.015);
+}
+
+#[test]
+fn a_policer_and_a_short_buffer_are_found_by_their_losses() {
+    link(100.0).within(|limits| limits.policer_mbit = Some(2.0)).gives(30, 0.5, 0.1);
+    link(10.0).within(|limits| limits.buffer_ms = 5.0).gives(20, 0.65, 0.02);
+}
+
+#[test]
+fn stalls_do_not_drag_the_pace_down() {
+    for (stalls_per_s, least_goodput, most_unproved) in [(0.1, 0.75, 0.015), (1.0, 0.6, 0.07)] {
+        for seed in 0..3 {
+            let case = Case { seed, ..link(20.0) }.within(|limits| limits.stalls_per_s = stalls_per_s);
+            case.gives(15, least_goodput, most_unproved);
+        }
+    }
+}
+
+/// Bulk that has found the rate of its link.
+fn under_way(case: Case) -> Bulk {
+    let mut bulk = Bulk::open(case);
+    bulk.run(Duration::from_secs(3));
+    bulk
+}
+
+#[test]
+fn it_follows_a_link_that_narrows_and_widens() {
+    let mut bulk = under_way(link(20.0));
+    for mbit in [4.0, 40.0] {
+        bulk.case = link(mbit);
+        bulk.sim.bottleneck = Some(Bottleneck::new(bulk.case.limits, 1));
+        bulk.run(Duration::from_secs(3));
+        let (goodput, unproved) = bulk.measure(3);
+        assert!(goodput > 0.7 && unproved < 0.005, "{mbit}: {goodput} {unproved}");
+    }
+}
+
+#[test]
+fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
+    let mut bulk = under_way(link(20.0));
+    bulk.sim.queue = Duration::from_millis(100);
+    bulk.run(RTT);
+    bulk.sim.queue = Duration::from_micros(500);
+    bulk.run(Duration::from_secs(4));
+    let (goodput, unproved) = bulk.measure(3);
+    assert!(goodput > 0.7 && unproved < 0.005, "{goodput} {unproved}");
+}
+
+#[test]
+fn her_messages_prove_and_wait_little_beside_bulk() {
+    for (timing, is_down) in TIMINGS.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        let slack_ms = if timing == Timing::Own { 15.0 } else { 50.0 };
+        let mut bulk = under_way(Case { timing, is_down, never: "SG", slack_ms, ..link(8.0) });
+        let patience = bulk.rtt * if timing == Timing::Own { 2 } else { 5 };
+        for _ in 0..30 {
+            let tag = bulk.sim.offer();
+            assert!(bulk.run(patience).proved_messages.contains(&tag), "{timing:?} {is_down}");
+        }
+    }
+}
+
+/// However much slack she has, whoever shares her bottleneck may have little.
+#[test]
+fn her_queue_stays_short_although_she_has_ample_slack() {
+    let mut bulk = Bulk::open(Case { never: "NZ", slack_ms: 100.0, ..link(30.0) });
+    let longest = bulk.run(Duration::from_secs(10)).longest_rtt;
+    assert!(longest < bulk.rtt + Duration::from_millis(15), "{longest:?}");
+}
+
+/// `cargo test -p alibi-client --lib links::table -- --ignored --nocapture`
+#[test]
+#[ignore = "it is a benchmark"]
 fn table() {
-    let list = |name, usual: &str| Vec::from_iter(std::env::var(name).unwrap_or(usual.into()).split(',').map(String::from));
-    let numbers = |name, usual| Vec::from_iter(list(name, usual).iter().map(|it| it.parse::<f64>().unwrap()));
-    let one = |name, usual| numbers(name, usual)[0];
-    for timing in numbers("ECHO", "0").into_iter().map(|it| TIMINGS[it as usize]) {
-    for loss in numbers("LOSS", "0") {
-    for down in numbers("DOWN", "0,1") {
-    for never in list("NEVER", "CN,SG,NZ") {
-        let never = &*never.leak();
-        let row = std::thread::scope(|scope| Vec::from_iter(numbers("MBIT", "0.5,2,10,50,200").into_iter().map(|mbit| scope.spawn(move || {
-            if mbit < 1.9 && never == "CN" { return format!("{:>20}", "-") }
-            let limits = Limits { mbit: Some(mbit), buffer_ms: one("BUFFER", "200"), policer_mbit: Some(one("POLICER", "0") * mbit).filter(|it| *it > 0.0), stalls_per_s: one("STALLS", "0") };
-            let case = Case { limits, never, loss, timing, is_down: down > 0.0, slack_ms: one("SLACK", "15"), jitter_ms: one("JITTER", "0.1"), seed: one("SEED", "1") as u64 };
-            let (goodput, unproved) = Bulk::open(case).measure((one("MB", "300") / mbit).clamp(2.0, 30.0) as u64);
-            format!("{mbit:>6}: {:>3.0}% {:>6.2}%", goodput * 100.0, unproved * 100.0)
-        }))).into_iter().map(|it| it.join().unwrap()).collect::<String>());
-        println!("{timing:?} loss {loss} down {down} {never} {row}");
-    }}}}
+    for (timing, loss) in TIMINGS.into_iter().flat_map(|timing| [0.0, 0.005, 0.02].map(|loss| (timing, loss))) {
+        for (never, is_down) in ["BD", "ID", "AU"].into_iter().flat_map(|never| [(never, false), (never, true)]) {
+            let mut rtt = Duration::ZERO;
+            let row = [0.7, 3.0, 17.0, 80.0, 160.0].map(|mbit| {
+                let case = Case { timing, loss, never, is_down, seed: 77, ..link(mbit) };
+                let mut bulk = Bulk::open(case.within(|limits| limits.buffer_ms = 80.0));
+                let (goodput, unproved) = bulk.measure((1_000.0 / mbit).min(30.0) as u64);
+                rtt = bulk.rtt;
+                format!("{mbit} Mbit/s {:.0}%, {:.1}%", goodput * 100.0, unproved * 100.0)
+            });
+            println!(
+                "{timing:?}, loss {loss}, {rtt:.0?}, {}: {}",
+                if is_down { "down" } else { "up" },
+                row.join(" | ")
+            );
+        }
+    }
 }

@@ -450,7 +450,6 @@ impl Sim {
             let direction = if from == CLIENT { Direction::Up } else { Direction::Down };
             let narrow = self.bottleneck.as_mut().filter(|_| from == CLIENT || to == CLIENT);
             let wait_ns = narrow.map_or(Some(0), |link| link.wait_ns(direction, bytes.len(), self.now.raw_ns));
-            if from.max(to) == CLIENT && crate::congestion::pace::knob("TRACE", 0.0) > 1.0 { eprintln!("{:.3} P {from}>{to} {} tag {tag} wait {:?}", self.now.raw_ns as f64 / 1e9, bytes.len(), wait_ns.map(|it| it / 100_000)); } // TRACE
             let Some(delay) = wait_ns.map(|ns| delay + Duration::from_nanos(ns)) else { continue };
             let is_long = self.is_abroad && from.max(to) < RELAYS && from % 3 + to % 3 == 3;
             let delay = delay + LONG_HAUL * u32::from(is_long);

@@ -1,0 +1,80 @@
+//! What is known of the circuit that carries payload, and the rates and delays that follow from it.
+
+use alibi_onion::LinkId;
+use alibi_protocol::advice::queue::full_load;
+
+/// The cells a second that a link of 0.5 Mbit/s carries.
+pub const SLOW_LINK: f64 = 45.0;
+/// The shares of the smallest relay's full load that she starts with, and may reach.
+const RELAY_SHARES: [f64; 2] = [0.025, 0.9];
+/// Whatever her own slack, queues are kept as if it lay between these. Others at a relay may have less than she.
+const SLACKS_S: [f64; 2] = [0.004, 0.015];
+/// The longest that a round trip's cells should take to leave, since its answer waits for the last.
+const PIECE_S: f64 = 0.025;
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Path {
+    pub link: Option<LinkId>,
+    pub least_rtt_s: f64,
+    /// From a round trip's start to its timings. Under `echo` that takes a cue and an echo too.
+    pub rtt_s: f64,
+    /// The RTT to the nearest hop that has been timed. Her link takes no longer than this to send a cell.
+    pub nearest_s: f64,
+    pub slack_s: f64,
+    pub jitter_s: f64,
+    /// What its smallest relay says that it can send.
+    pub cells_per_s: u32,
+    pub cell_bytes: u32,
+    pub is_echoed: bool,
+}
+
+impl Path {
+    pub fn first_rate(&self) -> f64 {
+        let for_relay = RELAY_SHARES[0] * self.filling_rate(u32::MAX);
+        (1.0 / self.nearest_s).min(for_relay).max(SLOW_LINK).min(self.greatest_rate(1))
+    }
+
+    pub fn greatest_rate(&self, piece_cells: u32) -> f64 {
+        RELAY_SHARES[1] * self.filling_rate(piece_cells)
+    }
+
+    /// The rate that would fill the smallest relay, which also sends the one cell that goes the other way.
+    pub fn filling_rate(&self, piece_cells: u32) -> f64 {
+        (f64::from(full_load(self.cells_per_s as f32)) / (1.0 + 1.0 / f64::from(piece_cells))).max(1.0)
+    }
+
+    /// With less than one cell in flight, no queue is hers.
+    pub fn least_rate(&self) -> f64 {
+        self.first_rate().min(0.5 / self.rtt_s)
+    }
+
+    /// How old a cue may be.
+    pub fn cue_s(&self) -> f64 {
+        if self.is_echoed { (0.4 * self.slack_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
+    }
+
+    /// The slack that her own queue may use.
+    pub fn room_s(&self) -> f64 {
+        (self.slack_s - 0.6 * self.cue_s()).clamp(SLACKS_S[0], SLACKS_S[1] + 6.0 * self.jitter_s)
+    }
+
+    /// How far a train may run ahead of the rate.
+    pub fn lead_s(&self) -> f64 {
+        self.room_s() / 2.0
+    }
+
+    /// The shortest queue that is worth a cut. It grows to about four times this before the cut has worked.
+    pub fn queue_s(&self) -> f64 {
+        self.room_s() / 12.0 + self.jitter_s / 2.0
+    }
+
+    /// The least time over which a look's cells leave.
+    pub fn look_s(&self) -> f64 {
+        (self.rtt_s / 8.0).max(self.lead_s() + 4.0 * self.jitter_s)
+    }
+
+    /// Under `echo` each round trip costs more packets, so there are fewer.
+    pub fn piece_s(&self) -> f64 {
+        if self.is_echoed { 2.0 * PIECE_S } else { PIECE_S }
+    }
+}
