@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Delivery, Stamp};
-use alibi_onion::client::{Hop, Route};
+use alibi_onion::client::{Hop, LinkLoss, Route};
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
 use alibi_records::receipts::{self, Anchor, Basis, Context, Link, SessionId};
@@ -12,7 +12,7 @@ use alibi_records::snapshot::{CircuitKey, Entry};
 use rand::CryptoRng;
 
 use crate::claim::Sealed;
-use crate::tcp::Connection;
+use crate::tcp::{Connection, ENTRY, OWN};
 
 /// The context and the terms of one circuit, made together with it from the same entries.
 #[derive(Debug)]
@@ -92,19 +92,25 @@ impl Course {
         let Some(connection) = &mut self.connection else { return wire.transmit(now, out) };
         connection.before = connection.passed;
         wire.transmit(now, &mut |packet| {
-            connection.passed[0] += 1;
+            connection.passed[OWN] += 1;
             out(packet);
         });
     }
 
     /// Takes word that its connection has brought a datagram.
     pub fn received_by_tcp(&mut self) {
-        self.connection.iter_mut().for_each(|connection| connection.passed[1] += 1);
+        self.connection.iter_mut().for_each(|connection| connection.passed[ENTRY] += 1);
     }
 
-    /// Takes what her kernel and her entry's say of its connection.
+    /// Takes what her kernel and her entry's say of its connection. Each report names only the latest resends, so none may be left out.
     pub fn report(&mut self, own: Delivery, far: Delivery) {
         self.connection.iter_mut().for_each(|connection| connection.report([own, far]));
+    }
+
+    /// Over TCP no cell is missing, but a resend costs as a loss does.
+    pub fn resent(&self) -> Option<LinkLoss> {
+        let short = |count: u64| count.try_into().unwrap_or(u32::MAX);
+        self.connection.as_ref().map(|it| LinkLoss { sent: short(it.passed.iter().sum()), lost: short(it.doubted) })
     }
 
     /// When each reply came that waits for such a report, the oldest first.

@@ -1,6 +1,6 @@
 //! A round trip whose payload has left, and which therefore owes the log exactly one claim.
 
-use alibi_base::Stamp;
+use alibi_base::{Span, Stamp};
 use alibi_onion::ClientCircuit;
 use alibi_onion::client::Flaw;
 use alibi_proof::{Reason, Timing, Timings, Verdict};
@@ -10,7 +10,7 @@ use crate::claim::Timed;
 use crate::counts::{Counted, Counts};
 use crate::course::Course;
 use crate::lease::{FreshLease, Leases};
-use crate::tcp::{Finding, Mark};
+use crate::tcp::{ENTRY, Finding, OWN};
 
 /// A round trip's times, and the endpoint's clock as its reply left.
 pub type Outcome = Result<(Timings, u64), Flaw>;
@@ -24,9 +24,8 @@ pub struct InFlight {
     spoiled: Option<(Reason, Counted)>,
     /// When its reply was whole.
     replied: Option<Stamp>,
-    /// Over TCP: the marks before its first cell, and after its reply.
-    from: Mark,
-    to: Mark,
+    /// Over TCP: the datagrams among which its cells are, each way.
+    cells: [Span; 2],
 }
 
 /// One round trip's outcome, which no resend can change any more.
@@ -55,8 +54,11 @@ fn reason(flaw: Flaw, timing: Timing) -> Reason {
 
 impl InFlight {
     pub(crate) fn new(id: ClaimId, under: FreshLease, course: &Course) -> Self {
-        let from = course.connection.as_ref().map(|connection| connection.before).unwrap_or_default();
-        Self { id, under, spoiled: None, replied: None, from, to: from }
+        let cells = course
+            .connection
+            .as_ref()
+            .map(|it| [OWN, ENTRY].map(|end| Span { start: it.before[end], end: it.passed[end] }));
+        Self { id, under, spoiled: None, replied: None, cells: cells.unwrap_or_default() }
     }
 
     pub fn id(&self) -> ClaimId {
@@ -75,17 +77,30 @@ impl InFlight {
         self.replied
     }
 
+    /// Takes word that the latest `transmit` has sent a further cell of it.
+    pub fn sent_more(&mut self, course: &Course) {
+        course.connection.iter().for_each(|connection| self.cells[OWN].end = connection.passed[OWN]);
+    }
+
+    /// Takes word that the first cell of its reply has come since the latest `transmit`.
+    pub fn reply_began(&mut self, course: &Course) {
+        course.connection.iter().for_each(|connection| self.cells[ENTRY].start = connection.before[ENTRY]);
+    }
+
     /// Over TCP, the caller must now ask for a [report](Course::report).
     pub fn take_reply(&mut self, course: &mut Course, now: Stamp) {
         self.replied = Some(now);
-        course.connection.iter_mut().for_each(|connection| self.to = connection.replied(now));
+        if let Some(connection) = &mut course.connection {
+            self.cells[ENTRY].end = connection.passed[ENTRY];
+            connection.replied(self.cells, now);
+        }
     }
 
     /// Takes its circuit's word on it. Over TCP, times are `None` until a report covers them, or the circuit has closed.
     pub fn settle(&self, course: &Course, wire: &ClientCircuit, outcome: Outcome) -> Option<Settled> {
         assert_eq!(self.under.link, course.link, "a round trip ends on the circuit that it left by");
         let connection = course.connection.as_ref().filter(|_| outcome.is_ok());
-        let outcome = match connection.map(|connection| connection.finding(self.from, self.to)) {
+        let outcome = match connection.map(|connection| connection.finding(self.cells)) {
             None | Some(Finding::SentOnce) => outcome,
             Some(Finding::Resent) => Err(Flaw::Lost),
             Some(Finding::Unacknowledged) if wire.is_open() => return None,

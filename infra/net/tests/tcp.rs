@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-use alibi_base::{Delivery, Identity, Peer};
+use alibi_base::{Delivery, Identity, Peer, Span};
 use alibi_net::tcp::{self, Connection, Doorbell, Greeter, Heard, Pool, Token};
 use alibi_net::udp::{Inbox, Socket};
 
@@ -131,7 +131,7 @@ fn each_kernels_resend_is_reported_even_if_only_an_acknowledgement_was_lost() {
         pair.until(|pair| pair.client.datagrams == 1);
         std::thread::sleep(Duration::from_millis(300));
         pair.set_deaf(false);
-        (pair.report() == [Delivery { acknowledged: 1, sent_once_from: 1 }; 2]).then_some(())
+        (pair.report() == [Delivery { acknowledged: 1, resent: Span { start: 0, end: 1 } }; 2]).then_some(())
     });
 }
 

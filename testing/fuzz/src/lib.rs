@@ -41,7 +41,7 @@ pub const TARGETS: &[Target] = &[
     Target {
         name: "tcp-frames",
         run: tcp_frame,
-        seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 16][..], &[9; 16]].concat()],
+        seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 24][..], &[9; 24]].concat()],
     },
     Target {
         name: "http-to-proxy",

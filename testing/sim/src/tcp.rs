@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use alibi_base::{Delivery, Stamp, codec};
+use alibi_base::{Delivery, Span, Stamp, codec};
 use alibi_net::seam;
 use alibi_net::tcp::Heard;
 use alibi_net::tcp::frame::{self, Frame};
@@ -111,8 +111,11 @@ impl Tcp {
             end.read += 1;
             match frame::read(&mut bytes).map(|(frame, _)| frame) {
                 Ok(Frame::Datagram(datagram)) => hear(link, Heard::Datagram(datagram), tag),
-                Ok(Frame::Ask) => end.queue(Frame::Report(end.delivery), None),
-                Ok(Frame::Report(far)) => hear(link, Heard::Report { own: end.delivery, far }, 0),
+                Ok(Frame::Ask) => {
+                    let delivery = end.delivery.take();
+                    end.queue(Frame::Report(delivery), None);
+                }
+                Ok(Frame::Report(far)) => hear(link, Heard::Report { own: end.delivery.take(), far }, 0),
                 Err(_) => {}
             }
         }
@@ -165,7 +168,8 @@ impl End {
         if self.resend_at()? <= now {
             self.unacknowledged[0].resends += 1;
             let datagrams = self.unacknowledged.iter().filter(|segment| segment.tag.is_some()).count();
-            self.delivery.sent_once_from = self.delivery.acknowledged + datagrams as u64;
+            let start = self.delivery.acknowledged;
+            self.delivery.resent.widen(Span { start, end: start + datagrams as u64 });
             self.transmit(0, network);
         }
         self.resend_at()

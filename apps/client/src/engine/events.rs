@@ -27,7 +27,7 @@ impl Core {
         while let Some((id, event)) =
             self.circuits.iter_mut().find_map(|circuit| Some((circuit.id(), circuit.wire.next_event()?)))
         {
-            news |= !matches!(event, WireEvent::PayloadSent { .. });
+            news |= !matches!(event, WireEvent::PayloadSent { .. } | WireEvent::ReplyBegan { .. });
             self.handle(id, event, turn);
         }
         news
@@ -55,6 +55,7 @@ impl Core {
             WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
             WireEvent::Warned => circuit.health.warned(turn),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(id, trip, flaw, turn),
+            WireEvent::ReplyBegan { trip } => self.reply_began(id, trip),
             WireEvent::Replied { trip, reply } => {
                 circuit.health.heard_endpoint(turn.now);
                 self.replied(id, trip, &reply, turn);

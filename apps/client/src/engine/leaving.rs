@@ -19,7 +19,8 @@ impl Core {
         }
         // Round trips in flight count as one, lest a relay swallow them unnoticed.
         service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
-        self.traffic.own_link.add(circuit.wire.link_loss());
+        let resent = circuit.proving.as_ref().and_then(|proving| proving.course.resent());
+        self.traffic.own_link.add(resent.unwrap_or(circuit.wire.link_loss()));
         let was_shed = matches!(ending, Ending::Full { .. }) && circuit.role != Role::Trying;
         circuit.retire();
         if matches!(ending, Ending::Full { .. }) {

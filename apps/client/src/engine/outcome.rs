@@ -22,6 +22,7 @@ impl Core {
         let proving = circuit.proving.as_mut().expect("payload leaves only on a circuit that can prove");
         let Some(flight) = proving.flights.get_mut(&trip) else { return };
         if let Some(left) = &mut flight.left {
+            left.owed.sent_more(&proving.course);
             return left.last_payload = at;
         }
         let session = self.session.as_mut().expect("a clearance has a session");
@@ -49,6 +50,13 @@ impl Core {
             proving.service.lost += 1;
             turn.tell(Event::Counted { tag: attempt.offer.tag });
             self.heed_counts(turn);
+        }
+    }
+
+    pub(super) fn reply_began(&mut self, id: LinkId, trip: Trip) {
+        let Some(proving) = &mut self.circuits[id].proving else { return };
+        if let Some(Flight { left: Some(left), .. }) = proving.flights.get_mut(&trip) {
+            left.owed.reply_began(&proving.course);
         }
     }
 

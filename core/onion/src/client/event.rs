@@ -29,6 +29,10 @@ pub enum Event {
         trip: Trip,
         flaw: Flaw,
     },
+    /// The first of the reply's cells to arrive has come.
+    ReplyBegan {
+        trip: Trip,
+    },
     /// The whole reply is here. Its timings follow at once, or under `echo` with the first anchor's answer.
     Replied {
         trip: Trip,

@@ -250,6 +250,9 @@ impl Flight {
 
     fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut CircuitState) {
         let now = cell.now;
+        if self.reply.received().len() == 1 && !self.is_probe() {
+            shared.events.push_back(Event::ReplyBegan { trip: self.trip });
+        }
         // Any reply shows that the endpoint has the whole request.
         (self.unsent, self.ask) = (Chunks::default(), None);
         self.pair(cell, 0, held, shared);

@@ -132,7 +132,7 @@ impl Connection {
             return Ok(true);
         }
         self.bytes += counts.bytes.saturating_sub(std::mem::replace(&mut self.all_bytes, counts.bytes));
-        let delivery = self.ledger.read(counts);
+        self.ledger.read(counts);
         self.take_records()?;
         if std::mem::take(&mut self.asks) {
             self.seal(Frame::Ask)?;
@@ -141,6 +141,7 @@ impl Connection {
         self.write()?;
         // Reports must not pile up for a peer that asks and never reads.
         if self.unsent.is_empty() && std::mem::take(&mut self.owes_report) {
+            let delivery = self.ledger.delivery.take();
             self.seal(Frame::Report(delivery))?;
             self.write()?;
         }
@@ -194,7 +195,8 @@ impl Connection {
                 Ok((Frame::Datagram(bytes), _)) => hear(Heard::Datagram(bytes)),
                 Ok((Frame::Ask, _)) if !is_client => self.owes_report = true,
                 Ok((Frame::Report(far), _)) if is_client => {
-                    hear(Heard::Report { own: self.ledger.read(Counts::of(&self.socket)?), far });
+                    self.ledger.read(Counts::of(&self.socket)?);
+                    hear(Heard::Report { own: self.ledger.delivery.take(), far });
                 }
                 Err(Unread::Incomplete) => break,
                 Ok(_) | Err(Unread::Malformed) => return Err(ErrorKind::InvalidData.into()),

@@ -1,11 +1,11 @@
 //! What a connection carries inside TLS: a kind, a length of two bytes, and that many bytes.
 
-use alibi_base::Delivery;
+use alibi_base::{Delivery, Span};
 
 /// A cell.
 pub const LONGEST_DATAGRAM: usize = 1200;
 const HEADER_BYTES: usize = 3;
-const REPORT_BYTES: usize = 16;
+const REPORT_BYTES: usize = 24;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Frame<Bytes> {
@@ -31,7 +31,9 @@ impl<Bytes: AsRef<[u8]>> Frame<Bytes> {
         match self {
             Self::Datagram(bytes) => put(0, bytes.as_ref()),
             Self::Ask => put(1, &[]),
-            Self::Report(it) => put(2, [it.acknowledged, it.sent_once_from].map(u64::to_be_bytes).as_flattened()),
+            Self::Report(it) => {
+                put(2, [it.acknowledged, it.resent.start, it.resent.end].map(u64::to_be_bytes).as_flattened())
+            }
         }
     }
 }
@@ -46,8 +48,8 @@ pub fn read(input: &mut [u8]) -> Result<(Frame<&mut [u8]>, usize), Unread> {
         (1, 0) => Frame::Ask,
         (2, REPORT_BYTES) => {
             let (numbers, _) = body?.as_chunks();
-            let [acknowledged, sent_once_from] = [0, 1].map(|place| u64::from_be_bytes(numbers[place]));
-            Frame::Report(Delivery { acknowledged, sent_once_from })
+            let [acknowledged, start, end] = [0, 1, 2].map(|place| u64::from_be_bytes(numbers[place]));
+            Frame::Report(Delivery { acknowledged, resent: Span { start, end } })
         }
         _ => return Err(Unread::Malformed),
     };

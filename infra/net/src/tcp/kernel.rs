@@ -5,7 +5,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::AsRawFd;
 
-use alibi_base::Delivery;
+use alibi_base::{Delivery, Span};
 use nix::libc;
 
 /// The kernel's name for a connection that waits for its first answer.
@@ -50,7 +50,8 @@ impl Counts {
     }
 }
 
-/// A kernel does not say what it resent. So a resend is charged to every datagram that it had been given by then.
+/// A kernel does not say what it resent. So a resend is charged to every datagram that it could have been of: those
+/// that it has been given, less those that were acknowledged at the reading before.
 #[derive(Default)]
 pub struct Ledger {
     /// The counts before the first byte was written, which have the SYN in them.
@@ -60,7 +61,7 @@ pub struct Ledger {
     ends: VecDeque<u64>,
     /// How many datagrams the kernel may have had any byte of.
     written: u64,
-    delivery: Delivery,
+    pub delivery: Delivery,
 }
 
 impl Ledger {
@@ -74,15 +75,14 @@ impl Ledger {
         self.written = self.delivery.acknowledged + self.ends.len() as u64;
     }
 
-    pub fn read(&mut self, counts: Counts) -> Delivery {
+    pub fn read(&mut self, counts: Counts) {
+        if std::mem::replace(&mut self.resends, counts.resends) != counts.resends {
+            self.delivery.resent.widen(Span { start: self.delivery.acknowledged, end: self.written });
+        }
         let bytes = counts.acknowledged_bytes.saturating_sub(self.first.get_or_insert(counts).acknowledged_bytes);
         while self.ends.pop_front_if(|end| *end <= bytes).is_some() {
             self.delivery.acknowledged += 1;
         }
-        if std::mem::replace(&mut self.resends, counts.resends) != counts.resends {
-            self.delivery.sent_once_from = self.written;
-        }
-        self.delivery
     }
 }
 
@@ -98,7 +98,8 @@ mod tests {
         const LENGTH: u64 = 10;
         let (mut random, mut ledger) = (StdRng::seed_from_u64(1), Ledger::default());
         let (mut queued, mut written, mut acknowledged, mut resends) = (0, 0, 0, 0);
-        let (mut resent, mut vouched) = (vec![false; 100_000], vec![false; 100_000]);
+        let (mut resent, mut doubted) = (vec![false; 100_000], vec![false; 100_000]);
+        let mut vouched = Vec::new();
         for _ in 0..100_000 {
             match random.random_range(0..20) {
                 0 if acknowledged < written => {
@@ -112,9 +113,13 @@ mod tests {
                 6..12 => acknowledged = random.random_range(acknowledged..=written),
                 step => {
                     let counts = Counts { acknowledged_bytes: 1 + acknowledged, resends, ..Counts::default() };
-                    let delivery = ledger.read(counts);
-                    assert_eq!(delivery.acknowledged, acknowledged / LENGTH);
-                    (delivery.sent_once_from..delivery.acknowledged).for_each(|number| vouched[number as usize] = true);
+                    ledger.read(counts);
+                    assert_eq!(ledger.delivery.acknowledged, acknowledged / LENGTH);
+                    if step % 2 == 0 {
+                        let Delivery { acknowledged, resent: Span { start, end } } = ledger.delivery.take();
+                        doubted[start as usize..end as usize].fill(true);
+                        vouched.extend(doubted[vouched.len()..acknowledged as usize].iter().map(|doubted| !doubted));
+                    }
                     if step > 14 {
                         ledger.writing();
                         written = random.random_range(written..=queued);
@@ -136,6 +141,7 @@ mod tests {
             ledger.read(before);
             ledger.writing();
         }
-        assert_eq!(ledger.read(counts(20, 1)), Delivery { acknowledged: 2, sent_once_from: 1 });
+        ledger.read(counts(20, 1));
+        assert_eq!(ledger.delivery, Delivery { acknowledged: 2, resent: Span { start: 0, end: 1 } });
     }
 }

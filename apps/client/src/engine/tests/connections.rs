@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alibi_base::Delivery;
+use alibi_base::{Delivery, Span};
 use alibi_net::tcp::Heard;
 use alibi_onion::LinkId;
 
@@ -43,15 +43,21 @@ impl Connections {
         let (end, Some(kernels)) = (usize::from(!is_hers), self.open.get_mut(&link)) else { return Some(false) };
         kernels[end].acknowledged += 1;
         if is_payload && self.resends[end] {
-            kernels[end].sent_once_from = kernels[end].acknowledged;
+            let count = kernels[end].acknowledged;
+            kernels[end].resent.widen(Span { start: count - 1, end: count });
         }
         Some(true)
     }
 
     /// What a packet that reaches her is, if it is a connection's.
-    pub fn hear<'a>(&self, packet: &'a mut [u8]) -> Option<(LinkId, Heard<'a>)> {
+    pub fn hear<'a>(&mut self, packet: &'a mut [u8]) -> Option<(LinkId, Heard<'a>)> {
         if let Ok(link) = (&*packet).try_into().map(u64::from_be_bytes).map(LinkId) {
-            return Some((link, self.open.get(&link).map_or(Heard::Ended, |&[own, far]| Heard::Report { own, far })));
+            return Some((
+                link,
+                self.open
+                    .get_mut(&link)
+                    .map_or(Heard::Ended, |[own, far]| Heard::Report { own: own.take(), far: far.take() }),
+            ));
         }
         Some((LinkId::of(packet).filter(|link| self.made.contains(link))?, Heard::Datagram(packet)))
     }
