@@ -9,6 +9,7 @@ pub mod pace;
 pub mod pacer;
 pub mod path;
 mod policer;
+mod resends;
 mod size;
 pub mod slack;
 pub mod slowness;

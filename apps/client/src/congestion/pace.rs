@@ -21,6 +21,7 @@ use super::look::{Answer, Look, Trains};
 use super::pacer::{Pacer, Spacing, TRAIN_SPEED, Ticket};
 use super::path::{Path, SLOW_LINK};
 use super::policer::{Policer, RANDOM_SHARE};
+use super::resends::Resends;
 use super::size::Size;
 use crate::Flow;
 use crate::turn::Turn;
@@ -50,6 +51,7 @@ pub struct Pace {
     steps_left: u32,
     cuts_in_a_row: u32,
     size: Size,
+    resends: Resends,
     policer: Policer,
 }
 
@@ -58,6 +60,12 @@ impl Pace {
     pub fn follow(&mut self, path: Path) {
         if path.link != self.path.link {
             (self.path, self.base_s) = (path, path.least_rtt_s);
+            if path.is_tcp {
+                // A new connection's kernel starts slowly, and would queue the rest.
+                (self.rate, self.steps_left) = (0.0, 0);
+            } else {
+                self.resends = Resends::default();
+            }
             self.cut_to(if self.rate == 0.0 { path.first_rate() } else { self.rate });
         }
         // Her own queue must not pass for a loss of slack.
@@ -198,13 +206,23 @@ impl Pace {
         }
     }
 
+    /// Takes the kernels' word on a round trip by TCP.
+    pub fn settled(&mut self, cells: u32, was_resent: bool) {
+        if self.path.is_tcp {
+            self.resends.learn(cells, was_resent, self.rate, self.path.first_rate());
+            if was_resent {
+                self.set(self.rate);
+            }
+        }
+    }
+
     fn cut_to(&mut self, rate: f64) {
         (self.cut, self.look) = (self.pacer.place(), None);
         self.set(rate);
     }
 
     fn set(&mut self, rate: f64) {
-        let greatest = self.path.greatest_rate(self.size.cells());
+        let greatest = self.path.greatest_rate(self.size.cells()).min(self.resends.greatest_rate.unwrap_or(f64::MAX));
         if rate >= greatest {
             self.steps_left = CALM_STEPS;
         }

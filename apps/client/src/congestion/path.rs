@@ -26,6 +26,7 @@ pub struct Path {
     pub cells_per_s: u32,
     pub cell_bytes: u32,
     pub is_echoed: bool,
+    pub is_tcp: bool,
 }
 
 impl Path {

@@ -73,6 +73,9 @@ impl Core {
             return None;
         };
         let settled = left.owed.settle(&proving.course, wire, outcome);
+        if let Some(settled) = settled.as_ref().filter(|_| outcome.is_ok()) {
+            self.traffic.pace.settled(proving.flights[&trip].cells, settled.outcome().is_err());
+        }
         proving.unsettled.extend(settled.is_none().then_some((trip, outcome)));
         settled
     }

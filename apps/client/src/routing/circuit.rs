@@ -283,6 +283,7 @@ impl Circuit {
             jitter_s: seconds(slack.jitter_us() as u32),
             cells_per_s: proving.cells_per_s - echoes.min(proving.cells_per_s / 3 * 2),
             cell_bytes: proving.course.chunk_bytes() as u32,
+            is_tcp: self.link() == Link::Tcp,
             is_echoed,
         })
     }
