@@ -40,9 +40,10 @@ impl Pacer {
         self.since + self.debt.saturating_sub(self.longest_lead.min(self.gap * (self.burst - 1)))
     }
 
-    /// How many events fall within this time, at the pace.
-    pub(crate) fn events_in(&self, time: Duration) -> usize {
-        time.as_nanos().checked_div(self.gap.as_nanos()).map_or(usize::MAX, |gaps| gaps as usize + 1)
+    /// How many events may come together after a pause.
+    pub(crate) fn burst(&self) -> usize {
+        let in_lead = self.longest_lead.as_nanos().checked_div(self.gap.as_nanos()).unwrap_or(u128::MAX);
+        in_lead.clamp(1, self.burst.into()) as usize
     }
 
     #[must_use]
@@ -63,6 +64,6 @@ impl Pacer {
     /// Counts the time of an event that could not wait.
     pub(crate) fn owe(&mut self, now: Stamp, time: Duration) {
         let repaid = Duration::from_nanos(now.raw_ns.saturating_sub(self.since.raw_ns));
-        (self.debt, self.since) = (self.debt.saturating_sub(repaid) + time, now);
+        (self.debt, self.since) = (self.debt.saturating_sub(repaid) + time, now.max(self.since));
     }
 }

@@ -57,7 +57,8 @@ struct Count {
     largest: u32,
     unfinished: u32,
     guessed: u32,
-    last_unproved: Stamp,
+    /// When it last rose, the latest first. A count that fades is passed if it rises once more with no credit between.
+    rose: [Stamp; DEFAULT_MAX_UNPROVED as usize + 1],
     /// The [`order`] of its relays, and whether another shares the count, which then never fades.
     order: Option<u32>,
     mixed: bool,
@@ -106,7 +107,7 @@ impl Count {
     /// Of what has faded, only one round trip's credit can still be taken back.
     fn unpack(Packed { parts, order, largest, rounded_up, has_faded, mixed, .. }: Packed, rose: Stamp) -> Self {
         let (parts, largest, faded) = (parts.into(), largest.into(), CREDIT * u64::from(has_faded));
-        Self { parts, rounded_up, faded, largest, last_unproved: rose, order: Some(order), mixed, ..Self::default() }
+        Self { parts, rounded_up, faded, largest, rose: [rose; _], order: Some(order), mixed, ..Self::default() }
     }
 }
 
@@ -138,10 +139,10 @@ impl Counts {
     pub fn give_back_room(&mut self, now: Stamp) {
         let known = self.packed.len();
         self.circuits.retain(|&name, count| {
-            let idle = count.pack(name).filter(|_| now.at_least_since(count.last_unproved) >= IDLE);
+            let idle = count.pack(name).filter(|_| now.at_least_since(count.rose[0]) >= IDLE);
             let Some(packed) = idle else { return true };
             self.packed.push(packed);
-            self.packed_rose = self.packed_rose.max(count.last_unproved);
+            self.packed_rose = self.packed_rose.max(count.rose[0]);
             false
         });
         if self.packed.len() > known {
@@ -218,7 +219,8 @@ impl Counts {
         count.parts += WHOLE;
         count.mixed |= count.order.replace(order(relays)).is_some_and(|last| Some(last) != count.order);
         count.rounded_up |= count.mixed;
-        (count.unfinished, count.guessed, count.last_unproved) = (count.unfinished + 1, count.guessed.max(cells), now);
+        count.rose.rotate_right(1);
+        (count.unfinished, count.guessed, count.rose[0]) = (count.unfinished + 1, count.guessed.max(cells), now);
         let counted = Counted { faded: count.faded };
         self.check(relays, now);
         counted
@@ -265,12 +267,15 @@ impl Counts {
         if count.mixed || count.order != Some(order(relays)) {
             return;
         }
-        // A reply earns nothing against what was counted at or after its own moment.
-        if replied.at_least_since(count.last_unproved.max(self.stops[0].unwrap_or_default())).as_micros() == 0 {
+        // A reply earns nothing against what was counted at or after its own moment. Under `echo` its verdict comes later.
+        let is_since = |at: Stamp| replied.at_least_since(at).as_micros() == 0;
+        let since = count.rose.into_iter().filter(|&at| is_since(at)).count();
+        count.rounded_up |= since > 0;
+        if since == count.rose.len() || self.stops[0].is_some_and(is_since) {
             return count.rounded_up = true;
         }
         let largest = u64::from(count.largest.max(count.guessed).max(cells));
-        let credit = (CREDIT * u64::from(cells) / largest).min(count.parts);
+        let credit = (CREDIT * u64::from(cells) / largest).min(count.parts.saturating_sub(since as u64 * WHOLE));
         let guessed = count.guessed > count.largest.max(cells);
         count.rounded_up |= guessed || !(CREDIT * u64::from(cells)).is_multiple_of(largest);
         (count.parts, count.faded) = (count.parts - credit, count.faded + credit);

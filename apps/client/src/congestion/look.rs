@@ -31,6 +31,8 @@ pub struct Look {
     answers: u32,
     cells: u32,
     pub least_rtt_s: f64,
+    /// The most that the time rose within one round trip, or from one to the next.
+    jump_s: f64,
     pub was_held: bool,
     train: (u64, Ends),
     earlier: Trains,
@@ -79,6 +81,7 @@ impl Look {
             answers: 1,
             cells: answer.ticket.cells,
             least_rtt_s,
+            jump_s: ends.growth_s(),
             was_held,
             train: (train, ends),
             earlier: Trains::default(),
@@ -87,6 +90,7 @@ impl Look {
 
     pub fn add(&mut self, answer: &Answer) {
         let (ends, Ticket { train, was_held, .. }) = (Ends::of(answer), answer.ticket);
+        self.jump_s = self.jump_s.max(ends.growth_s()).max(ends.0.rtt_s - self.ends.1.rtt_s);
         self.ends.widen(ends);
         self.cells += answer.ticket.cells;
         (self.answers, self.was_held) = (self.answers + 1, self.was_held || was_held);
@@ -124,6 +128,11 @@ impl Look {
     /// How much longer its last cell took than its first.
     pub fn growth_s(&self) -> f64 {
         self.ends.growth_s()
+    }
+
+    /// A stall's growth comes all at once, and this leaves it out.
+    pub fn steady_growth_s(&self) -> f64 {
+        self.growth_s() - self.jump_s
     }
 
     pub fn trains(&self) -> Trains {

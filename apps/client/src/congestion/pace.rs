@@ -64,6 +64,11 @@ impl Pace {
         self.path = Path { slack_s: path.slack_s.max(self.path.slack_s), ..path };
     }
 
+    /// Takes word that she may be on another link. What is still in flight says nothing of that one.
+    pub fn forget(&mut self) {
+        *self = Self { cut: self.pacer.place(), pacer: std::mem::take(&mut self.pacer), ..Self::default() };
+    }
+
     fn is_searching(&self) -> bool {
         self.steps_left == 0
     }
@@ -78,6 +83,7 @@ impl Pace {
         // Cells that have gathered for want of a cue must not all leave at a train's speed.
         if wire.is_behind(Duration::from_secs_f64(self.path.queue_s())) {
             wire.set_pace(Duration::from_secs_f64(1.0 / self.rate));
+            self.pacer.hold(seconds(turn.now));
             return false;
         }
         let wait_s = self.pacer.wait_s(cells, &self.spacing(), seconds(turn.now));
@@ -143,13 +149,16 @@ impl Pace {
         self.base_s = self.base_s.min(look.least_rtt_s);
         let (queue_s, growth) = (look.least_rtt_s - self.base_s, look.growth_s() / look.span_s());
         let step = (1.3 * self.path.queue_s() / (self.path.rtt_s + look.span_s())).clamp(STEPS[0], STEPS[1]);
-        if queue_s <= self.path.queue_s() {
+        if look.steady_growth_s() > self.path.room_s() {
+            self.back_off(look, queue_s, growth, step, now_s);
+        } else if queue_s <= self.path.queue_s() {
             self.cuts_in_a_row = 0;
             if look.first_place() >= self.changed && look.was_held && look.missing_share() < 1.5 * RANDOM_SHARE {
                 self.rise(look, step, now_s);
             }
         } else if growth > -0.5 {
-            // Otherwise these cells came all together, as those do that a stall has held.
+            // Otherwise they came all together, as cells do that a stall has held. Jitter can feign a little growth,
+            // so no more is believed than would have made this queue within a look.
             self.back_off(look, queue_s, growth.clamp(0.0, 1.5 * queue_s / look.span_s()), step, now_s);
         }
     }
@@ -164,6 +173,8 @@ impl Pace {
             if 3.0 * growth_s > gaps * (1.0 / self.rate - within_s) {
                 self.steps_left = CALM_STEPS;
             }
+            // Until cues keep coming, a question goes between each two cells.
+            let gaps = if self.path.is_echoed && self.rate * self.path.cue_s() < 1.5 { 2.0 * gaps } else { gaps };
             rate = rate.max(self.rate + (1.0 / within_s.max(through_s / gaps) - self.rate) / (TRAIN_SPEED - 1.0));
         }
         let limit = self.policer.limit(self.rate, now_s);
@@ -179,7 +190,11 @@ impl Pace {
         let sent =
             if look.was_held { self.rate } else { (look.gaps() / look.span_s()).clamp(self.rate / 2.0, self.rate) };
         let carried = sent / (1.0 + growth);
-        self.pacer.pause((queue_s + growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s), now_s);
+        self.pacer.pause(
+            queue_s.min(self.path.rtt_s)
+                + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs()),
+            now_s,
+        );
         // Steps would take long to undo a deep cut, and most of those come of a hiccup.
         self.steps_left = if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) { 1 } else { CALM_STEPS };
         self.cut_to(carried * (1.0 - 2.0 * step));
@@ -187,6 +202,10 @@ impl Pace {
 
     /// Takes a round trip that lost a cell.
     pub fn lost(&mut self, ticket: Ticket, passage: Passage, now: Stamp) {
+        // What a full buffer dropped was answered as a queue.
+        if self.path.link.is_none() || self.cuts_in_a_row > 0 && ticket.place < self.cut {
+            return;
+        }
         self.size.learn(ticket.cells + 1, true);
         let (cells, now_s) = (ticket.cells.saturating_sub(passage.arrived).max(1), seconds(now));
         let least_s = self.path.rtt_s / 2.0 + self.path.room_s();
@@ -194,7 +213,7 @@ impl Pace {
             // The rest of its losses are known by the end of this pause.
             self.pacer.pause(f64::from(is_news) * 2.0 * self.path.rtt_s, now_s);
             (self.steps_left, self.size) = (CALM_STEPS, Size::default());
-            self.cut_to(rate * (1.0 - 2.0 * STEPS[1]));
+            self.cut_to(rate);
         }
     }
 

@@ -67,7 +67,7 @@ impl Pacer {
     }
 
     pub fn take(&mut self, cells: u32, spacing: &Spacing, now_s: f64) -> Ticket {
-        let was_held = self.is_holding && now_s <= self.due_s + LATE_S;
+        let was_held = self.is_holding && now_s <= self.due_s + LATE_S + f64::from(2 * cells) * spacing.gap;
         let start_s = (now_s - LATE_S) + self.wait_s(cells, spacing, now_s - LATE_S);
         if start_s > self.next_s + 1e-6 {
             self.train = self.place;
@@ -77,6 +77,12 @@ impl Pacer {
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);
         ticket
+    }
+
+    /// Takes word that a round trip waits for the cells before it.
+    pub fn hold(&mut self, now_s: f64) {
+        self.pause(0.0, now_s);
+        self.is_holding = true;
     }
 
     /// Ends the train, and lets nothing out for so much longer.

@@ -98,7 +98,8 @@ impl Core {
 
     /// What she has learned of her own link, and of who answers, may be of another place.
     pub(super) fn forget_path(&mut self) {
-        (self.traffic.own_link, self.traffic.lateness, self.traffic.pace) = Default::default();
+        (self.traffic.own_link, self.traffic.lateness) = Default::default();
+        self.traffic.pace.forget();
         self.dialer.start_afresh();
     }
 

@@ -18,6 +18,8 @@ const USUAL_WAIT: Duration = Duration::from_millis(1);
 const MOST_STALE: u8 = 2;
 /// The anchor answers at least this often, long before it would have to forget an arrival.
 const MOST_UNANSWERED: usize = MOST_ARRIVALS / 3;
+/// How many gaps ahead of the pace a question may leave if it rides on a request cell.
+const RIDING_LEAD: u32 = 6;
 /// Each silence doubles the wait for an answer, this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -58,8 +60,6 @@ pub struct Echo {
     pub wait: Duration,
     /// The first stage's smoothed RTT by her clock.
     pub usual_rtt: Duration,
-    /// Those that asked for a cue in a cell of their own, since this was last taken.
-    pub lone_questions: u32,
     next_number: u32,
     open: VecDeque<Open>,
     /// The sum of the open questions' cells.
@@ -86,7 +86,6 @@ impl Echo {
         Self {
             wait: USUAL_WAIT,
             usual_rtt: expected_rtt,
-            lone_questions: 0,
             next_number: 0,
             open: VecDeque::new(),
             ordered: 0,
@@ -108,8 +107,9 @@ impl Echo {
         self.cueing = Some(cueing).filter(|it| it.every < it.interval());
     }
 
-    pub fn is_cueing(&self) -> bool {
-        self.cueing.is_some()
+    /// The request cells that the pacer has counted, and that wait only for their cues.
+    pub fn ordered(&self) -> usize {
+        if self.cueing.is_some() { 0 } else { self.ordered }
     }
 
     /// The number of the first question that has yet to be made.
@@ -189,14 +189,17 @@ impl Echo {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
         let mut cells = 0;
         while self.cueing.is_none() && self.ordered + cells < unsent {
-            let burst = pacer.events_in(self.wait / 2).min(unsent - self.ordered - cells);
-            let by = now + self.wait * u32::from(rides && cells == 0);
+            let burst = pacer.burst().min(unsent - self.ordered - cells);
+            let by = now + pacer.gap * RIDING_LEAD.max(burst as u32) * u32::from(rides && cells == 0);
             if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
                 break;
             }
             cells += burst;
         }
-        self.lone_questions += u32::from(cells > 0 && !rides);
+        // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
+        if cells > 0 && !rides {
+            pacer.owe(now, pacer.gap);
+        }
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);
         }
@@ -238,7 +241,7 @@ impl Echo {
 
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
-        let is_paced = if self.is_cueing() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
+        let is_paced = if self.cueing.is_some() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
         let cueing = self.cueing.map(|cueing| self.asked + cueing.interval());
         [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)]
             .into_iter()

@@ -273,8 +273,7 @@ impl ClientCircuit {
 
     /// How many packets have left or come that the pace did not count, since this was last asked.
     pub fn take_upkeep(&mut self) -> u32 {
-        let questions = self.shared.echo.as_mut().map_or(0, |echo| std::mem::take(&mut echo.lone_questions));
-        std::mem::take(&mut self.upkeep).saturating_add(questions)
+        std::mem::take(&mut self.upkeep)
     }
 
     /// Has the next payload cell wait so much longer.
@@ -293,13 +292,12 @@ impl ClientCircuit {
         self.shared.echo.iter_mut().for_each(|echo| echo.keep_cueing(cueing));
     }
 
-    /// Whether so many request cells are overdue that their pace would take this long to let them out.
+    /// Whether the pace would take over this long to let out the cells that wait ahead of the latest request.
     pub fn is_behind(&self, time: Duration) -> bool {
-        self.shared.echo.as_ref().is_none_or(|echo| echo.is_cueing()) && {
-            let earlier = self.flights.iter().rev().filter(|flight| !flight.is_probe()).skip(1);
-            let cells: usize = earlier.map(Flight::unsent_cells).take_while(|&cells| cells > 0).sum();
-            cells >= self.pacer.events_in(time)
-        }
+        let earlier = self.flights.iter().rev().filter(|flight| !flight.is_probe()).skip(1);
+        let cells: usize = earlier.map(Flight::unsent_cells).take_while(|&cells| cells > 0).sum();
+        let ordered = self.shared.echo.as_ref().map_or(0, |echo| echo.ordered());
+        self.pacer.gap * cells.saturating_sub(ordered) as u32 > time
     }
 
     pub fn close(&mut self) {
