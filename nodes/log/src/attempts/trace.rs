@@ -7,6 +7,7 @@ use alibi_records::receipts::{Attempts, Body, Day, MOST_ATTEMPTS, SessionId, UNK
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
+use super::evidence::Evidence;
 use crate::store::{ReadError, View};
 
 const MOST_RANGES: usize = 100_000;
@@ -20,6 +21,9 @@ pub struct Trace {
     is_partial: bool,
     is_unanswered: bool,
     founded: Option<Day>,
+    /// No shard can have a session that was not expected.
+    names_all: bool,
+    pub(super) evidence: Evidence,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -32,11 +36,11 @@ struct Claimed {
 }
 
 impl Trace {
-    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES;
+    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES + Evidence::MOST_BYTES;
 
     /// Before any shard has answered. The witnesses that name these sessions were `founded` anew on that day, if ever.
-    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>) -> Self {
-        let mut trace = Self { founded, ..Self::default() };
+    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>, are_current: bool) -> Self {
+        let mut trace = Self { founded, names_all: are_current && founded.is_none(), ..Self::default() };
         sessions.into_iter().for_each(|session| _ = trace.admits(session));
         trace.sessions.values_mut().for_each(|claimed| claimed.is_lost = true);
         trace
@@ -53,11 +57,12 @@ impl Trace {
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
         let followed = view.follow(segment, sessions, |session, context, stored| {
             self.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
+            self.evidence.take(context, stored);
             self.take(session, &stored.body, &stored.verdicts);
         });
         match followed {
             Err(ReadError::Pruned(_)) => self.is_partial = true,
-            other => other?,
+            other => other.map(|(day, rests_on)| self.evidence.take_segment(day, rests_on))?,
         }
         Ok(())
     }
@@ -81,6 +86,7 @@ impl Trace {
     /// Takes a shard's own trace, or `None` if it gave none.
     pub fn add(&mut self, shards: Option<Self>) {
         let Some(shards) = shards else { return self.is_unanswered = true };
+        self.evidence.add(shards.evidence);
         self.is_exposed |= shards.is_exposed;
         self.is_partial |= shards.is_partial;
         for (session, Claimed { count, saved, unproved, .. }) in shards.sessions {
@@ -93,7 +99,7 @@ impl Trace {
 
     /// Whether no other shard can have a round trip to add.
     pub fn is_whole(&self) -> bool {
-        self.founded.is_none() && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
+        self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
     }
 
     pub fn total(&self) -> Attempts {
@@ -162,7 +168,7 @@ mod tests {
     #[test]
     fn a_silent_shard_matters_only_if_an_attempt_is_not_whole_or_the_witnesses_may_have_forgotten_one() {
         let outcome = |named: &[SessionId], founded, shard| {
-            let mut all = Trace::expecting(named.iter().copied(), founded);
+            let mut all = Trace::expecting(named.iter().copied(), founded, true);
             [None, Some(shard)].into_iter().for_each(|shard| all.add(shard));
             (all.total().is_unanswered, all.total().lost)
         };
@@ -171,6 +177,7 @@ mod tests {
         assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(2))), (true, 0));
         assert_eq!(outcome(&[SESSION], None, Trace::default()), (true, 1));
         assert_eq!(outcome(&[], Some(Day(1)), Trace::default()), (true, 0));
+        assert!(!Trace::expecting([], None, false).is_whole());
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod account;
 mod carrying;
+mod contents;
 mod headway;
 mod line;
 pub mod proxy;
