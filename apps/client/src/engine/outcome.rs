@@ -78,7 +78,7 @@ impl Core {
     ) {
         let Some(proving) = &self.circuits[id].proving else { return };
         let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
-        match outcome.map(|timings| slack_us(proving.course.terms(), &timings)) {
+        match outcome.map(|timings| slack_us(&proving.course, &timings)) {
             Ok(Some(spare_us)) => self.traffic.pace.answered(*ticket, left.first_payload, passage, spare_us, now),
             Err(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
             _ => {}
