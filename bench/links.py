@@ -28,7 +28,7 @@ from pathlib import Path
 from typing import TypeVar
 
 T = TypeVar("T")
-HER, FAR = (f"pace-{os.getpid()}-{side}" for side in ("her", "far"))
+HER, FAR = (f"links-{os.getpid()}-{side}" for side in ("her", "far"))
 HER_IP, FAR_IP = "10.77.0.1", "10.77.0.2"
 PLACE = "0,10"
 RELAYS = 12
