@@ -5,6 +5,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::CHUNK_BYTES;
 use alibi_proof::{Timing, Timings, Verdict};
+use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
@@ -59,6 +60,8 @@ pub enum Event {
     Attempts(Attempts),
     /// Her streams should size their round trips anew.
     Flow(Flow),
+    /// The answer for a client whose purpose is a forecast.
+    Forecast(Forecast),
     /// Payload can leave now.
     Ready(Outlook),
     /// Payload cannot leave, and a short wait will not help. The client keeps trying.
