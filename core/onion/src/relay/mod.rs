@@ -166,9 +166,8 @@ impl Relay {
                 }
             }
             (Kind::Challenge, Ok(cell)) => {
-                if survey::answer_in_full(&self.gate.keys, cell) {
-                    host.send(Outgoing::untagged(from, cell, Purpose::Survey));
-                }
+                let answer = survey::answer_in_full(&self.gate.keys, cell).then_some(cell);
+                answer.into_iter().for_each(|answer| host.send(Outgoing::untagged(from, answer, Purpose::Survey)));
             }
             (Kind::Challenge, Err(_)) => {
                 let load = || Load { circuits: self.circuits.len() as u32, ..host.load(now) };

@@ -1,8 +1,14 @@
 //! When an upload has gone too long without progress.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
 use crate::app::transfer::carrying::PATIENCE;
+use crate::{Refusal, Status};
+
+/// How long it waits while her own network is away.
+const OFFLINE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 /// What an upload says as it goes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -20,11 +26,21 @@ pub struct Headway {
     last: Progress,
     pub give_up_at: Instant,
     pub trouble: String,
+    is_offline: bool,
 }
 
 impl Headway {
     pub fn new(now: Instant) -> Self {
-        Self { last: Progress::Held(0), give_up_at: now + PATIENCE, trouble: SILENT.into() }
+        Self { last: Progress::Held(0), give_up_at: now + PATIENCE, trouble: SILENT.into(), is_offline: false }
+    }
+
+    /// Takes a change of the client's status, and returns what to say of it.
+    pub fn see(&mut self, status: &Status, now: Instant) -> Option<Progress> {
+        let is_offline = *status == Status::Blocked(Refusal::NoRelayAnswers);
+        if std::mem::replace(&mut self.is_offline, is_offline) != is_offline {
+            self.give_up_at = now + if is_offline { OFFLINE_PATIENCE } else { PATIENCE };
+        }
+        if let Status::Blocked(cause) = status { Some(Progress::Waiting(cause.to_string())) } else { None }
     }
 
     pub fn hear(&mut self, news: &Progress, now: Instant) {
@@ -47,8 +63,6 @@ const STUCK: &str = "the inbox has all of the file, but does not finish checking
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use Progress::{Checking, Held, Waiting};
 
@@ -58,6 +72,18 @@ mod tests {
         let mut headway = Headway::new(start);
         (1..).zip(news).for_each(|(second, news)| headway.hear(news, start + Duration::from_secs(second)));
         (headway.give_up_at - PATIENCE - start).as_secs()
+    }
+
+    #[test]
+    fn an_hour_offline_uses_up_none_of_its_patience() {
+        let (start, hour) = (Instant::now(), Duration::from_secs(3600));
+        let mut headway = Headway::new(start);
+        assert!(headway.see(&Status::Blocked(Refusal::NoRelayAnswers), start).is_some());
+        assert!(headway.give_up_at > start + hour);
+        for later in [hour, hour + PATIENCE] {
+            headway.see(&Status::Blocked(Refusal::BureauSilent), start + later);
+            assert_eq!(headway.give_up_at, start + hour + PATIENCE);
+        }
     }
 
     #[test]

@@ -129,9 +129,9 @@ impl Upload {
                 biased;
                 Ok(()) = progress.changed() => progress.borrow().clone(),
                 stored = &mut sending => return stored,
-                Ok(()) = status.changed() => match &*status.borrow() {
-                    Status::Blocked(cause) => Progress::Waiting(cause.to_string()),
-                    _ => continue,
+                Ok(()) = status.changed() => match headway.see(&status.borrow(), Instant::now()) {
+                    Some(news) => news,
+                    None => continue,
                 },
                 () = sleep_until(headway.give_up_at) => {
                     return Err(anyhow!("no progress for {} s: {}", PATIENCE.as_secs(), headway.trouble));
