@@ -17,6 +17,7 @@ use crate::record::count;
 /// The one witness whose disk may go back.
 const OLD_WITNESS: u8 = 1;
 const MOST_FAULTS: usize = 14;
+const LONGEST_REWIND: Duration = Duration::from_secs(3);
 const GAPS_MS: [u64; 8] = [0, 3, 30, 300, 1000, 2000, 4000, 8000];
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -25,6 +26,8 @@ enum Fault {
     PowerCut,
     Pause,
     OldDisk,
+    /// A group works without some witnesses. It then goes back with the old witness, and reaches only that one and those.
+    Rewind,
     EmptyDisk,
     Destruction,
     /// Every host loses power, and one returns about when the others would go on without it.
@@ -35,13 +38,14 @@ enum Fault {
     Mending,
 }
 
-const WEIGHTS: [(Fault, u32); 11] = {
+const WEIGHTS: [(Fault, u32); 12] = {
     use Fault::*;
     [
         (Crash, 6),
         (PowerCut, 12),
         (Pause, 4),
-        (OldDisk, 16),
+        (OldDisk, 14),
+        (Rewind, 10),
         (EmptyDisk, 3),
         (Destruction, 3),
         (Blackout, 2),
@@ -92,7 +96,8 @@ impl<'a> Round<'a> {
             hosts.all().iter().for_each(|host| host.take_image());
             gap().await;
             let (fault, _) = *WEIGHTS.choose_weighted(&mut rng(), |(_, weight)| *weight).expect("there are faults");
-            let mut victims = self.victims().await;
+            let group = || hosts.members(Role::GROUPS[random_range(0..Role::GROUPS.len())]);
+            let mut victims = if fault == Fault::Rewind { group() } else { self.victims().await };
             victims.retain(|host| self.allows(fault, host));
             if !victims.is_empty() {
                 self.apply(fault, &victims, users).await;
@@ -125,7 +130,7 @@ impl<'a> Round<'a> {
     /// If so, it counts the disk that the fault loses.
     fn allows(&mut self, fault: Fault, host: &Host) -> bool {
         if ![Fault::OldDisk, Fault::EmptyDisk, Fault::Destruction, Fault::Blackout].contains(&fault) {
-            return true;
+            return fault != Fault::Rewind || self.bearable.is_none();
         }
         let Some(group) = Role::GROUPS.iter().position(|role| *role == host.role) else {
             return fault == Fault::OldDisk && is_old_witness(host);
@@ -165,6 +170,7 @@ impl<'a> Round<'a> {
                 tracing::info!(%host.ip, age, "a disk goes back");
                 host.install(&images[(images.len() - 1).saturating_sub(age)]);
             }),
+            Fault::Rewind => self.rewind(victims).await,
             Fault::Destruction => stop_each(&|host| {
                 host.is_destroyed.set(true);
                 host.kill();
@@ -185,6 +191,22 @@ impl<'a> Round<'a> {
             }
             Fault::Mending => mend(if rand::random() { &all } else { victims }),
         }
+    }
+
+    async fn rewind(&self, group: &[Rc<Host>]) {
+        let ips = |hosts: &[Rc<Host>]| Vec::from_iter(hosts.iter().map(|host| host.ip));
+        let (all, witnesses) = (self.operator.hosts.all(), self.operator.hosts.members(Role::Witness));
+        let (old, mut others): (Vec<_>, Vec<_>) = witnesses.into_iter().partition(|host| is_old_witness(host));
+        others.shuffle(&mut rng());
+        let (unaware, aware) = others.split_at(random_range(1..others.len()));
+        let images = Vec::from_iter(group.iter().chain(&old).map(|host| (host, host.image())));
+        mend(&all);
+        cut(&ips(group), &ips(unaware));
+        tokio::time::sleep(LONGEST_REWIND.mul_f64(rand::random())).await;
+        images.iter().for_each(|(host, image)| host.install(image));
+        mend(&all);
+        cut(&ips(&all), &ips(aware));
+        tokio::time::sleep(LONGEST_REWIND).await;
     }
 }
 

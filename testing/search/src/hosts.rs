@@ -146,8 +146,12 @@ impl Host {
     }
 
     /// As a snapshot of a running machine's disk would.
+    pub fn image(&self) -> Image {
+        Image::of(&self.folder()).expect("a disk can be read")
+    }
+
     pub fn take_image(&self) {
-        self.images.borrow_mut().push(Image::of(&self.folder()).expect("a disk can be read"));
+        self.images.borrow_mut().push(self.image());
     }
 
     pub fn install(&self, image: &Image) {
@@ -163,7 +167,7 @@ impl Host {
 
     /// Keeps its keys and settings.
     pub fn wipe(&self) {
-        let Ok(Image::Folder(mut home)) = Image::of(&self.folder()) else { panic!("a home is a folder") };
+        let Image::Folder(mut home) = self.image() else { panic!("a home is a folder") };
         home.retain(|name, _| name != "data");
         self.install(&Image::Folder(home));
     }
