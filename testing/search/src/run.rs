@@ -139,6 +139,12 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
                 restore(operator, role).await;
                 *hoped_at = kernel::now();
             }
+            if role == Role::Directory
+                && is_led
+                && let Err(why) = operator.reopen().await
+            {
+                ailing.push(format!("the directory may be closed: {why:#}"));
+            }
             for (host, phase) in phases.iter().filter(|(_, it)| !matches!(it, Some(Phase::Leading | Phase::Following)))
             {
                 promise!(!matches!(phase, Some(Phase::Failed(_))), "{} has stopped: {phase:?}", host.ip);
@@ -157,8 +163,6 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
         change = attempt(operator, change).await;
         if !ailing.is_empty() {
             whole_since = kernel::now();
-        } else if let Err(why) = operator.reopen().await {
-            ailing.push(format!("the directory may be closed: {why:#}"));
         }
         let served = RECORD.lock().served.clone();
         ailing.extend(served.iter().filter(|(_, at)| **at < whole_since).map(|(user, _)| format!("{user} waits")));
