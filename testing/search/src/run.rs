@@ -152,6 +152,12 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
                 let is_gone = host.is_destroyed.get() || *phase == Some(Phase::Removed);
                 let force =
                     !is_led && kernel::now() > began + if phases.len() < 5 { RESTORE_AFTER } else { FORCE_AFTER };
+                if let Some(Change::Replace { role: of, old, force: forced, .. }) = &mut change
+                    && is_gone
+                    && (*of, *old) == (role, host.number)
+                {
+                    *forced |= force;
+                }
                 if is_gone && (is_led || force) && change.is_none_or(|it| role == Role::Directory && it.role() != role)
                 {
                     count(format_args!("lost hosts of {}, replaced with force: {force}", phases.len()));
