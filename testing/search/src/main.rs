@@ -18,7 +18,6 @@ use std::thread;
 
 use clap::Parser;
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use nix::sys::personality::{self, Persona};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -57,8 +56,6 @@ fn main() -> anyhow::Result<ExitCode> {
         std::env::set_current_dir(folder)?;
         run::run(seed, rounds, trace);
     }
-    // Addresses decide when a lock is handed over fairly, and seed some hashes. A run is sound even if this is refused.
-    let _ = personality::set(personality::get()? | Persona::ADDR_NO_RANDOMIZE);
     let (seeds, totals) = (Mutex::new(seed..seed + runs), Mutex::new(BTreeMap::<String, u64>::new()));
     let (program, allowed) = (std::env::current_exe()?, sched_getaffinity(Pid::from_raw(0))?);
     let work = |core| {

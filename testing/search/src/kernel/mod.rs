@@ -11,7 +11,6 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::os::fd::RawFd;
-use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
@@ -94,22 +93,17 @@ struct Process {
     news: Vec<u64>,
 }
 
-/// Once it is given, it names the giver's entry in `/proc` if that thread is exiting.
 #[derive(Default)]
-struct Turn(Mutex<Option<Option<PathBuf>>>, Condvar);
+struct Turn(Mutex<bool>, Condvar);
 
 impl Turn {
-    fn give(&self, exiting: Option<PathBuf>) {
-        *self.0.lock().unwrap() = Some(exiting);
+    fn give(&self) {
+        *self.0.lock().unwrap() = true;
         self.1.notify_one();
     }
 
     fn take(&self) {
-        let exiting = self.1.wait_while(self.0.lock().unwrap(), |given| given.is_none()).unwrap().take().flatten();
-        // Until it is gone it frees memory, which would make later addresses differ from run to run.
-        while exiting.as_ref().is_some_and(|thread| thread.exists()) {
-            std::thread::yield_now();
-        }
+        *self.1.wait_while(self.0.lock().unwrap(), |given| !*given).unwrap() = false;
     }
 }
 
@@ -172,7 +166,7 @@ fn block(awaited: Awaited, most: Option<Duration>) -> bool {
         (kernel.threads[own].turn.clone(), kernel.choose())
     });
     if !Arc::ptr_eq(&turn, &next) {
-        next.give(None);
+        next.give();
         turn.take();
     }
     OWN.set(Some(own));
@@ -193,7 +187,7 @@ fn leave() {
         kernel.wake(Awaited::Exit(handle), usize::MAX);
         kernel.choose()
     });
-    next.give(Some(std::fs::canonicalize("/proc/thread-self").expect("Linux has it")));
+    next.give();
 }
 
 impl Kernel {
