@@ -72,7 +72,7 @@ The margin was thin, though. Seconds from a leader's death to the next write, in
 
 At 400 ms the old timeouts never settled, and the run with the new ones did not end within its 150 s.
 
-## Not done
+## The real code
 
-The real replica does not run on virtual time. Its calls are QUIC on sockets, and its disk has threads of its own. A seeded test of real processes stands in:
+The real replica did not run on virtual time until [the search](search-of-real-nodes.md). A seeded test of real processes came first:
 any number of replicas go back to any earlier image, with one witness on an old disk and another that missed the last writes.

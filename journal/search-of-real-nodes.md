@@ -1,0 +1,52 @@
+# A seeded search of the real nodes
+
+**The problem.** Only a model of the witnesses was searched. The real replica has threads, files and QUIC, so it ran only as real processes, where a failure cannot be repeated and a kill loses no unsynced write.
+
+**The choice.** The search's program stands in for the C library, and runs one thread at a time. [The manual](../docs/search.md) says what a run does.
+
+| Option | Why not |
+|---|---|
+| tokio's paused clock, with a socket in memory | By reading: the log's writer and the directory's registry have threads of their own, about ten modules use `std`'s clock, and blocking tasks end in any order. The product would need a seam for each, and no run would repeat. |
+| A trait for the disk | It would cover the replica's writes, but not the witness's file or a restore. |
+
+The product changed in three places: two calls went from `rustix` to the C library, and one pool of threads got a name.
+
+## What went wrong in the search itself
+
+| Seen | Cause |
+|---|---|
+| Audits hung after a restart | The log's reading threads are in a static, and died with the first replica that had used them. |
+| 3 of the first 40 runs never recovered | The simulated operator believed a leader that had no majority, and did not restore. |
+| 1 of 122 did not | She kept choosing empty disks to restore from. |
+| Seed 2025 did not | She had begun to replace a dead host of three without `--force`, and never added it. |
+| One seed of three has another schedule in most runs | Not found. Three of its traces agree in every line, to the millisecond. The guess was addresses, but fixing them (e3e42c44) did not help. |
+
+## Rules broken by hand
+
+Each was switched on alone, in a build that was not committed. Runs had six rounds, from seed 0 on.
+
+| Broken rule | Found in run | As |
+|---|---|---|
+| The write-ahead log is not synced | 3 | A group stays down after a round that may lose nothing. |
+| A witness does not sync its folder | 3 | The directory is older than the operator's last command. |
+| A shard does not tell audits of its restore | 3 | The log goes back on a checkpoint. |
+| A survey ignores the register's entry | 7 | A group waits for ever for a removed replica. |
+| A replica trusts its disk at a start | Not in 9; with rewinds, 1 | An assertion of openraft fails. |
+| An opening does not wait for the witnesses | Not in 10; with rewinds, 3 | A saved opening is lost in silence. |
+| A majority of five witnesses is a quorum | Not in 9; with rewinds, 5 | The same |
+| A confirmed read has no round of its own | Not in 19; with rewinds, 9 | A read shows an older snapshot. |
+
+The guess was that independent faults would soon meet in the right order. They did not: a group must work without some witnesses, go back to just before that, and then reach only those.
+A *rewind* is that sequence as one fault.
+
+## Size
+
+A run goes about five times as fast as real time on one core, in the test profile on a busy machine. The profile is flat, and is mostly the nodes' own heartbeats and readings of the witnesses.
+
+| Search | Runs that held | Virtual hours |
+|---|---|---|
+| Before tenures and the closed directory; three to six rounds | 258 | 8.0 |
+| With those; six rounds. Of these runs, 64 had rewinds. | 125 | 5.7 |
+
+Five more runs failed. Three were traced to the simulated operator, as above, and two had the same symptoms as the first of those. No run showed a bug of the product.
+That is a small search, on four cores. A bug that needs a rarer order than the broken rules did could remain.
