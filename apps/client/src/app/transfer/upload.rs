@@ -29,7 +29,7 @@ use crate::app::transfer::headway::{Headway, SILENT};
 use crate::app::transfer::record::{self, Record};
 use crate::app::transfer::untagged::Untagged;
 use crate::app::transfer::{Account, Line, Tally};
-use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
+use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
 
 pub(crate) const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
