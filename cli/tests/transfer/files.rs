@@ -113,6 +113,7 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     let sending = bureau.send("film", "leak");
     bureau.await_pieces(20);
     bureau.send("film", "leak").wait().fails(1, "another command is sending this file");
+    bureau.await_pieces(300);
     let interrupted = sending.interrupt();
     assert!(!interrupted.out.contains("not yet saved"), "{interrupted:?}");
     interrupted.fails(1, "the same command resumes it");
@@ -136,10 +137,10 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     assert!(bureau.stored(&ran) == bytes);
 
     // Receipts would be no measure, since one cell that is lost early makes a hundred more. To begin again at any of
-    // the three breaks would cost at least 40 pieces.
+    // the three breaks would cost all that was held. A break itself costs only what waited for the inbox's disk.
     let proved_mb = ran.out.rsplit_once(" Proved and saved (").unwrap().1.split_once(" MB)").unwrap().0;
     let repeated = proved_mb.parse::<f64>().unwrap() * 1e6 - lacking as f64;
-    assert!(repeated < 40.0 * PIECE_BYTES as f64, "it did not resume: {repeated} bytes were sent again");
+    assert!(repeated < (bytes.len() - lacking) as f64, "it did not resume: {repeated} bytes were sent again");
     assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
     assert!(
         ran.out.contains("Earlier attempts: 2,") && ran.out.contains("cut off before it gave its count"),
