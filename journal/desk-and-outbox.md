@@ -33,3 +33,6 @@ Each inbox that was killed also lost all its stores. All 371 items whose ids wer
 
 But 9 of 147 replies were gone. P7 allows that, since the loss was of every store and `status` reports it. Still, items survived the same loss, and the reporter would never
 have known. The desk now keeps each sealed reply for 90 days, and stores it again at a fetch.
+The same faults then lost none of 669 items and none of 23 replies. That run had few replies, so the suite's test of a lost reply is the better evidence.
+
+Sixty power cuts in `post`, each a copy of an ext4 image taken under it, lost none of the 40 items whose ids had been printed.
