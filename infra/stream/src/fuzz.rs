@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_protocol::service::{Exchange, Slice};
 
-use crate::{PIECE_BYTES, WINDOW_BYTES, far, near};
+use crate::{PIECE_BYTES, WIDEST_WINDOW_BYTES, far, near};
 
 /// Before each exchange, the service reads what it can and sends so many bytes.
 pub fn hostile_client(exchanges: impl Iterator<Item = (u16, Exchange)>) {
@@ -21,7 +21,7 @@ pub fn hostile_client(exchanges: impl Iterator<Item = (u16, Exchange)>) {
             assert!(state.answer(number, room).bytes.len() <= PIECE_BYTES);
         }
         std::hint::black_box((state.needs_bell(), state.has_news(), state.may_hold(number)));
-        assert!(held.load(Relaxed) as u64 <= 3 * WINDOW_BYTES);
+        assert!(held.load(Relaxed) as u64 <= 3 * WIDEST_WINDOW_BYTES);
     }
     drop(state);
     assert_eq!(held.load(Relaxed), 0);

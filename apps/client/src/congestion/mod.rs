@@ -3,7 +3,14 @@
 pub mod allowance;
 pub mod backlog;
 pub mod lateness;
+mod look;
 pub mod own_link;
+pub mod pace;
+pub mod pacer;
+pub mod path;
+mod policer;
+mod resends;
+mod size;
 pub mod slack;
 pub mod slowness;
 pub mod traffic;

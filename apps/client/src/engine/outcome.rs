@@ -2,7 +2,7 @@
 
 use alibi_base::{Stamp, codec};
 use alibi_onion::LinkId;
-use alibi_onion::client::{Flaw, Trip};
+use alibi_onion::client::{Flaw, Passage, Trip};
 use alibi_proof::Timings;
 use alibi_protocol::service::{Failure, Reply};
 
@@ -10,6 +10,7 @@ use super::outbox::Mark;
 use super::state::Core;
 use crate::Event;
 use crate::attempt::{Flight, Left};
+use crate::congestion::slack::slack_us;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::standby;
@@ -21,6 +22,7 @@ impl Core {
         let proving = circuit.proving.as_mut().expect("payload leaves only on a circuit that can prove");
         let Some(flight) = proving.flights.get_mut(&trip) else { return };
         if let Some(left) = &mut flight.left {
+            left.owed.sent_more(&proving.course);
             return left.last_payload = at;
         }
         let session = self.session.as_mut().expect("a clearance has a session");
@@ -40,7 +42,7 @@ impl Core {
 
     pub(super) fn spoiled(&mut self, id: LinkId, trip: Trip, flaw: Flaw, turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }) }) = proving.flights.get_mut(&trip)
+        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), .. }) = proving.flights.get_mut(&trip)
             && !owed.is_counted()
         {
             let cells = *cells + if owed.replied().is_some() { 0 } else { proving.reply_cells };
@@ -51,10 +53,17 @@ impl Core {
         }
     }
 
+    pub(super) fn reply_began(&mut self, id: LinkId, trip: Trip) {
+        let Some(proving) = &mut self.circuits[id].proving else { return };
+        if let Some(Flight { left: Some(left), .. }) = proving.flights.get_mut(&trip) {
+            left.owed.reply_began(&proving.course);
+        }
+    }
+
     pub(super) fn replied(&mut self, id: LinkId, trip: Trip, reply: &[u8], turn: &mut Turn) {
         let endpoint = self.circuits[id].endpoint;
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        if let Some(Flight { attempt, cells, left: Some(left) }) = proving.flights.get_mut(&trip) {
+        if let Some(Flight { attempt, cells, left: Some(left), .. }) = proving.flights.get_mut(&trip) {
             left.owed.take_reply(&mut proving.course, turn.now);
             turn.wire(Wiring::Ask(id));
             proving.reply_cells = proving.course.cells(reply);
@@ -66,11 +75,30 @@ impl Core {
         }
     }
 
+    /// Takes what a round trip that has ended shows of the path's rate.
+    pub(super) fn pace_by(
+        &mut self,
+        id: LinkId,
+        trip: Trip,
+        outcome: Result<Timings, Flaw>,
+        passage: Passage,
+        now: Stamp,
+    ) {
+        let Some(proving) = &self.circuits[id].proving else { return };
+        let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
+        match outcome.map(|timings| slack_us(&proving.course, &timings)) {
+            Ok(Some(spare_us)) => self.traffic.pace.answered(*ticket, left.first_payload, passage, spare_us, now),
+            Err(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
+            _ => {}
+        }
+    }
+
     /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
         let Some(settled) = self.settle(id, trip, outcome) else { return };
         let (circuit, outcome) = (&mut self.circuits[id], settled.outcome());
-        let Some(Flight { attempt, cells, left }) = circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
+        let Some(Flight { attempt, cells, left, .. }) =
+            circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
         else {
             return;
         };

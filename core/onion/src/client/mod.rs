@@ -5,6 +5,7 @@ mod echo;
 mod event;
 mod flight;
 mod pairs;
+mod passage;
 mod planted;
 mod route;
 mod transmit;
@@ -17,10 +18,12 @@ use alibi_proof::{MOST_RELAYS, Timing};
 use rand::prelude::*;
 
 use self::build::Builder;
+pub use self::echo::Cueing;
 use self::echo::Echo;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Cargo, CircuitState, Flight};
 use self::pairs::Arrival;
+pub use self::passage::Passage;
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
 use crate::frame::{Frame, Left, frames};
@@ -63,6 +66,8 @@ pub struct ClientCircuit {
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
     prompt: bool,
+    /// The packets that have left or come beside round trips and their questions, since that was last asked.
+    upkeep: u32,
     far_reading: Option<(u64, Stamp)>,
     /// The first anchor's clock in its latest answer, and when that came.
     answer_reading: Option<(u64, Stamp)>,
@@ -120,6 +125,7 @@ impl ClientCircuit {
             confirm_by: None,
             last_sent: now,
             prompt: false,
+            upkeep: 0,
             far_reading: None,
             answer_reading: None,
             missed_us: 0,
@@ -265,10 +271,33 @@ impl ClientCircuit {
         self.pacer.gap = gap.min(LONGEST_GAP);
     }
 
+    /// How many packets have left or come that the pace did not count, since this was last asked.
+    pub fn take_upkeep(&mut self) -> u32 {
+        std::mem::take(&mut self.upkeep)
+    }
+
+    /// Has the next payload cell wait so much longer.
+    pub fn defer(&mut self, now: Stamp, time: Duration) {
+        self.pacer.owe(now, time);
+    }
+
     /// Under `echo`, sets how old a cue may be, and how long a cell in mid-reply may wait to share a question. A longer wait
     /// saves packets, and may add as much to the first stage.
     pub fn set_echo_wait(&mut self, wait: Duration) {
         self.shared.echo.iter_mut().for_each(|echo| echo.wait = wait);
+    }
+
+    /// Under `echo`, has cues come without each request's having to ask.
+    pub fn keep_cueing(&mut self, cueing: Cueing) {
+        self.shared.echo.iter_mut().for_each(|echo| echo.keep_cueing(cueing));
+    }
+
+    /// Whether the pace would take over this long to let out the cells that wait ahead of the latest request.
+    pub fn is_behind(&self, time: Duration) -> bool {
+        let earlier = self.flights.iter().rev().filter(|flight| !flight.is_probe()).skip(1);
+        let cells: usize = earlier.map(Flight::unsent_cells).take_while(|&cells| cells > 0).sum();
+        let ordered = self.shared.echo.as_ref().map_or(0, |echo| echo.ordered());
+        self.pacer.gap * cells.saturating_sub(ordered) as u32 > time
     }
 
     pub fn close(&mut self) {
@@ -379,7 +408,9 @@ impl ClientCircuit {
         let (left, text) = postcard::take_from_bytes::<Left>(text).ok()?;
         let (cell, gap) = (Arrival { now, stamps, left_us: left.us() }, self.pacer.gap);
         (self.far_reading, self.missed_us) = (self.far_reading.max(Some((cell.left_us, now))), 0);
+        let mut is_paced = false;
         for frame in frames(text) {
+            is_paced |= matches!(frame, Frame::Reply { .. } | Frame::Answer(_));
             match frame {
                 Frame::Reply { trip, .. } | Frame::Holds { trip, .. } | Frame::Status { trip, .. } => {
                     self.with_flight(trip, |flight, shared| flight.receive(cell, frame, gap, shared));
@@ -393,6 +424,7 @@ impl ClientCircuit {
                 _ => {}
             }
         }
+        self.upkeep = self.upkeep.saturating_add((!is_paced).into());
         Some(())
     }
 

@@ -81,7 +81,9 @@ impl Reporter {
             Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
                 What::Replied { tag, intact: false }
             }
-            Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Closed => return None,
+            Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
+                return None;
+            }
         })
     }
 

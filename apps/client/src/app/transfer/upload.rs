@@ -28,8 +28,8 @@ pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
 use crate::app::transfer::record::{self, Record};
 use crate::app::transfer::untagged::Untagged;
-use crate::app::transfer::{Account, Line, Tally, pace};
-use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
+use crate::app::transfer::{Account, Line, Tally};
+use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
 
 pub(crate) const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -109,7 +109,7 @@ impl Upload {
 
     /// The least and the longest time that the whole file takes on this circuit, if no queue forms.
     pub fn forecast(&self, outlook: &Outlook) -> [Duration; 2] {
-        pace::forecast(outlook, self.manifest.size)
+        [1, 0].map(|end| Duration::from_secs_f64(self.manifest.size as f64 / outlook.bytes_per_s[end].max(1) as f64))
     }
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
@@ -129,9 +129,9 @@ impl Upload {
                 biased;
                 Ok(()) = progress.changed() => progress.borrow().clone(),
                 stored = &mut sending => return stored,
-                Ok(()) = status.changed() => match &*status.borrow() {
-                    Status::Blocked(cause) => Progress::Waiting(cause.to_string()),
-                    _ => continue,
+                Ok(()) = status.changed() => match headway.see(&status.borrow(), Instant::now()) {
+                    Some(news) => news,
+                    None => continue,
                 },
                 () = sleep_until(headway.give_up_at) => {
                     return Err(anyhow!("no progress for {} s: {}", PATIENCE.as_secs(), headway.trouble));
