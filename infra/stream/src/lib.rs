@@ -27,12 +27,13 @@ pub use owner::{FarEnd, Guests, Stranger};
 pub const ENVELOPE_BYTES: usize = 48;
 /// The most that one exchange ever carries each way.
 pub const PIECE_BYTES: usize = 32_000;
-/// The bytes that the far half holds for each direction of a stream.
+/// The bytes that the far half holds for each direction of a stream, at first and at most. It grows with what is in flight.
 const WINDOW_BYTES: u64 = 64 * PIECE_BYTES as u64;
+const WIDEST_WINDOW_BYTES: u64 = 16 * WINDOW_BYTES;
 /// The window while the endpoint is short of memory, and so all that the near half may assume.
 const LEAST_WINDOW_BYTES: u64 = 2 * PIECE_BYTES as u64;
 /// An exchange's number is less than this far above its floor.
-const MAX_EXCHANGES: u64 = 2048;
+const MAX_EXCHANGES: u64 = 8192;
 /// The far half forgets a stream of which it has heard nothing for this long.
 pub const EXPIRY: Duration = Duration::from_secs(600);
 

@@ -44,6 +44,9 @@ impl Queue {
     pub fn copy(&self, range: Range<usize>) -> Vec<u8> {
         let (mut bytes, mut skip) = (Vec::with_capacity(range.len()), self.skipped + range.start);
         for chunk in &self.chunks {
+            if bytes.len() == range.len() {
+                break;
+            }
             let rest = &chunk[skip.min(chunk.len())..];
             bytes.extend(&rest[..rest.len().min(range.len() - bytes.len())]);
             skip = skip.saturating_sub(chunk.len());

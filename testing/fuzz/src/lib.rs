@@ -2,6 +2,8 @@
 //!
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
+mod certificates;
+mod directory;
 mod files;
 mod mail;
 mod messages;
@@ -41,7 +43,7 @@ pub const TARGETS: &[Target] = &[
     Target {
         name: "tcp-frames",
         run: tcp_frame,
-        seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 16][..], &[9; 16]].concat()],
+        seeds: || vec![vec![0, 0, 1, 7], vec![1, 0, 0], [&[2, 0, 24][..], &[9; 24]].concat()],
     },
     Target {
         name: "http-to-proxy",
@@ -90,10 +92,13 @@ pub const TARGETS: &[Target] = &[
         seeds: || vec![codec::encode(&Slice { offset: 0, bytes: vec![1], standing: Standing::default() })],
     },
     Target { name: "calls", run: messages::calls, seeds: samples::calls },
+    Target { name: "marks", run: directory::marks, seeds: directory::marks_seeds },
+    Target { name: "disowned", run: directory::disowned, seeds: directory::disowned_seeds },
     Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
     Target { name: "parcel", run: alibi_parcel::fuzz::hostile_sender, seeds: alibi_parcel::fuzz::seeds },
     Target { name: "mail", run: mail::asks, seeds: mail::seeds },
     Target { name: "pieces", run: files::pieces, seeds: samples::pieces },
+    Target { name: "certificate", run: certificates::check, seeds: certificates::seeds },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {

@@ -30,7 +30,10 @@ impl Census {
         let (set, named) = self.witnesses.attempts_at(mark, WITNESS_TIME).await.ok()?;
         let founded = set.founded.map(|seconds| Day::of(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)));
         let others = named.iter().chain(known).copied().filter(|session| Some(*session) != question.own);
-        let mut trace = Trace::expecting(others, founded);
+        // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
+        let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
+        // A lone witness that has gone back, or started blank, has no other to make up for it.
+        let mut trace = Trace::expecting(others, founded, is_named && set.members.len() > 1);
         if trace.is_whole() {
             return Some(trace);
         }

@@ -11,6 +11,7 @@ mod exposure;
 mod history;
 mod home;
 mod instances;
+mod links;
 mod places;
 mod printing;
 mod room;

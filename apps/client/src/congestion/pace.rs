@@ -1,0 +1,255 @@
+//! How many cells a second the path carries without a queue.
+//!
+//! A queue spoils proofs long before it drops a cell, and an answer tells of it only an RTT later. So no rate is
+//! tried that could fill the circuit's slack within that time.
+//!
+//! - While *searching*, cells leave in short trains at over twice the rate. The rate then moves toward the speed at
+//!   which the trains got through. So it doubles each RTT, and ends below the path's.
+//! - Otherwise it rises by a *step* each RTT, which could queue for a small part of the slack.
+//! - A queue's growth shows how much too high the rate is. The rate falls to just below the path's, and a pause lets
+//!   the queue drain.
+//!
+//! `journal/congestion.md` has the designs that lost.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_onion::ClientCircuit;
+use alibi_onion::client::{Cueing, Passage};
+
+use super::look::{Answer, Look, Trains};
+use super::pacer::{Pacer, Spacing, TRAIN_SPEED, Ticket};
+use super::path::{Path, SLOW_LINK};
+use super::policer::{Policer, RANDOM_SHARE};
+use super::resends::Resends;
+use super::size::Size;
+use crate::Flow;
+use crate::turn::Turn;
+
+/// The least and the largest step, as shares of the rate.
+const STEPS: [f64; 2] = [0.005, 0.03];
+/// A cut takes two steps off the path's rate. So after this many that met no queue, the path has widened.
+const CALM_STEPS: u32 = 8;
+/// A delay that so many cuts in a row have not drained is not her own queue.
+const VAIN_CUTS: u32 = 3;
+/// No step is taken while round trips have less than this share of the slack left.
+const LEAST_SPARE: f64 = 0.3;
+
+#[derive(Debug, Default)]
+pub struct Pace {
+    path: Path,
+    /// Cells a second. A round trip counts for its longer direction.
+    rate: f64,
+    pacer: Pacer,
+    /// The circuit's RTT with no queue.
+    base_s: f64,
+    look: Option<Look>,
+    /// The pacer's place at the latest change of rate, and at the latest cut. Earlier answers show nothing of those.
+    changed: u64,
+    cut: u64,
+    /// The steps to go before the next search.
+    steps_left: u32,
+    cuts_in_a_row: u32,
+    size: Size,
+    resends: Resends,
+    policer: Policer,
+}
+
+impl Pace {
+    /// Takes the latest word of the circuit in use. The rate carries over to a new one, since her own link usually sets it.
+    pub fn follow(&mut self, path: Path) {
+        if path.link != self.path.link {
+            (self.path, self.base_s) = (path, path.least_rtt_s);
+            if path.is_tcp {
+                // A new connection's kernel starts slowly, and would queue the rest.
+                (self.rate, self.steps_left) = (0.0, 0);
+            } else {
+                self.resends = Resends::default();
+            }
+            self.cut_to(if self.rate == 0.0 { path.first_rate() } else { self.rate });
+        }
+        // Her own queue must not pass for a loss of slack.
+        self.path = Path { slack_s: path.slack_s.max(self.path.slack_s), ..path };
+    }
+
+    /// Takes word that she may be on another link. What is still in flight says nothing of that one.
+    pub fn forget(&mut self) {
+        *self = Self { cut: self.pacer.place(), pacer: std::mem::take(&mut self.pacer), ..Self::default() };
+    }
+
+    fn is_searching(&self) -> bool {
+        self.steps_left == 0
+    }
+
+    fn spacing(&self) -> Spacing {
+        let lead = if self.is_searching() { self.path.lead_s() } else { 0.0 };
+        Spacing { gap: 1.0 / self.rate, lead, least_gap: 1.0 / self.path.filling_rate(self.size.cells()) }
+    }
+
+    /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
+    pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
+        // Cells that have gathered for want of a cue must not all leave at a train's speed.
+        if wire.is_behind(Duration::from_secs_f64(self.path.queue_s())) {
+            wire.set_pace(Duration::from_secs_f64(1.0 / self.rate));
+            self.pacer.hold(seconds(turn.now));
+            return false;
+        }
+        let wait_s = self.pacer.wait_s(cells, &self.spacing(), seconds(turn.now));
+        turn.reached(turn.now + Duration::from_micros((wait_s * 1e6) as u64))
+    }
+
+    /// Counts a round trip that starts, and spaces its cells.
+    pub fn take(&mut self, cells: u32, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
+        let spacing = self.spacing();
+        // Cells go a little faster than round trips start, so that none gather at either end.
+        wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
+        self.pacer.take(cells, &spacing, seconds(now))
+    }
+
+    /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
+    pub fn cueing(&self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
+        let trip_s = f64::from(ticket.cells) / self.rate;
+        let times_s = [self.path.cue_s(), trip_s / f64::from(request_cells), trip_s + self.path.rtt_s];
+        let [oldest, every, lasts] = times_s.map(Duration::from_secs_f64);
+        Cueing { oldest, every, until: now + lasts }
+    }
+
+    /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
+    /// that waited would measure nothing, so then only the next one does.
+    pub fn yield_to(&mut self, cells: u32, now: Stamp) -> Duration {
+        let time_s = f64::from(cells) / self.rate.max(SLOW_LINK);
+        self.pacer.pause(time_s, seconds(now));
+        Duration::from_secs_f64(if self.is_searching() { 0.0 } else { time_s })
+    }
+
+    pub fn flow(&self) -> Flow {
+        let (Path { rtt_s, cell_bytes, .. }, rate) = (self.path, self.rate);
+        let in_time =
+            if self.is_searching() { self.spacing().train_cells() } else { (rate * self.path.piece_s()) as u32 };
+        let piece_cells = self.size.cells().min(in_time.max(2));
+        // A stall or a dead relay spoils all that is in flight, so the window has little to spare.
+        let window_cells = (rate * (1.25 * rtt_s + self.path.room_s())) as u32 + 3 * piece_cells;
+        Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes }
+    }
+
+    /// Takes a round trip whose every cell was timed, and what it had to spare.
+    pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
+        self.size.learn(ticket.cells + 1, false);
+        if !self.is_searching() && f64::from(spare_us) / 1e6 < LEAST_SPARE * self.path.slack_s {
+            self.changed = self.pacer.place();
+        }
+        if ticket.place < self.cut {
+            return;
+        }
+        let answer = Answer { ticket, left_s: seconds(left), passage };
+        self.look.take_if(|look| (look.first_place() + 1..=ticket.place).contains(&self.changed));
+        match &mut self.look {
+            Some(look) if ticket.place < self.changed && look.first_place() >= self.changed => return,
+            Some(look) => look.add(&answer),
+            None => self.look = Some(Look::new(&answer)),
+        }
+        if let Some(look) = self.look.take_if(|look| look.spans(self.path.look_s())) {
+            self.heed(&look, seconds(now));
+        }
+    }
+
+    fn heed(&mut self, look: &Look, now_s: f64) {
+        self.base_s = self.base_s.min(look.least_rtt_s);
+        let (queue_s, growth) = (look.least_rtt_s - self.base_s, look.growth_s() / look.span_s());
+        let step = (1.3 * self.path.queue_s() / (self.path.rtt_s + look.span_s())).clamp(STEPS[0], STEPS[1]);
+        if look.steady_growth_s() > self.path.room_s() {
+            self.back_off(look, queue_s, growth, step, now_s);
+        } else if queue_s <= self.path.queue_s() {
+            self.cuts_in_a_row = 0;
+            if look.first_place() >= self.changed && look.was_held && look.missing_share() < 1.5 * RANDOM_SHARE {
+                self.rise(look, step, now_s);
+            }
+        } else if growth > -0.5 {
+            // Otherwise they came all together, as cells do that a stall has held. Jitter can feign a little growth,
+            // so no more is believed than would have made this queue within a look.
+            self.back_off(look, queue_s, growth.clamp(0.0, 1.5 * queue_s / look.span_s()), step, now_s);
+        }
+    }
+
+    fn rise(&mut self, look: &Look, step: f64, now_s: f64) {
+        let mut rate = self.rate * (1.0 + step);
+        if !self.is_searching() {
+            self.steps_left -= 1;
+        } else if let Trains { gaps: gaps @ 1.0.., through_s, growth_s } = look.trains() {
+            let within_s = self.spacing().within(self.flow().piece_cells);
+            // The trains queued for a third of their lead, so the path's rate is near.
+            if 3.0 * growth_s > gaps * (1.0 / self.rate - within_s) {
+                self.steps_left = CALM_STEPS;
+            }
+            // Until cues keep coming, a question goes between each two cells.
+            let gaps = if self.path.is_echoed && self.rate * self.path.cue_s() < 1.5 { 2.0 * gaps } else { gaps };
+            rate = rate.max(self.rate + (1.0 / within_s.max(through_s / gaps) - self.rate) / (TRAIN_SPEED - 1.0));
+        }
+        let limit = self.policer.limit(self.rate, now_s);
+        self.set(rate.min(limit));
+    }
+
+    /// The queue grows by `growth` seconds in each.
+    fn back_off(&mut self, look: &Look, queue_s: f64, growth: f64, step: f64, now_s: f64) {
+        self.cuts_in_a_row += 1;
+        if self.cuts_in_a_row > VAIN_CUTS {
+            return (self.base_s, self.cuts_in_a_row) = (look.least_rtt_s, 0);
+        }
+        let sent =
+            if look.was_held { self.rate } else { (look.gaps() / look.span_s()).clamp(self.rate / 2.0, self.rate) };
+        let carried = sent / (1.0 + growth);
+        self.pacer.pause(
+            queue_s.min(self.path.rtt_s)
+                + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs()),
+            now_s,
+        );
+        // Steps would take long to undo a deep cut, and most of those come of a hiccup.
+        self.steps_left = if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) { 1 } else { CALM_STEPS };
+        self.cut_to(carried * (1.0 - 2.0 * step));
+    }
+
+    /// Takes a round trip that lost a cell.
+    pub fn lost(&mut self, ticket: Ticket, passage: Passage, now: Stamp) {
+        // What a full buffer dropped was answered as a queue.
+        if self.path.link.is_none() || self.cuts_in_a_row > 0 && ticket.place < self.cut {
+            return;
+        }
+        self.size.learn(ticket.cells + 1, true);
+        let (cells, now_s) = (ticket.cells.saturating_sub(passage.arrived).max(1), seconds(now));
+        let least_s = self.path.rtt_s / 2.0 + self.path.room_s();
+        if let Some((rate, is_news)) = self.policer.lost(ticket, cells, least_s, self.pacer.place(), now_s) {
+            // The rest of its losses are known by the end of this pause.
+            self.pacer.pause(f64::from(is_news) * 2.0 * self.path.rtt_s, now_s);
+            (self.steps_left, self.size) = (CALM_STEPS, Size::default());
+            self.cut_to(rate);
+        }
+    }
+
+    /// Takes the kernels' word on a round trip by TCP.
+    pub fn settled(&mut self, cells: u32, was_resent: bool) {
+        if self.path.is_tcp {
+            self.resends.learn(cells, was_resent, self.rate, self.path.first_rate());
+            if was_resent {
+                self.set(self.rate);
+            }
+        }
+    }
+
+    fn cut_to(&mut self, rate: f64) {
+        (self.cut, self.look) = (self.pacer.place(), None);
+        self.set(rate);
+    }
+
+    fn set(&mut self, rate: f64) {
+        let greatest = self.path.greatest_rate(self.size.cells()).min(self.resends.greatest_rate.unwrap_or(f64::MAX));
+        if rate >= greatest {
+            self.steps_left = CALM_STEPS;
+        }
+        (self.rate, self.changed) = (rate.max(self.path.least_rate()).min(greatest), self.pacer.place());
+        tracing::debug!(searching = self.is_searching(), "the pace is {:.0} cells a second", self.rate);
+    }
+}
+
+fn seconds(at: Stamp) -> f64 {
+    at.raw_ns as f64 / 1e9
+}
