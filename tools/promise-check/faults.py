@@ -157,7 +157,9 @@ class Faults:
                     began = time.monotonic()
             struck = [name for group in [*GROUPS, network.witnesses()] for name in group]
             other = self.random.choice([name for name in network.commands if name not in struck])
-            self.random.choice([network.kill, network.pause])(other)
+            stop = self.random.choice([network.kill, network.pause])
+            if other in network.running:
+                stop(other)
             self.done[f"faults: {other.rsplit('-', 1)[0]} killed or paused"] += 1
             volunteers = [name for name in network.running if name.startswith("volunteer")]
             network.kill(self.random.choice(volunteers))
