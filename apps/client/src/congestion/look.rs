@@ -115,6 +115,11 @@ impl Look {
         self.answers > 1 && self.gaps() >= 3.0 && self.span_s() >= seconds
     }
 
+    /// How many jitters its least time may lie above the path's by chance. The fewer its times, the more.
+    pub fn doubt(&self) -> f64 {
+        8.0 / f64::from(self.answers + self.cells)
+    }
+
     /// The share of the cells between its ends that are lost, or late.
     pub fn missing_share(&self) -> f64 {
         1.0 - f64::from(self.cells) / (self.gaps() + 1.0)

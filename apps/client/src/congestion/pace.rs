@@ -127,7 +127,9 @@ impl Pace {
     /// Takes a round trip whose every cell was timed, and what it had to spare.
     pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
-        if !self.is_searching() && f64::from(spare_us) / 1e6 < LEAST_SPARE * self.path.slack_s {
+        if !self.is_searching()
+            && f64::from(spare_us) / 1e6 + 2.0 * self.path.jitter_s < LEAST_SPARE * self.path.slack_s
+        {
             self.changed = self.pacer.place();
         }
         if ticket.place < self.cut {
@@ -151,7 +153,7 @@ impl Pace {
         let step = (1.3 * self.path.queue_s() / (self.path.rtt_s + look.span_s())).clamp(STEPS[0], STEPS[1]);
         if look.steady_growth_s() > self.path.room_s() {
             self.back_off(look, queue_s, growth, step, now_s);
-        } else if queue_s <= self.path.queue_s() {
+        } else if queue_s <= self.path.queue_s() + look.doubt() * self.path.jitter_s {
             self.cuts_in_a_row = 0;
             if look.first_place() >= self.changed && look.was_held && look.missing_share() < 1.5 * RANDOM_SHARE {
                 self.rise(look, step, now_s);
@@ -170,7 +172,7 @@ impl Pace {
         } else if let Trains { gaps: gaps @ 1.0.., through_s, growth_s } = look.trains() {
             let within_s = self.spacing().within(self.flow().piece_cells);
             // The trains queued for a third of their lead, so the path's rate is near.
-            if 3.0 * growth_s > gaps * (1.0 / self.rate - within_s) {
+            if 3.0 * (growth_s - self.path.jitter_s) > gaps * (1.0 / self.rate - within_s) {
                 self.steps_left = CALM_STEPS;
             }
             // Until cues keep coming, a question goes between each two cells.

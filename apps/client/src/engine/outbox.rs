@@ -31,8 +31,8 @@ const GATHER: Duration = Duration::from_millis(1_800);
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
 const AWAITED: u8 = 16;
-/// Runs that may await the log's answer at once; one only, while it does not answer.
-const WINDOW: usize = CAPACITY / MAX_CLAIMS;
+/// Runs that may await the log's answer at once, beside those that her claims would fill; one only, while it does not answer.
+const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
@@ -240,7 +240,7 @@ impl Outbox {
 
     /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
     pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW });
+        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
         while let Some(signed) = self.queued.pop_front_if(|_| {
             self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
         }) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use alibi_client::Outlook;
 use alibi_client::transfer::upload::{Progress, Upload};
-use alibi_client::transfer::{Account, Line};
+use alibi_client::transfer::{Account, Estimate, Line};
 use alibi_records::receipts::Attempts;
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
@@ -18,8 +18,6 @@ use super::json::Json;
 use super::{SessionArgs, doctor, nothing_sent, running};
 
 const BAR: &str = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left; {msg}";
-/// Where no terminal shows a bar, progress is a line this often.
-const LINE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SendFile {
@@ -157,7 +155,7 @@ fn forecast(upload: &Upload, outlook: &Outlook) {
     times.dedup();
     eprintln!("File:     {}, SHA-256 {}", DecimalBytes(manifest.size), manifest.sha256);
     eprintln!("Circuit:  {}", doctor::in_words(outlook));
-    eprintln!("Forecast: {} for the whole file; longer if relays are busy", times.join(" to "));
+    eprintln!("Forecast: {} for the whole file, depending on your link", times.join(" to "));
     if let Some(spare) = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt)) {
         eprintln!(
             "Risk:     a delay of {:.1} ms anywhere on the way leaves some of it Unproved",
@@ -169,14 +167,21 @@ fn forecast(upload: &Upload, outlook: &Outlook) {
 pub struct Meter {
     bar: ProgressBar,
     started: bool,
-    last_line: Instant,
+    estimate: Estimate,
+    has_forecast: bool,
     last_trouble: String,
 }
 
 impl Meter {
     pub fn new(size: u64) -> Self {
         let bar = ProgressBar::new(size).with_style(ProgressStyle::with_template(BAR).expect("the template is valid"));
-        Self { bar, started: false, last_line: Instant::now(), last_trouble: String::new() }
+        Self {
+            bar,
+            started: false,
+            estimate: Estimate::new(size, Instant::now()),
+            has_forecast: false,
+            last_trouble: String::new(),
+        }
     }
 
     pub fn show(&mut self, progress: Progress, line: &Line) {
@@ -188,9 +193,14 @@ impl Meter {
                     self.bar.suspend(|| eprintln!("Resuming: the inbox has {}", DecimalBytes(bytes)));
                 }
                 self.bar.set_message(format!("{} Unproved", DecimalBytes(line.tally().borrow().unproved.sent_bytes)));
-                if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_GAP {
-                    eprintln!("The inbox has {}; {}", DecimalBytes(bytes), self.bar.message());
-                    self.last_line = Instant::now();
+                if let Some(left) = self.estimate.take(bytes, Instant::now()) {
+                    let left = HumanDuration(left.max(Duration::from_secs(1)));
+                    if !std::mem::replace(&mut self.has_forecast, true) {
+                        self.bar.suspend(|| eprintln!("Forecast: {left} more, at the pace that your link has shown"));
+                        self.bar.reset_eta();
+                    } else if self.bar.is_hidden() {
+                        eprintln!("The inbox has {}; {}; {left} more", DecimalBytes(bytes), self.bar.message());
+                    }
                 }
             }
             Progress::Checking(_) => self.bar.set_message("the inbox is checking the hash"),

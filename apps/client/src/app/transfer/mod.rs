@@ -6,6 +6,7 @@
 mod account;
 mod carrying;
 mod contents;
+mod estimate;
 mod headway;
 mod line;
 pub mod proxy;
@@ -16,5 +17,6 @@ pub mod upload;
 
 pub use account::{Account, Gap};
 pub(crate) use carrying::News;
+pub use estimate::Estimate;
 pub use line::Line;
 pub use tally::{Count, Tally};
