@@ -49,6 +49,7 @@ pub struct Pace {
     cut: u64,
     /// The steps to go before the next search.
     steps_left: u32,
+    queued_rate: f64,
     cuts_in_a_row: u32,
     size: Size,
     resends: Resends,
@@ -176,7 +177,8 @@ impl Pace {
     fn rise(&mut self, look: &Look, step: f64, now_s: f64) {
         let mut rate = self.rate * (1.0 + step);
         if !self.is_searching() {
-            self.steps_left -= 1;
+            // Trains would only queue again near the rate at which she last met a queue.
+            self.steps_left = (self.steps_left - 1).max((0.8..1.1).contains(&(rate / self.queued_rate)).into());
         } else if let Trains { gaps: gaps @ 1.0.., through_s, growth_s } = look.trains() {
             let within_s = self.spacing().within(self.flow().piece_cells);
             // The trains queued for a third of their lead, so the path's rate is near.
@@ -207,6 +209,7 @@ impl Pace {
         );
         // Steps would take long to undo a deep cut, and most of those come of a hiccup.
         self.steps_left = if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) { 1 } else { CALM_STEPS };
+        self.queued_rate = self.rate;
         self.cut_to(carried * (1.0 - 2.0 * step));
     }
 

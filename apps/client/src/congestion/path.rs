@@ -51,7 +51,8 @@ impl Path {
 
     /// How old a cue may be.
     pub fn cue_s(&self) -> f64 {
-        if self.is_echoed { (0.4 * self.slack_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
+        let spare_s = (self.slack_s - 3.0 * self.jitter_s).max(self.slack_s / 2.0);
+        if self.is_echoed { (0.4 * spare_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
     }
 
     /// The slack that her own queue may use.

@@ -124,6 +124,8 @@ impl Core {
             turn.tell(Event::Counted { tag });
         }
 
+        // Bulk is slow through her own queue, and would be on any circuit.
+        let is_bulk = attempt.is_bulk();
         let wanted = replied.is_none() && !self.offers.are_abandoned;
         let again = attempt.again(first_payload, proving.memory, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
@@ -132,7 +134,8 @@ impl Core {
         if !verdict.is_proved() {
             self.heed_counts(turn);
         }
-        if let Some(slow) = standby::too_slow(&mut self.circuits, self.traffic.own_link.slow_circuits, turn) {
+        if !is_bulk && let Some(slow) = standby::too_slow(&mut self.circuits, self.traffic.own_link.slow_circuits, turn)
+        {
             self.traffic.own_link.slow_circuits += 1;
             self.leave(slow, Ending::Slow, turn);
         }

@@ -193,7 +193,7 @@ impl Meter {
                     self.bar.suspend(|| eprintln!("Resuming: the inbox has {}", DecimalBytes(bytes)));
                 }
                 self.bar.set_message(format!("{} Unproved", DecimalBytes(line.tally().borrow().unproved.sent_bytes)));
-                if let Some(left) = self.estimate.take(bytes, Instant::now()) {
+                if let Some(left) = self.estimate.take(bytes, line.flow().bytes_per_s(), Instant::now()) {
                     let left = HumanDuration(left.max(Duration::from_secs(1)));
                     if !std::mem::replace(&mut self.has_forecast, true) {
                         self.bar.suspend(|| eprintln!("Forecast: {left} more, at the pace that your link has shown"));

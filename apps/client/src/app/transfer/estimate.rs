@@ -19,13 +19,15 @@ impl Estimate {
         Self { size, since: now + FIRST / 2, held: None, over: FIRST / 2 }
     }
 
-    /// Takes what the inbox holds. Returns the time that is left, whenever an estimate is due.
-    pub fn take(&mut self, held: u64, now: Instant) -> Option<Duration> {
+    /// Takes the bytes that the inbox holds, and the pace's. Returns the time that is left, whenever an estimate is due.
+    pub fn take(&mut self, held: u64, paced_per_s: u64, now: Instant) -> Option<Duration> {
         let time = now.checked_duration_since(self.since).filter(|&time| self.held.is_none() || time >= self.over)?;
         self.since = now;
         let gained = held.checked_sub(self.held.replace(held)?).filter(|&gained| gained > 0)?;
-        self.over = EVERY;
-        Some(time.mul_f64(self.size.saturating_sub(held) as f64 / gained as f64))
+        // What the inbox has lags behind a pace that has only just risen.
+        let least_per_s = if std::mem::replace(&mut self.over, EVERY) < EVERY { paced_per_s * 2 / 3 } else { 0 };
+        let per_s = (gained as f64 / time.as_secs_f64()).max(least_per_s as f64);
+        Some(Duration::from_secs_f64(self.size.saturating_sub(held) as f64 / per_s))
     }
 }
 
@@ -38,7 +40,8 @@ mod tests {
         let start = Instant::now();
         let mut estimate = Estimate::new(2_000, start);
         let at = |tenth: u64| {
-            let left = estimate.take(1_000 + 10 * tenth.saturating_sub(10), start + Duration::from_millis(100 * tenth));
+            let left =
+                estimate.take(1_000 + 10 * tenth.saturating_sub(10), 120, start + Duration::from_millis(100 * tenth));
             left.map(|left| (tenth, left.as_secs()))
         };
         assert_eq!(Vec::from_iter((0..100).filter_map(at)), [(20, 9), (70, 4)]);

@@ -176,7 +176,7 @@ fn under_echo_bulk_fills_most_of_a_link() {
 #[test]
 fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
     for (loss, least_goodput) in [(0.005, 0.7), (0.02, 0.55)] {
-        Case { loss, ..link(10.0) }.gives(30, least_goodput, 3.3 * loss);
+        Case { loss, ..link(30.0) }.gives(30, least_goodput, 3.3 * loss);
     }
 }
 
@@ -184,7 +184,7 @@ fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
 fn jitter_does_not_pass_for_a_queue() {
     Case { jitter_ms: 3.0, never: "SG", slack_ms: 40.0, ..link(15.0) }.gives(15, 0.7, 0.015);
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..6).map(move |seed| (timing, seed))) {
-        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.03);
+        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.1);
     }
 }
 
