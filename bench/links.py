@@ -133,7 +133,9 @@ class Bench:
         subprocess.run(["ip", "netns", "add", space], check=True)
         self.stack.callback(subprocess.run, ["ip", "netns", "delete", space])
         tun = within(space, open_tun)
-        steps = f"link set lo up\nlink set wan up txqueuelen 10000\naddr add {ip}/24 dev wan\nroute add default dev wan\n"
+        steps = (
+            f"link set lo up\nlink set wan up txqueuelen 10000\naddr add {ip}/24 dev wan\nroute add default dev wan\n"
+        )
         subprocess.run(["ip", "-n", space, "-batch", "-"], input=steps, text=True, check=True)
         buffers = [f"net.ipv4.tcp_{way}mem=4096 131072 67108864" for way in "rw"]
         subprocess.run(["ip", "netns", "exec", space, "sysctl", "-q", *buffers], check=True)
@@ -175,7 +177,9 @@ class Bench:
         homes = [home for home in Path("alibi-network/hosts", FAR_IP).iterdir() if home.is_dir()]
         nodes = [[home.name.split("-")[0], "--home", str(home)] for home in homes]
         options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "1000"]
-        nodes += [["relay", "--home", f"relay-{n}", "--listen", f"{FAR_IP}:{7500 + n}", *options] for n in range(RELAYS)]
+        nodes += [
+            ["relay", "--home", f"relay-{n}", "--listen", f"{FAR_IP}:{7500 + n}", *options] for n in range(RELAYS)
+        ]
         for number, node in enumerate([*nodes, ["inbox", "--folder", "inbox", "--listen", "127.0.0.1:7801"]]):
             self.stack.enter_context(stopping(self.start(FAR, f"node-{number}", *node)))
         serve(7800, self.tap)
@@ -184,7 +188,9 @@ class Bench:
             time.sleep(0.5)
         with stopping(self.join_by(Link(100, 1, 100, 0))):
             invitation = self.run(FAR, "admin", "invite", "ana").stdout.strip()
-            self.run(HER, "join", invitation, "--home", "ana", "--at", PLACE, "--no-steady" if is_echoed else "--steady")
+            self.run(
+                HER, "join", invitation, "--home", "ana", "--at", PLACE, "--no-steady" if is_echoed else "--steady"
+            )
 
     def by_tcp(self, link: Link) -> float:
         with bbr(HER) as connection:
@@ -248,7 +254,9 @@ def main() -> None:
         os.chdir(stack.enter_context(tempfile.TemporaryDirectory()))
         bench = Bench(*programs, stack)
         bench.set_up(asked.echo)
-        print("| Mbit/s | RTT, ms | Buffer, ms | Loss, % | TCP, Mbit/s | Up, of TCP | Unproved | Down, of TCP | Unproved |")
+        print(
+            "| Mbit/s | RTT, ms | Buffer, ms | Loss, % | TCP, Mbit/s | Up, of TCP | Unproved | Down, of TCP | Unproved |"
+        )
         print("|---" * 9 + "|")
         for link in asked.links:
             bench.measure(link, asked.slack_ms, asked.seconds)

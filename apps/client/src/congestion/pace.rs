@@ -89,10 +89,11 @@ impl Pace {
 
     /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
-        // Cells that have gathered for want of a cue must not all leave at a train's speed.
+        // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
         if wire.is_behind(Duration::from_secs_f64(self.path.queue_s())) {
             wire.set_pace(Duration::from_secs_f64(1.0 / self.rate));
-            self.pacer.hold(seconds(turn.now));
+            let latest_s = if self.is_searching() { f64::from(cells) / self.rate } else { 0.0 };
+            self.pacer.hold(seconds(turn.now) + latest_s);
             return false;
         }
         let wait_s = self.pacer.wait_s(cells, &self.spacing(), seconds(turn.now));
@@ -207,9 +208,12 @@ impl Pace {
                 + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs()),
             now_s,
         );
-        // Steps would take long to undo a deep cut, and most of those come of a hiccup.
-        self.steps_left = if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) { 1 } else { CALM_STEPS };
-        self.queued_rate = self.rate;
+        if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) {
+            // Steps would take long to undo a deep cut, and most of those come of a hiccup.
+            self.steps_left = 1;
+        } else {
+            (self.steps_left, self.queued_rate) = (CALM_STEPS, self.rate);
+        }
         self.cut_to(carried * (1.0 - 2.0 * step));
     }
 

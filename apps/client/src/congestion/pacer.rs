@@ -80,8 +80,8 @@ impl Pacer {
     }
 
     /// Takes word that a round trip waits for the cells before it.
-    pub fn hold(&mut self, now_s: f64) {
-        self.pause(0.0, now_s);
+    pub fn hold(&mut self, until_s: f64) {
+        self.pause(0.0, until_s);
         self.is_holding = true;
     }
 

@@ -152,7 +152,8 @@ impl Case {
         for is_down in [false, true] {
             let case = Self { is_down, ..self };
             let (goodput, unproved) = Bulk::open(case).measure(seconds);
-            assert!(goodput >= least_goodput && unproved <= most_unproved, "{goodput:.3}, {unproved:.4}: {case:?}");
+            println!("{goodput:.3}, {unproved:.4}: {case:?}");
+            assert!(goodput >= least_goodput && unproved <= most_unproved);
         }
     }
 }
