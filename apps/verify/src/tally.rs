@@ -47,6 +47,8 @@ struct Failure {
 struct Session {
     reporter: PublicKey,
     item: Option<ItemMark>,
+    /// Whether a piece whose key left met the policy asked for, and any other did no harm under it.
+    keys_suffice: bool,
     receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
@@ -75,7 +77,8 @@ impl Tally {
             self.avoided(circuit, outcome);
         }
         let trusts_position = verdict.is_proved() && circuit.context().position().is_some();
-        let hides_content = !circuit.context().may_expose_content(verdict);
+        let hides_content =
+            !circuit.context().may_expose_content(verdict) && !self.assessor.policy(circuit).never_twice;
         let kind =
             Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason(), trusts_position, hides_content };
         match self.session(circuit).receipts.enter(claim.seq, kind) {
@@ -130,7 +133,17 @@ impl Tally {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
             let (receipts, counts, opened, has_receipts) = Default::default();
             let item = circuit.context().session.attempt().map(|(item, _)| item);
-            Session { reporter: circuit.context().session.client, item, receipts, counts, opened, has_receipts }
+            let (own, asked) = (&circuit.context().policy, self.assessor.policy(circuit));
+            let keys_suffice = own.covers(asked) && !own.never_twice;
+            Session {
+                reporter: circuit.context().session.client,
+                item,
+                keys_suffice,
+                receipts,
+                counts,
+                opened,
+                has_receipts,
+            }
         })
     }
 
@@ -180,8 +193,8 @@ impl Tally {
         }
         let mut items = BTreeMap::new();
         for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
-            *items.entry(item).or_insert(true) &=
-                session.receipts.counts().all(|(kind, _)| kind.leaves_content_proved());
+            *items.entry(item).or_insert(true) &= (session.keys_suffice || session.is_whole())
+                && session.receipts.counts().all(|(kind, _)| kind.leaves_content_proved());
         }
         report.items = items.len() as u64;
         report.items_with_content_proved = items.into_values().map(u64::from).sum();
@@ -251,6 +264,10 @@ impl Session {
     fn last(&self) -> Option<u64> {
         let counted = self.counts.last().and_then(|count| count.checked_sub(1));
         self.receipts.numbers().last().map(|range| *range.end()).max(counted)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.counts.first().is_some_and(|&count| self.last() < Some(count)) && self.gaps().is_empty()
     }
 
     /// The first and last number of each stretch that has no receipt.

@@ -96,3 +96,38 @@ fn only_an_unproved_piece_whose_key_never_left_is_accepted_for_its_content_and_i
     assert_eq!(audit(true, Some(1), true, Reason::LostCell), (false, 0));
     assert_eq!(audit(true, Some(1), false, Reason::SnapshotLost), (false, 0));
 }
+
+/// Of an item with one saved round trip, by an editor who accepts proved content.
+fn audit_item(own: Policy, asked: Option<Policy>, measured: Result<Times, Reason>, count: Option<u64>) -> Report {
+    let mut context = context(STAGES);
+    (context.session.item, context.policy) = (Some(ItemTag([1; 16])), own);
+    let mut question = Question { policy: asked, ..Question::default() };
+    question.tolerance.accepts_proved_content = true;
+    let (circuit, mut tally) = (Circuits::default().add(&context).unwrap(), Tally::new(question));
+    let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
+    tally.receipt(&circuit, Day(1), &claim, measured.map_or_else(Verdict::Unproved, |_| Verdict::FORGED));
+    count.into_iter().for_each(|count| _ = tally.opening_or_closing(&circuit, &Body::Close { count }));
+    tally.report()
+}
+
+#[test]
+fn keys_excuse_no_unproved_round_trip_from_an_editor_who_asks_for_never_twice() {
+    let outcome = |asked| {
+        let report = audit_item(never("CN"), Some(asked), Err(Reason::LostCell), Some(1));
+        (report.passed(), report.items_with_content_proved)
+    };
+    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 1), (false, 0)]);
+}
+
+#[test]
+fn an_item_that_lacks_receipts_has_its_content_proved_only_under_her_own_never_once() {
+    let proved = |own: Policy, asked: Option<Policy>| {
+        let quick = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        [Some(1), Some(2), None]
+            .map(|count| audit_item(own.clone(), asked.clone(), quick, count).items_with_content_proved)
+    };
+    assert_eq!(proved(never("CN"), None), [1, 1, 1]);
+    assert_eq!(proved(never("CN"), Some(never("NZ"))), [1, 0, 0]);
+    assert_eq!(proved(never("CN"), Some(Policy::new([], true))), [1, 0, 0]);
+    assert_eq!(proved(Policy::new([], true), None), [1, 0, 0]);
+}
