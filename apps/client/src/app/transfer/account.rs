@@ -77,7 +77,9 @@ impl Account {
             unproved_trips: tally.unproved.trips.saturating_add(unproved),
         };
         let had_keys = !untagged.record_lost && (bytes.unproved, bytes.unknown) == (0, 0);
-        let keys_sufficed = !never_twice && !tally.is_overruled && earlier.is_some_and(|it| it.is_content_proved());
+        // The log may yet overrule a verdict that it has not saved.
+        let is_upheld = !tally.is_overruled && tally.pending.trips == 0;
+        let keys_sufficed = !never_twice && is_upheld && earlier.is_some_and(|it| it.is_content_proved());
         account.content_proved = account.is_all_proved() || had_keys && keys_sufficed;
         account
     }
@@ -121,6 +123,7 @@ mod tests {
             Account::new(9, &Tally { is_overruled: true, ..tally }, Some(killed), &none, false),
             Account::new(9, &tally, Some(Attempts { is_exposed: true, ..killed }), &none, false),
             Account::new(9, &tally, Some(Attempts { lost: 1, ..killed }), &none, false),
+            Account::new(9, &Tally { pending: tally.unproved, ..tally }, Some(killed), &none, false),
             Account::new(9, &tally, None, &none, false),
             Account::new(9, &tally, Some(killed), &keyless, false),
         ] {
