@@ -103,7 +103,8 @@ fn listed_services_are_reached_and_all_else_is_refused_with_its_cause() {
     assert_eq!(by_http(&address, "CONNECT echo:80 HTTP/1.1\r\n\r\nearly"), "HTTP/1.1 200 OK\r\n\r\nearly");
     let passed = by_http(&address, "GET http://echo/a HTTP/1.1\r\n\r\nGET http://dead/secret HTTP/1.1\r\n\r\n");
     assert_eq!(passed, "GET /a HTTP/1.1\r\nHost: echo\r\nConnection: close\r\n\r\n");
-    for (target, status) in [("http://nowhere/", "403"), ("http://dead/", "502"), ("/", "400")] {
+    assert_eq!(by_http(&address, "GET /http://echo/ HTTP/1.1\r\nHost: echo\r\n\r\n"), "");
+    for (target, status) in [("http://nowhere/", "403"), ("http://dead/", "502"), ("https://echo/", "400")] {
         assert_eq!(by_http(&address, &format!("GET {target} HTTP/1.1\r\n\r\n")).split(' ').nth(1), Some(status));
     }
     proxy.says("refused nowhere:80");

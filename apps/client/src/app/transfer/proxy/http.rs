@@ -19,11 +19,17 @@ const FRAMING: [&str; 2] = ["content-length", "transfer-encoding"];
 pub async fn hear(connection: &mut TcpStream) -> Result<Option<Asked>, Complaint> {
     let mut bytes = Vec::with_capacity(4096);
     while connection.read_buf(&mut bytes).await.is_ok_and(|count| count > 0) {
-        if let Some(asked) = parse(&bytes).map_err(Complaint::BadHttp)? {
+        if let Some(asked) = parse(&bytes).map_err(|why| complaint(&bytes, why))? {
             return Ok(Some(asked));
         }
     }
     Ok(None)
+}
+
+/// Any web page can have her browser ask this port for a path. An answer would tell it that she runs the proxy.
+fn complaint(bytes: &[u8], why: String) -> Complaint {
+    let is_for_a_proxy = bytes.split(|&byte| byte == b' ').nth(1).and_then(<[u8]>::first).is_some_and(|&it| it != b'/');
+    if is_for_a_proxy { Complaint::BadHttp(why) } else { Complaint::AsWebServer(why) }
 }
 
 /// `None` until the head is whole.
@@ -85,7 +91,7 @@ pub fn refusal(denial: Denial) -> Vec<u8> {
         Denial::ServiceDown => "502 Bad Gateway",
         Denial::NoWay | Denial::Other => "503 Service Unavailable",
     };
-    let body = "Alibi's proxy refused this request, and has printed why.\n";
+    let body = "The proxy refused this request, and has printed why.\n";
     let headers = format!("Content-Type: text/plain\r\nContent-Length: {}\r\nConnection: close", body.len());
     format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").into_bytes()
 }

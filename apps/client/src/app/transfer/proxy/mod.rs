@@ -71,6 +71,8 @@ pub enum Complaint {
     NotSocks(#[from] SocksServerError),
     #[error("refused an HTTP request: {0}")]
     BadHttp(String),
+    #[error("gave no answer to an HTTP request that a web page may have made: {0}")]
+    AsWebServer(String),
     #[error("refused a connection: {0}")]
     Stranger(Stranger),
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
@@ -92,7 +94,7 @@ pub enum Complaint {
 impl Complaint {
     fn denial(&self) -> Option<Denial> {
         Some(match self {
-            Self::NotSocks(_) | Self::Stranger(_) | Self::Cut { .. } => return None,
+            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::Cut { .. } => return None,
             Self::NotConnect | Self::BadHttp(_) => Denial::Unsupported,
             Self::TooMany { .. } => Denial::Other,
             Self::Address { .. } => Denial::Address,
