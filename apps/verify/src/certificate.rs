@@ -2,6 +2,7 @@
 //!
 //! The item's tag ties the two together. She signs it with the files' hashes, and with each session that carries them.
 
+use std::ffi::OsStr;
 use std::fmt;
 use std::path::Path;
 
@@ -127,10 +128,21 @@ fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, BadInput> {
 
 impl Certified<'_> {
     /// The path that the item gives to a file with this size and hash. `folder` has the list, if the certificate lacks it.
-    pub fn find(&self, file: (u64, Hash), folder: &Path) -> Result<Result<Option<String>, Uncertified>, BadInput> {
+    ///
+    /// A file may have been renamed, unless it is empty or its `name` is one of the item's. So one that was emptied, or
+    /// overwritten with another, does not pass for that other.
+    pub fn find(
+        &self,
+        name: &OsStr,
+        file: (u64, Hash),
+        folder: &Path,
+    ) -> Result<Result<Option<String>, Uncertified>, BadInput> {
         let Certificate { statement, files, .. } = self.certificate;
         let files = files.clone().map_or_else(|| Listing::read(folder).map(|listing| listing.files), Ok)?;
-        let path = files.iter().find(|listed| (listed.size, listed.sha256) == file).map(|listed| listed.path.clone());
+        let is_namesake = |listed: &Listed| Path::new(&listed.path).file_name() == Some(name);
+        let may_be_renamed = file.0 > 0 && !files.iter().any(is_namesake);
+        let mut candidates = files.iter().filter(|listed| may_be_renamed || is_namesake(listed));
+        let path = candidates.find(|listed| (listed.size, listed.sha256) == file).map(|listed| listed.path.clone());
         Ok(statement.lists(&files).then_some(path).ok_or(Uncertified::OtherFiles))
     }
 }

@@ -26,6 +26,7 @@ impl Timing {
 
 /// A round trip's times, each rounded up and each the worst of its cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Timings {
     /// Client to endpoint and back, less the endpoint's hold. Under [`Timing::Echo`] it is the stages' sum. No verdict
     /// rests on it.

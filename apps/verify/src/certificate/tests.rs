@@ -122,7 +122,7 @@ fn a_file_is_found_in_the_certificate_or_in_the_signed_list_beside_it() {
     for files in [41, 10_000] {
         let (certificate, folder) = (certificate(files, |_| {}), tempfile::tempdir().unwrap());
         let certified = certificate.check(&network(), None).unwrap();
-        let find = |size, of: u64| certified.find((size, Hash::of("file", &of)), folder.path());
+        let find = |size, of: u64| certified.find("copy".as_ref(), (size, Hash::of("file", &of)), folder.path());
         let write =
             |files| std::fs::write(folder.path().join(Listing::FILE), serde_json::to_vec(&listing(files)).unwrap());
         assert_eq!(find(40, 40).is_ok(), files == 41);
@@ -131,6 +131,17 @@ fn a_file_is_found_in_the_certificate_or_in_the_signed_list_beside_it() {
         write(files + 1).unwrap();
         assert!(!matches!(find(files, files), Ok(Ok(Some(_)))));
     }
+}
+
+#[test]
+fn a_file_that_was_emptied_or_overwritten_does_not_pass_for_another_of_the_item() {
+    let certificate = certificate(3, |_| {});
+    let certified = certificate.check(&network(), None).unwrap();
+    let passes = |(name, size): (&str, u64)| {
+        matches!(certified.find(name.as_ref(), (size, Hash::of("file", &size)), Path::new("")), Ok(Ok(Some(_))))
+    };
+    assert_eq!([("0", 0), ("1", 1), ("copy", 1)].map(passes), [true; 3]);
+    assert_eq!([("1", 0), ("1", 2), ("copy", 0)].map(passes), [false; 3]);
 }
 
 #[test]

@@ -33,11 +33,13 @@ pub fn verify(
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
     for (path, file) in paths.iter().zip(measured) {
-        let found = certified.find(file, folder)?;
+        let found = certified.find(path.file_name().unwrap_or_default(), file, folder)?;
         passes &= matches!(found, Ok(Some(_)));
         match found {
             Ok(Some(listed)) => writeln!(out, "{} is the item's {listed:?}.", path.display())?,
-            Ok(None) => writeln!(out, "{} FAILS: it is none of the item's files.", path.display())?,
+            Ok(None) => {
+                writeln!(out, "{} FAILS: it is none of the item's files, or not the one of that name.", path.display())?
+            }
             Err(why) => writeln!(out, "{} FAILS: {why}.", path.display())?,
         }
     }
