@@ -5,6 +5,7 @@ Options that it does not know go to `alibi lab world`. It reads the reports of e
 """
 
 import argparse
+import csv
 import json
 import re
 import subprocess
@@ -36,16 +37,31 @@ def headline(report: dict[str, Any]) -> dict[str, object]:
     return {name: rounded(figure) for name, figure in figures.items()}
 
 
+def keep_known_columns(alibi: str, world: Path, sample: Path) -> None:
+    """Drops the clients' columns that this program would not write, and so would refuse."""
+    subprocess.run([alibi, "lab", "world", "demo", "--out", sample], check=True, stdout=subprocess.DEVNULL)
+    known = (sample / "clients.csv").read_text(encoding="utf-8").splitlines()[0].split(",")
+    rows = list(csv.DictReader((world / "clients.csv").read_text(encoding="utf-8").splitlines()))
+    with (world / "clients.csv").open("w", newline="", encoding="utf-8") as file:
+        writer = csv.DictWriter(file, [column for column in rows[0] if column in known], extrasaction="ignore")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--alibi", default="target/release/alibi", help="the program to run")
+    parser.add_argument("--written-by", metavar="PROGRAM", help="a later release, which is to write the world")
     parser.add_argument("--warmup-s", type=int, default=50, help="how long the load runs before it is scored")
     parser.add_argument("--out", type=Path, help="keep the world and the run in this folder")
     options, world_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.out or Path(scratch)
         world, run = folder / "world", folder / "run"
-        subprocess.run([options.alibi, "lab", "world", *world_options, "--out", world], check=True, stdout=sys.stderr)
+        writer = options.written_by or options.alibi
+        subprocess.run([writer, "lab", "world", *world_options, "--out", world], check=True, stdout=sys.stderr)
+        if options.written_by:
+            keep_known_columns(options.alibi, world, Path(scratch, "sample"))
         settings = world / "world.toml"
         settings.write_text(re.sub(r"(?m)^warmup_s = .*", f"warmup_s = {options.warmup_s}", settings.read_text()))
         command = [options.alibi, "lab", "run", world, "--out", run, "--keep-clients", "0"]
