@@ -24,7 +24,7 @@ The way to a region set is the least of the ways to its countries. So the border
 
 | | Requests | Searches of the borders | CPU | Median | p99 |
 |---|---|---|---|---|---|
-| `fenwater-pings`: about 200 sets, 64 landmarks, 15 bureaus | 30,000 | 45,560 | 12.6 s | 0.31 ms | 2.7 ms |
+| `fenwater-unthrottled`: about 200 sets, 64 landmarks, 15 bureaus | 30,000 | 45,560 | 12.6 s | 0.31 ms | 2.7 ms |
 | 5,355 sets of 40 countries, 128 landmarks, 100 bureaus | 10,000 | 104,895 | 19.9 s | 1.0 ms | 16 ms |
 
 One relay's join, death or move costs 3 to 4 µs. In the simulator at scale 1, a plan rose from 0.69 to 1.0 ms, and a refusal from 0.90 to 0.97.
@@ -33,7 +33,7 @@ One relay's join, death or move costs 3 to 4 µs. In the simulator at scale 1, a
 
 At first a long circuit was offered with any slack, as a short one is. On `fenwater` those lost 11% of their round trips. They now need 0.9 ms. Scale 0.3, seed 7:
 
-| | `fenwater-pings`: % of offers | % of those sent | `fenwater`: % of offers | % of those sent |
+| | `fenwater-unthrottled`: % of offers | % of those sent | `fenwater`: % of offers | % of those sent |
 |---|---|---|---|---|
 | Three relays | 27.9 | 97.9 | 79.3 | 98.5 |
 | Up to six | 31.2 | 97.6 | 81.7 | 98.3 |
@@ -50,7 +50,7 @@ Together they took scale 1 from 4.41 to 2.37. About half a packet of that is bec
 
 ## Results
 
-`alibi lab sim` on `fenwater-pings` at scale 1 and half load, for 8 s, on seed 41, which nothing was tuned on. One run each, and none had a false proof. Figures are percentages.
+`alibi lab sim` on `fenwater-unthrottled` at scale 1 and half load, for 8 s, on seed 41, which nothing was tuned on. One run each, and none had a false proof. Figures are percentages.
 
 | | Of offers | Ceiling | Never-once | Never-twice | Of those sent |
 |---|---|---|---|---|---|

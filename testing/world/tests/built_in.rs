@@ -75,7 +75,7 @@ fn the_internet_has_its_stated_last_miles_counts_and_tiny_relays() {
         assert!((1.0..=500.0).contains(&mbit.unwrap()));
         client.last_mile = LastMile { delay_ms, jitter_ms, loss, ..LastMile::default() };
     }
-    assert!(generate("fenwater-pings", &options).unwrap() == unlimited);
+    assert!(generate("fenwater-unthrottled", &options).unwrap() == unlimited);
 }
 
 #[test]

@@ -46,9 +46,9 @@ pub(super) fn usual(builder: &mut Builder) {
     hijacks(builder);
 }
 
-/// The same clients and events as in [`pings`], with limits on each last mile.
+/// The same clients and events as in [`unthrottled`], with limits on each last mile.
 pub(super) fn internet(builder: &mut Builder) {
-    pings(builder);
+    unthrottled(builder);
     // Even on a logarithmic scale, and rounded to a tenth.
     let draw = |builder: &mut Builder, range: &Range<f64>| {
         (builder.between(range.start.ln()..range.end.ln()).exp() * 10.0).round() / 10.0
@@ -67,7 +67,7 @@ pub(super) fn internet(builder: &mut Builder) {
 }
 
 /// Its links come from the pings.
-pub(super) fn pings(builder: &mut Builder) {
+pub(super) fn unthrottled(builder: &mut Builder) {
     builder.world.settings.network.loss = INTERNET_LOSS;
     builder.add_relays_with(Builder::tor_like_capacity);
     unsettle_relays(builder);
