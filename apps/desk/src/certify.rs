@@ -34,11 +34,14 @@ pub struct Certifier<'a> {
     network: &'a Network,
     /// No other item then waits for the log.
     has_failed: AtomicBool,
+    /// Every item was stored before this wait began, so all share it.
+    closed_by: Instant,
 }
 
 impl<'a> Certifier<'a> {
+    /// Call it once the bureaus have listed their items.
     pub fn new(shards: &'a Shards, network: &'a Network) -> Self {
-        Self { shards, network, has_failed: AtomicBool::new(false) }
+        Self { shards, network, has_failed: AtomicBool::new(false), closed_by: Instant::now() + CLOSING_TIME }
     }
 
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
@@ -50,7 +53,7 @@ impl<'a> Certifier<'a> {
         let mut word = kept.and_then(|certificate| self.word_of(&certificate));
         let is_final =
             |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
-        let patience = Instant::now() + CLOSING_TIME * u32::from(word.is_none());
+        let patience = if word.is_none() { self.closed_by } else { Instant::now() };
         while !word.as_ref().is_some_and(is_final)
             && let Ok(listing) = Listing::read(folder)
             && let Some((certificate, newer)) =

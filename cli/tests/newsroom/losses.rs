@@ -1,9 +1,12 @@
 //! Stores that lose or damage parcels.
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::Path;
+use std::process::Command;
 
-use crate::{Newsroom, ids, noise};
+use crate::common::{BUREAU, Network, PLACE, eventually, own_ip};
+use crate::{Newsroom, STORY, ids, noise};
 
 fn damage(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
@@ -69,4 +72,66 @@ fn a_damaged_copy_is_passed_over_and_an_item_with_no_sound_copy_comes_again() {
         assert!(fs::read(room.path("edna-items").join(id).join("files/film")).unwrap() == film);
     }
     assert_eq!(room.tend_outbox(), [""; 0]);
+}
+
+#[test]
+fn an_item_goes_again_if_its_bureau_has_only_the_copy_for_a_revoked_editor() {
+    let mut room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.network.kill("inbox");
+    let copied = Command::new("cp").arg("-a").args(["site", "backup"].map(|name| room.path(name))).status();
+    assert!(copied.unwrap().success());
+    room.start_inbox();
+    room.run("admin revoke edna").ok();
+    room.add_editor("nina", STORY);
+    room.tend_outbox();
+
+    room.network.kill("inbox");
+    fs::remove_dir_all(room.path("site")).unwrap();
+    fs::rename(room.path("backup"), room.path("site")).unwrap();
+    room.start_inbox();
+    room.tend_outbox();
+    assert_eq!(room.fetch_all("nina"), [&*item]);
+}
+
+#[test]
+#[should_panic(expected = "the reply was not looked for")]
+fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_used_since() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    let told = room.succeed("outbox --home ana");
+    room.fetch_all("edna");
+    room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| ran.code == Some(0));
+
+    // When the copy was made, she had posted only to a bureau that has since left.
+    let (list, bureau) = (room.path("ana/mailbox/bureaus.toml"), told["items"][0]["state"]["bureau"].as_str().unwrap());
+    let mut posted: toml::Table = fs::read_to_string(&list).unwrap().parse().unwrap();
+    let bureaus = posted["bureaus"].as_table_mut().unwrap();
+    let policy = bureaus.remove(bureau).unwrap();
+    bureaus.insert("former".into(), policy);
+    fs::write(list, posted.to_string()).unwrap();
+    let told = room.succeed("replies --home ana");
+    assert_eq!(told["replies"][0]["reply"]["message"], "thanks", "the reply was not looked for");
+}
+
+#[test]
+#[should_panic(expected = "she stays with the dead inbox")]
+fn known_issue_a_reporter_leaves_an_instance_whose_own_inbox_is_down() {
+    let inboxes = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
+    let service = |inbox: &str| format!("services.inbox = {{ address = {inbox:?}, protocol = 'own_inbox' }}");
+    let mut network = Network::with_services(&service(&inboxes[0]));
+    let site = format!("steady = true\nname = {BUREAU:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7401));
+    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\n{}", service(&inboxes[1]))).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("2 endpoints");
+    network.join("ana");
+    for inbox in inboxes.iter().cycle().take(20) {
+        network.spawn("inbox", &["inbox", "--folder", "site", "--listen", inbox]);
+        eventually("the inbox listens", || TcpStream::connect(inbox));
+        let ran = network.run(&["replies", "--home", "ana"]);
+        assert!(!ran.err.contains("could not connect to the service"), "she stays with the dead inbox");
+        network.kill("inbox");
+    }
 }

@@ -41,7 +41,7 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     assert_eq!(files_under(&folder.join("files")).len(), photos.len());
     assert!(photos.iter().all(|(path, bytes)| fs::read(folder.join("files").join(path)).unwrap() == *bytes));
 
-    let (map, words) = (noise(99, 1_200_000), "secret-thanks\x1b[2J\nFrom:boss");
+    let (map, words) = (noise(99, 1_200_000), "secret-thanks\x1b[2J\u{9b}\nFrom:boss");
     fs::write(room.path("secret-map"), &map).unwrap();
     room.run_until(&format!("desk reply --home edna {id:.8} {words} secret-map"), |ran| ran.code == Some(0));
     room.network.join("bo");
@@ -51,8 +51,9 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     assert!(
         fs::read(room.path("letters").join(reply["id"].as_str().unwrap()).join("files/secret-map")).unwrap() == map
     );
+    assert!(!room.run("replies --home ana --json").out.contains('\u{9b}'));
     let printed = room.run("replies --home ana").out;
-    assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\n  | From:boss\n"), "{printed}");
+    assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\u{fffd}\n  | From:boss\n"), "{printed}");
     assert_eq!(room.tend_outbox(), [""; 0]);
     assert!(files_under(&room.path("ana/outbox")).is_empty() && !shows("ana", b"secret-"));
     for secret in

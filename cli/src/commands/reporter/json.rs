@@ -53,7 +53,18 @@ impl Json {
     fn print(&self, fields: &mut Map<String, Value>, ok: bool, error: Option<String>) {
         fields.extend([("ok".to_owned(), ok.into()), ("error".to_owned(), error.into())]);
         if self.wanted {
-            println!("{}", Value::Object(fields.clone()));
+            println!("{}", escaped(&Value::Object(fields.clone())));
         }
     }
+}
+
+/// JSON lets the controls from U+007F to U+009F stand in a string, and a terminal obeys them.
+fn escaped(value: &Value) -> String {
+    value.to_string().chars().fold(String::new(), |mut text, letter| {
+        match letter.is_control() {
+            true => text += &format!("\\u{:04x}", u32::from(letter)),
+            false => text.push(letter),
+        }
+        text
+    })
 }

@@ -12,6 +12,7 @@ use std::time::SystemTime;
 use alibi_base::{BadInput, PublicKey, files};
 use alibi_parcel::{Cover, Draft, Heading, ItemHeading, Parcel, Sources, pack};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
+use alibi_protocol::upload::UploadId;
 use alibi_records::masthead::SignedMasthead;
 use alibi_records::receipts::ItemTag;
 use anyhow::Context;
@@ -41,6 +42,8 @@ pub struct Item {
     body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
     pub(super) begun_at: Option<String>,
+    /// The parcel that was last stored. An earlier one has the same label, but may be sealed only to editors who have left.
+    pub(super) stored_as: Option<UploadId>,
     /// As they were when she posted it.
     pub(super) terms: Settings,
 }
@@ -117,6 +120,7 @@ impl Entry {
             tag: contents.statement.item,
             body_bytes: body.metadata()?.len(),
             begun_at: None,
+            stored_as: None,
             terms: Settings {
                 bureau: Some(profile.bureaus.to_string()),
                 max_unproved: profile.max_unproved,

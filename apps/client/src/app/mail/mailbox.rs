@@ -66,7 +66,7 @@ impl<'a> Mailbox<'a> {
         Self { reporter, folder: reporter.home.path().join("mailbox") }
     }
 
-    /// It follows from her key alone, so a home that was put back still finds every reply.
+    /// It follows from her key alone, so a home that was put back still has it.
     pub(super) fn key(&self) -> ShelfKey {
         ShelfKey::derive("alibi mailbox 1", &self.reporter.identity.seed())
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::BadInput;
 use alibi_parcel::{Sources, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
+use alibi_protocol::upload::UploadId;
 use anyhow::Context;
 use foldhash::HashMap;
 
@@ -39,6 +40,7 @@ pub struct Listing {
 #[derive(Default)]
 struct Standing {
     held: BTreeSet<Label>,
+    parcels: BTreeSet<UploadId>,
     orphaned: BTreeSet<ItemId>,
 }
 
@@ -202,7 +204,7 @@ impl<'a> Outbox<'a> {
             Err(why) => return Err(why),
         };
         for item in items {
-            let news = match standing.held.contains(&item.label()) {
+            let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
                 _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
                 false => News::Lost,
                 true if standing.orphaned.contains(&item.id) => News::Orphaned,
@@ -224,6 +226,7 @@ impl<'a> Outbox<'a> {
             for some in items.chunks(MOST_SOUGHT) {
                 let held = counter.list(Search::Items(some.iter().map(|item| item.id).collect())).await?;
                 standing.held.extend(held.iter().map(|held| held.label));
+                standing.parcels.extend(held.iter().map(|held| held.file));
             }
             Ok(())
         };

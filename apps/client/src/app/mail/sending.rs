@@ -85,8 +85,12 @@ impl<H: Host> Attempt<'_, H> {
             return Err(Stuck::Stopped.into());
         }
         let (upload, bureau) = stored.inspect_err(|why| self.note(why))?;
+        let stored_as = Some(upload.id());
         let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
-        self.entry.change(|item| item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() })?;
+        self.entry.change(|item| {
+            item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() };
+            item.stored_as = stored_as;
+        })?;
         host.tell(self.entry.item(), News::Stored(&sent));
         Ok(sent)
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use alibi_base::Hash;
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
-use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, frame, read_frame};
+use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
 use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
@@ -105,6 +105,11 @@ impl Upload {
 
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// What the inbox calls it.
+    pub fn id(&self) -> UploadId {
+        self.manifest.id(&self.secret)
     }
 
     /// The least and the longest time that the whole file takes on this circuit, if no queue forms.
@@ -203,7 +208,7 @@ impl Upload {
     }
 
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
-        let questions = self.untagged.lock().questions(self.manifest.id(&self.secret));
+        let questions = self.untagged.lock().questions(self.id());
         for uploads in questions.chunks(RECALLED_AT_ONCE) {
             inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
         }
@@ -248,7 +253,7 @@ impl Upload {
         mut held_bytes: u64,
         told: &watch::Sender<Progress>,
     ) -> Result<(), Setback> {
-        let (id, count) = (self.manifest.id(&self.secret), self.manifest.pieces());
+        let (id, count) = (self.id(), self.manifest.pieces());
         let indices = pieces.iter().flat_map(|range| range.start..range.end.min(count));
         let spans = indices.map(|index| (index, self.manifest.span(index..index + 1)));
         let (mut reader, mut writer) = tokio::io::split(inbox);
