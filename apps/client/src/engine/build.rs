@@ -8,15 +8,17 @@ use alibi_proof::{Borders, Timing, Timings};
 use alibi_protocol::Up;
 use alibi_protocol::advice::{Answer, Cause, Goal, Purpose};
 use alibi_prover::{Listing, Session, Tuning};
+use alibi_records::receipts::Link;
+use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::state::{Core, Phase};
 use crate::Refusal;
 use crate::congestion::traffic::SET_UP_CELLS;
-use crate::routing::chooser::{Ending, Standpoint, Step};
+use crate::routing::chooser::{Destination, Ending, Standpoint, Step};
 use crate::routing::circuit::{Circuit, Draw, Role};
 use crate::routing::health::TooLate;
-use crate::routing::progress::{Activity, Scouted};
+use crate::routing::progress::{Activity, HeadStart, Scouted};
 use crate::routing::prospects::Prospects;
 use crate::routing::{dial, standby};
 use crate::turn::Turn;
@@ -35,6 +37,7 @@ impl Core {
             self.steer(turn);
         }
         self.progress.release_challenges(turn);
+        self.keep_destination(turn);
     }
 
     fn wants_circuit(&self, turn: &mut Turn) -> bool {
@@ -175,14 +178,17 @@ impl Core {
         None
     }
 
-    /// Builds the drawn circuit, once a snapshot has given the endpoint's entry.
+    /// Builds the drawn circuit, once a snapshot or her memory has given the endpoint's entry.
     fn build(&mut self, turn: &mut Turn) -> Option<Activity> {
+        let is_first = self.progress.head_start == HeadStart::Unused
+            && self.leases.snapshot().is_none()
+            && self.circuits.iter().next().is_none();
+        let remembered = self.progress.chooser.as_ref()?.destination().filter(|_| is_first).cloned();
+        let is_allowed = |entry: &Entry| entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name));
         let endpoint = match self.leases.listing(&self.progress.goal()?.endpoint) {
             _ if self.renewal.is_doubted || self.way.is_deciding => return None,
-            Listing::NotAsked => return None,
-            Listing::Listed(entry) if entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name)) => {
-                entry.clone()
-            }
+            Listing::NotAsked => remembered.as_ref().map(|it| it.endpoint.clone()).filter(is_allowed)?,
+            Listing::Listed(entry) if is_allowed(entry) => entry.clone(),
             _ => return Some(self.endpoint_unlisted(turn)),
         };
         if !endpoint.is_steady() {
@@ -190,7 +196,8 @@ impl Core {
             return Some(Activity::Free);
         }
         let Activity::Drawn { hops, choice } = &self.progress.activity else { return None };
-        let (profile, choice, open_shards) = (&self.profile, *choice, self.leases.open_shards()?);
+        let open_shards = self.leases.open_shards().or(remembered.as_ref().map(|it| &it.open_shards[..]))?;
+        let (profile, choice) = (&self.profile, *choice);
         let tuning = Tuning {
             timing: profile.timing,
             anyway: profile.purpose == Purpose::SendAnyway,
@@ -216,10 +223,30 @@ impl Core {
             self.progress.chooser()?.ended(turn.now, &choice, ending);
             return Some(Activity::Free);
         };
-        self.dialer.defer(turn.now + 4 * tuning.expected_rtt + dial::STAGGER);
+        if remembered.is_some() {
+            self.progress.head_start = HeadStart::Taken(circuit.id());
+        }
+        let rtts = if remembered.is_some() { 1 } else { 4 };
+        self.dialer.defer(turn.now + rtts * tuning.expected_rtt + dial::STAGGER);
         self.traffic.allowance.spend(SET_UP_CELLS);
         self.circuits.add(Some(circuit));
         Some(Activity::Built)
+    }
+
+    /// Keeps what the next command needs for its head start. By TCP it gets none, since it begins by trying UDP.
+    fn keep_destination(&mut self, turn: &mut Turn) {
+        if self.progress.has_arrived
+            && let Some(active) = self.circuits.with_role(Role::Active)
+            && let Listing::Listed(endpoint) = self.leases.listing(&active.endpoint)
+            && let Some(open_shards) = self.leases.open_shards()
+        {
+            self.progress.has_arrived = false;
+            let destination = Destination { endpoint: endpoint.clone(), open_shards: open_shards.to_vec() };
+            let destination = (active.link() == Link::Udp).then_some(destination);
+            if self.progress.chooser().is_some_and(|chooser| chooser.reached(destination)) {
+                self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
+            }
+        }
     }
 
     /// Takes a probe's timings, or `None` if it came back without.
@@ -239,7 +266,7 @@ impl Core {
             self.leave(id, ending, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&proving.choice));
-            self.progress.refusal = None;
+            (self.progress.refusal, self.progress.has_arrived) = (None, true);
             self.progress.enter(Activity::Free);
             self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
             circuit.spend_slack();

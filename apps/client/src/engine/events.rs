@@ -16,7 +16,7 @@ use crate::Event;
 use crate::platform::store::Slot;
 use crate::routing::chooser::Ending as Left;
 use crate::routing::circuit::Role;
-use crate::routing::progress::Activity;
+use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::turn::{Turn, micros};
 
@@ -191,6 +191,10 @@ impl Core {
         if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, ending);
         }
+        let is_false_start = self.progress.head_start == HeadStart::Taken(id) && circuit.calendar.is_none();
+        if is_false_start {
+            self.dialer.resume();
+        }
         if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);
             if matches!(*ending, Ending::Hop { hop, .. } if hop == far_end)
@@ -199,6 +203,12 @@ impl Core {
                 self.renewal.is_doubted = true;
             }
             let left = match *ending {
+                // Her bureau has changed since she last sent, or she has no network. Her relays are not to blame.
+                Ending::Endpoint { .. } if is_false_start => Left::Closed,
+                Ending::Hop { hop, .. } if is_false_start && hop == far_end => Left::Closed,
+                Ending::Hop { hop: 0, cause: Cause::Silent } if is_false_start && self.control().is_none() => {
+                    Left::Closed
+                }
                 Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
                 Ending::Hop { cause: Cause::StaleKey, .. } => Left::Outdated,
                 Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },

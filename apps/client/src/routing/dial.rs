@@ -166,6 +166,13 @@ impl Dialer {
         }
     }
 
+    /// Takes word that the circuit for which dialling was deferred has failed.
+    pub fn resume(&mut self) {
+        for lane in self.lanes.iter_mut().filter(|_| self.calling_since.is_none()) {
+            (lane.next_at, lane.attempts) = Default::default();
+        }
+    }
+
     /// Forgets the failures of another network, and lets the next attempt be made at once.
     pub fn start_afresh(&mut self) {
         for lane in &mut self.lanes {

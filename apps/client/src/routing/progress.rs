@@ -39,6 +39,14 @@ pub enum Activity {
     Built,
 }
 
+/// A client builds one circuit from memory alone, before any lease has told her whether her endpoint's key still holds.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub enum HeadStart {
+    #[default]
+    Unused,
+    Taken(LinkId),
+}
+
 pub struct Scouted {
     pub relay: Peer,
     pub nonce: u64,
@@ -57,6 +65,9 @@ pub struct Progress {
     pub ask_at: Stamp,
     /// Holds until a circuit is drawn.
     pub refusal: Option<Refusal>,
+    pub head_start: HeadStart,
+    /// Whether a circuit has passed since her destination was last kept.
+    pub has_arrived: bool,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }

@@ -2,6 +2,7 @@
 
 use alibi_base::{Hash, codec};
 use alibi_protocol::advice::Plan;
+use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::guards::Guards;
@@ -11,17 +12,25 @@ use super::guards::Guards;
 pub struct Memory {
     pub(super) guards: Guards,
     pub(super) plan: Option<Plan>,
+    pub(super) destination: Option<Box<Destination>>,
+}
+
+/// What a circuit needs of a snapshot before it can be built. No proof rests on it, since a lease must bear it out.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    pub endpoint: Entry,
+    pub open_shards: Vec<u16>,
 }
 
 impl Memory {
     /// The guards of the latest goal in the list that releases up to 0.6.0 kept. Their plans were for another rule.
     pub fn from_released(list: &[u8]) -> Option<Self> {
         let ((_length, _goal, guards), _): ((usize, Hash, Guards), _) = codec::decode_prefix(list).ok()?;
-        Some(Self { guards, plan: None })
+        Some(Self { guards, ..Self::default() })
     }
 
     pub fn without_plan(&self) -> Self {
-        Self { guards: self.guards.clone(), plan: None }
+        Self { guards: self.guards.clone(), ..Self::default() }
     }
 }
 

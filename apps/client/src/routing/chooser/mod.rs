@@ -20,7 +20,7 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
-pub use self::memory::Memory;
+pub use self::memory::{Destination, Memory};
 use self::pings::{MOVED_US, Pings, Recheck};
 pub use self::step::{Choice, Ending, Standpoint, Step};
 pub use self::suspects::Suspects;
@@ -141,8 +141,19 @@ impl Chooser {
         self.goal.endpoint = endpoint;
         self.tried.clear();
         self.pending.take_if(|step| matches!(step, Step::Scout(_)));
-        self.memory.plan.take_if(|_| !same_place);
+        self.memory.destination.take_if(|it| it.endpoint.key != endpoint);
+        self.memory.plan.take_if(|_| !same_place && self.memory.destination.is_none());
         self.tries_left = self.tries_left.max(1);
+    }
+
+    /// Where her latest circuit led, in this run or an earlier one.
+    pub fn destination(&self) -> Option<&Destination> {
+        self.memory.destination.as_deref()
+    }
+
+    /// Returns whether that is news.
+    pub fn reached(&mut self, destination: Option<Destination>) -> bool {
+        std::mem::replace(&mut self.memory.destination, destination.map(Box::new)) != self.memory.destination
     }
 
     pub fn is_refusing(&self) -> bool {
