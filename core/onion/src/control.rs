@@ -54,6 +54,11 @@ impl Outbound {
         self.queued_bytes
     }
 
+    /// At most how many cells with this much room the messages take.
+    pub fn cells(&self, room: usize) -> usize {
+        (self.queued_bytes + self.queue.len() * FRAGMENT_OVERHEAD).div_ceil(room - FRAGMENT_OVERHEAD)
+    }
+
     /// When a cell must leave for the messages' own sake.
     pub fn deadline(&self) -> Option<Stamp> {
         self.queue.front().map(|first| self.pacer.ready_at().max(first.due))

@@ -36,7 +36,7 @@ pub const NO_STOP: u8 = u8::MAX;
 const CHECK: Range<usize> = STOP + 1..STOP + 1 + size_of::<Check>();
 
 /// The room for [`RelayOrders`], before the next hop's create.
-pub const ORDERS_BYTES: usize = 73;
+pub const ORDERS_BYTES: usize = 89;
 /// The most that [`EndpointOrders`] take beside the hello.
 const ENDPOINT_ORDERS_BYTES: usize = 36;
 const RELAY_BYTES: usize = size_of::<Check>() + noise::OVERHEAD_BYTES + ORDERS_BYTES;
@@ -53,6 +53,7 @@ pub type Check = [u8; 16];
 pub struct RelayOrders {
     pub link_secret: Seed,
     pub next_secret: Seed,
+    pub early_secret: Seed,
     pub next: SocketAddr,
     pub next_by_identity: bool,
     pub is_exit: bool,
@@ -262,6 +263,7 @@ mod tests {
         let orders = RelayOrders {
             link_secret,
             next_secret,
+            early_secret: link_secret,
             next,
             next_by_identity,
             is_exit,

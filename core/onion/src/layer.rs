@@ -16,7 +16,7 @@ use crate::question::Question;
 use crate::stamping::Reading;
 use crate::{Direction, noise};
 
-/// The start of a relay's layer. Only `Pass`, `Stamped` and `Asking` have another layer after it.
+/// The start of a relay's layer. Only `Pass`, `Stamped`, `Asking` and `Turned` have another layer after it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Pass,
@@ -40,6 +40,8 @@ pub enum Note {
     Answer,
     /// As `Pass`, and the cell is also the question with this number, which wants an answer.
     Asking([u8; 4]),
+    /// When the create reached this landmark, and when its answer passed.
+    Turned([Reading; 2]),
 }
 
 /// The layers of one kind of cell.
@@ -54,7 +56,8 @@ pub struct Nest {
 /// The layers of a cell on an open circuit.
 pub const CELL: Nest = Nest { body: CELL_BODY, prefix_bytes: 0, note_bytes: 1 + size_of::<Reading>() };
 /// The layers of the answer to a create, each after its hop's handshake reply.
-pub const CREATED: Nest = Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHEAD_BYTES, note_bytes: 1 };
+pub const CREATED: Nest =
+    Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHEAD_BYTES, note_bytes: 1 + size_of::<[Reading; 2]>() };
 
 impl Nest {
     /// A hop's prefix and span, with all that is inside it.

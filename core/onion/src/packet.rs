@@ -89,12 +89,13 @@ pub(crate) enum Kind {
     Answer,
     Beat,
     Warning,
+    Early,
 }
 
 pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
     use Kind::*;
     let (&first, rest) = datagram.split_first()?;
-    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer, Beat, Warning]
+    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer, Beat, Warning, Early]
         .get(usize::from(first.checked_sub(Create as u8)?))?;
     Some((kind, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
 }

@@ -80,6 +80,8 @@ pub enum Dismissal {
     NotYetKnown { read_age_ms: u16 },
     #[error("the operator has not stated that the bureau's machine is steady, so it carries no payload")]
     Unsteady,
+    #[error("the bureau has had this call before; try again")]
+    Repeated,
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
-use alibi_onion::ClientCircuit;
+use alibi_onion::{ClientCircuit, LinkId};
 use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId};
 
 use crate::claim::{Sealed, SignedClaim};
@@ -21,6 +21,8 @@ pub struct Session {
     opening: Option<(RunId, Moment)>,
     /// When the latest opening that the log has saved was signed.
     opened: Option<Moment>,
+    /// The circuit whose welcome will date the latest opening.
+    undated: Option<LinkId>,
     is_closed: bool,
 }
 
@@ -65,7 +67,17 @@ impl Moment {
 impl Session {
     pub fn new(record: receipts::Session) -> Self {
         let id = record.id();
-        Self { record, id, sent: 0, last_context: None, openings: 0, opening: None, opened: None, is_closed: false }
+        Self {
+            record,
+            id,
+            sent: 0,
+            last_context: None,
+            openings: 0,
+            opening: None,
+            opened: None,
+            undated: None,
+            is_closed: false,
+        }
     }
 
     pub fn record(&self) -> &receipts::Session {
@@ -92,9 +104,26 @@ impl Session {
         }
         let context = course.context();
         let signed = SignedClaim::new(context.clone(), Run::open(identity, context.hash(), self.openings));
-        self.openings += 1;
+        (self.openings, self.undated) = (self.openings + 1, None);
         (self.opening, self.last_context) = (Some((signed.id(), now)), Some(context.clone()));
         Some(signed)
+    }
+
+    /// Signs the first opening, to follow a circuit's create while she knows no date. It serves only if that very circuit
+    /// is [welcomed](Self::welcomed), since its endpoint read the date before it had the opening.
+    pub fn open_early(&mut self, identity: &Identity, course: &Course, now: Stamp) -> Option<SignedClaim> {
+        (self.openings == 0).then_some(())?;
+        let signed = self.open(identity, course, Moment { own: now, date: Duration::MAX })?;
+        self.undated = Some(course.link);
+        Some(signed)
+    }
+
+    /// Takes any circuit's welcome. If another's comes first, a new opening is due.
+    pub fn welcomed(&mut self, link: LinkId, date_s: u64) {
+        if let Some(awaited) = self.undated.take() {
+            let dated = |(run, at)| (run, Moment { date: Duration::from_secs(date_s), ..at });
+            self.opening = self.opening.filter(|_| awaited == link).map(dated);
+        }
     }
 
     /// Takes word that the log has saved a run.

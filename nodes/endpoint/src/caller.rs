@@ -53,7 +53,10 @@ impl Caller {
         caller.may_stay(endpoint, view)?;
         greeting.is_signed(&hello.binding.0).then_some(()).ok_or(Dismissal::NotEnrolled)?;
         caller.sender = hello.carries_payload.then(|| senders.find(greeting.key, greeting.sender));
-        caller.may_stay(endpoint, view).map(|()| caller)
+        caller.may_stay(endpoint, view)?;
+        // Only a payload circuit takes early cells, which could be played again with it.
+        let is_new = !hello.carries_payload || senders.is_new_hello(&hello.binding);
+        is_new.then_some(caller).ok_or(Dismissal::Repeated)
     }
 
     /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,

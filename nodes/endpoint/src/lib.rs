@@ -10,6 +10,7 @@ mod config;
 mod control;
 mod errands;
 mod framed;
+mod greeted;
 mod inboxes;
 mod leases;
 mod newsroom;

@@ -10,8 +10,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp, codec};
+use alibi_onion::Binding;
 use alibi_protocol::service::{Failure, MessageId, RETRY_WITHIN, Reply};
 use parking_lot::Mutex;
+
+use crate::greeted::Greeted;
 
 const LINGER: Duration = RETRY_WITHIN.saturating_mul(2);
 /// Past this many bytes of replies, a retry is told only that its message may have arrived.
@@ -26,6 +29,7 @@ pub struct Senders(Arc<Table>);
 #[derive(Default)]
 struct Table {
     known: Mutex<Known>,
+    greeted: Mutex<Greeted>,
     bytes: Arc<AtomicUsize>,
 }
 
@@ -77,6 +81,11 @@ fn failed(failure: Failure) -> Vec<u8> {
 }
 
 impl Senders {
+    /// Whether no thread has had the hello with this binding before.
+    pub fn is_new_hello(&self, binding: &Binding) -> bool {
+        self.0.greeted.lock().note(binding)
+    }
+
     /// For a circuit to hold while it is open.
     pub(crate) fn find(&self, client: PublicKey, sender: u64) -> Sender {
         let known = &mut *self.0.known.lock();

@@ -14,6 +14,7 @@ use rand::Rng;
 
 use super::state::{Core, Phase};
 use crate::Refusal;
+use crate::congestion::slack;
 use crate::congestion::traffic::SET_UP_CELLS;
 use crate::routing::chooser::{Destination, Ending, Standpoint, Step};
 use crate::routing::circuit::{Circuit, Draw, Role};
@@ -32,6 +33,7 @@ const CHALLENGES: usize = 2;
 impl Core {
     /// Takes steps toward a circuit until one has to be waited for.
     pub(super) fn choose(&mut self, turn: &mut Turn) {
+        self.mind_shard(turn);
         self.steer(turn);
         while self.wants_circuit(turn) && self.take_step(turn) {
             self.steer(turn);
@@ -233,6 +235,18 @@ impl Core {
         Some(Activity::Built)
     }
 
+    /// A session names its shard from her memory. If that takes no new sessions, another starts before anything is sent.
+    fn mind_shard(&mut self, turn: &mut Turn) {
+        if let Some(session) = self.session.as_ref().filter(|session| session.sent() == 0)
+            && self.leases.open_shards().is_some_and(|open| !open.is_empty() && !open.contains(&session.record().shard))
+            && !self.circuits.have_flights()
+        {
+            self.close_session(turn);
+            self.leave_all(turn);
+            self.session = None;
+        }
+    }
+
     /// Keeps what the next command needs for its head start. By TCP it gets none, since it begins by trying UDP.
     fn keep_destination(&mut self, turn: &mut Turn) {
         if self.progress.has_arrived
@@ -247,6 +261,23 @@ impl Core {
                 self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
             }
         }
+    }
+
+    /// Spares a waiting offer the first probe, if the handshake had time enough to spare. One that was late counts for
+    /// nothing, since it includes the hops' work. After a circuit has failed, the planner needs the probes' pings.
+    pub(super) fn pass_by_handshake(&mut self, turn: &mut Turn) -> Option<()> {
+        let id = self.circuits.in_role(Role::Trying)?;
+        let Circuit { wire, proving, health, .. } = &mut self.circuits[id];
+        let timings = wire.take_handshake_times()?;
+        let slack_us = slack::slack_us(&proving.as_ref()?.course, &timings)?;
+        let is_wanted = !self.offers.waiting.is_empty() && self.progress.chooser()?.trouble().is_none();
+        if is_wanted && health.probes <= 1 && slack_us >= 0 && health.slack.is_convincing(slack_us) {
+            wire.take_back_probes();
+            // The pace needs the time of her own link.
+            wire.ping(0);
+            self.probed(id, Some(timings), turn);
+        }
+        Some(())
     }
 
     /// Takes a probe's timings, or `None` if it came back without.

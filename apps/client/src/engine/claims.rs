@@ -21,7 +21,9 @@ impl Core {
             let silent = self.circuits.iter().filter(|circuit| circuit.health.is_silent());
             silent.for_each(|circuit| self.outbox.reroute(circuit.id()));
         }
-        let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
+        // Runs from her home would leave no room for the lease.
+        let via = control.or_else(|| self.early().filter(|_| !self.outbox.has_inherited()));
+        let sent = via.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }

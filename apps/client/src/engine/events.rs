@@ -39,6 +39,7 @@ impl Core {
             WireEvent::Ready { welcome } => {
                 let Welcome { record, date_s, services } = Welcome::decode(&welcome);
                 circuit.calendar = Calendar::new(date_s, &circuit.wire);
+                self.session.iter_mut().for_each(|session| session.welcomed(id, date_s));
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);
@@ -80,8 +81,8 @@ impl Core {
                 // A relay that answers shows that the silence is not her own connection's.
                 self.traffic.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
-                if let (Role::Trying, Some(proving), Some(chooser)) =
-                    (circuit.role, &mut circuit.proving, self.progress.chooser())
+                if let (Some(proving), Some(chooser)) = (&mut circuit.proving, self.progress.chooser())
+                    && (circuit.role == Role::Trying || circuit.health.is_fit() && proving.choice.pings_us[0].is_none())
                 {
                     chooser.pinged(&mut proving.choice, hop, micros(rtt));
                 }
@@ -231,6 +232,7 @@ impl Core {
 
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        self.pass_by_handshake(turn);
         standby::mind(&mut self.circuits, turn);
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
         let standby =

@@ -38,7 +38,7 @@ impl Core {
         let lacking = self.lacks_lease(turn.now);
         // Only its own endpoint's lease serves a circuit. Another's shows whether that endpoint is cut off.
         let own = lacking.filter(|it| !it.health.is_silent() && !self.renewal.gives_none(it.endpoint));
-        let Some(via) = own.map(Circuit::id).or(self.control()) else { return };
+        let Some(via) = own.map(Circuit::id).or(self.control()).or_else(|| self.early()) else { return };
         let courses = || self.circuits.chosen().map(|(_, proving)| &proving.course);
         let for_payload = self.progress.goal().is_some() && self.progress.refusal.is_none();
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.

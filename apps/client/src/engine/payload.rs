@@ -150,21 +150,19 @@ impl Core {
         }
     }
 
-    /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the
-    /// probes. A client that is never asked to send leaves nothing in the log, and nor does one whose home could not keep
+    /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the time that
+    /// it is timed. A client that is never asked to send leaves nothing in the log, and nor does one whose home could not keep
     /// the closing count.
-    fn open_session(&mut self, turn: &Turn) {
-        let now = turn.now;
-        if !self.offers.waiting.is_empty()
-            && !turn.shared.store_failing
-            && let Some(id) = self.circuits.in_role(Role::Active).or_else(|| self.control())
-            && let Some(now) = self.circuits[id].moment(now)
-            && let Some(session) = &mut self.session
-            && let Some((_, proving)) = self.circuits.chosen().next()
-            && let Some(opening) = session.open(&self.profile.identity, &proving.course, now)
-        {
-            self.outbox.open_session(opening);
-        }
+    fn open_session(&mut self, turn: &Turn) -> Option<()> {
+        (!self.offers.waiting.is_empty() && !turn.shared.store_failing).then_some(())?;
+        let (open, early) = (self.circuits.in_role(Role::Active).or_else(|| self.control()), self.early());
+        let (session, (_, proving)) = (self.session.as_mut()?, self.circuits.chosen().next()?);
+        let (identity, course) = (&self.profile.identity, &proving.course);
+        self.outbox.open_session(match open {
+            Some(id) => session.open(identity, course, self.circuits[id].moment(turn.now)?)?,
+            None => early.and_then(|_| session.open_early(identity, course, turn.now))?,
+        });
+        Some(())
     }
 
     /// Sends or refuses the offers that wait. Returns whether any was sent.

@@ -78,10 +78,11 @@ impl Core {
         let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
         let attempts = session
             .and_then(|(it, known)| Some(Up::Attempts { item: it.record().item?, own: it.record().id(), known }));
+        let control = self.control().or_else(|| self.early());
         let questions = [
-            self.control().zip(log.map(|_| Up::TryLog)),
+            control.zip(log.map(|_| Up::TryLog)),
             self.circuits.in_role(Role::Active).filter(untried).zip(service.clone().map(Up::TryInbox)),
-            self.control().zip(attempts),
+            control.zip(attempts),
         ];
         for (question, due) in questions.into_iter().zip(&mut self.questions.due) {
             if let Some((id, question)) = question.filter(|_| turn.reached(*due)) {

@@ -15,12 +15,13 @@ use super::questions::Questions;
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
+use crate::routing::circuit::Role;
 use crate::routing::circuits::Circuits;
 use crate::routing::dial::{self, Dialer};
 use crate::routing::listed::Listed;
 use crate::routing::memories::Memories;
 use crate::routing::pause::Pause;
-use crate::routing::progress::{Activity, Progress};
+use crate::routing::progress::{Activity, HeadStart, Progress};
 use crate::routing::prospects::Prospects;
 use crate::routing::renewal::Renewal;
 use crate::routing::standby;
@@ -180,6 +181,12 @@ impl Core {
     pub(super) fn control(&self) -> Option<LinkId> {
         self.circuits
             .control(self.progress.goal().map(|goal| goal.endpoint), |endpoint| self.renewal.gives_none(endpoint))
+    }
+
+    /// The circuit that she has built from memory, while control messages can still follow its create.
+    pub(super) fn early(&self) -> Option<LinkId> {
+        let HeadStart::Taken(id) = self.progress.head_start else { return None };
+        self.circuits.with_role(Role::Trying).filter(|it| it.id() == id && it.wire.takes_early()).map(|_| id)
     }
 
     /// Whether her payload may go to this instance.

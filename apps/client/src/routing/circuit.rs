@@ -300,6 +300,8 @@ impl Circuit {
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
     pub fn say(&mut self, message: &Up, deadline: Stamp) {
         self.wire.send_control(codec::encode(message), deadline).ok();
+        // A cell holds two anchors' entries with their paths, or one and the head.
+        self.wire.send_early(if let Up::Lease(request) = message { 1 + request.landmarks.len() as u8 / 2 } else { 1 });
     }
 
     /// Gives up a round trip of which no cell has left.

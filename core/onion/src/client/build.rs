@@ -8,15 +8,23 @@ use rand::prelude::*;
 use super::{Cause, Ending, Route};
 use crate::channel::{Channel, Seed};
 use crate::create::{self, EndpointOrders, Greeting, NO_STOP, ORDERS_BYTES, RelayOrders, STOP, Welcome};
+use crate::frame::{Draft, Frame};
 use crate::layer::{CREATED, Note};
 use crate::link::Onward;
 use crate::noise::Initiator;
 use crate::packet::{Cell, get, put};
 use crate::shape::Shape;
-use crate::{Binding, Outgoing, Purpose, SendError, keys, stamping};
+use crate::stamping::Stamps;
+use crate::{Binding, Outgoing, Purpose, SendError, control, early, keys, stamping};
 
 /// What each attempt allows, beside the way, for the handshakes on ever busier machines.
 const SLACKS_MS: [u64; 3] = [60, 140, 300];
+
+/// A welcome, and when the create and its answer passed each landmark.
+pub struct Welcomed {
+    pub welcome: Welcome,
+    pub stamps: [Stamps; 2],
+}
 
 pub struct Builder {
     create: Cell,
@@ -31,6 +39,11 @@ pub struct Builder {
     due: Stamp,
     started: Stamp,
     last_left: Stamp,
+    attempts: u8,
+    /// `None` if it carries no payload.
+    early: Option<early::Sender>,
+    /// The backward cells that the next early cells are to make room for.
+    pub answer_cells: u8,
 }
 
 impl Builder {
@@ -43,6 +56,7 @@ impl Builder {
     ) -> Result<(Self, Onward), SendError> {
         let (relays, nonce): (_, Seed) = (shape.relays(), rng.random());
         let secrets: Vec<Seed> = route.hops.iter().map(|_| rng.random()).collect();
+        let early_secrets = Vec::from_iter((0..relays).map(|_| rng.random()).chain([nonce]));
         let hello = hello(&keys::binding(&route.endpoint().key, &nonce));
         SendError::check_length(&hello, route.hello_room())?;
         let carries_payload = route.carries_payload();
@@ -54,6 +68,7 @@ impl Builder {
                 let orders = RelayOrders {
                     link_secret,
                     next_secret: secrets[depth + 1],
+                    early_secret: early_secrets[depth],
                     next: next.address,
                     next_by_identity: next.circuit_key.is_none(),
                     is_exit: depth + 1 == relays,
@@ -84,6 +99,9 @@ impl Builder {
             due: now,
             started: now,
             last_left: now,
+            attempts: 0,
+            early: carries_payload.then(|| early::Sender::new(early_secrets)),
+            answer_cells: 0,
         };
         Ok((builder, Onward::new(route.hops[0].address, secrets[0])))
     }
@@ -97,6 +115,33 @@ impl Builder {
     /// to the last.
     pub fn is_prompt(&self, now: Stamp, turned_back: bool) -> bool {
         now <= if turned_back { self.last_left } else { self.started } + self.patience
+    }
+
+    /// When the create left, unless it has been repeated.
+    pub fn only_departure(&self) -> Option<Stamp> {
+        (self.attempts == 1).then_some(self.last_left)
+    }
+
+    pub fn takes_early(&self) -> bool {
+        self.attempts <= 1 && self.early.as_ref().is_some_and(|early| early.room() > self.answer_cells)
+    }
+
+    /// Sends the messages that wait. Empty cells go first, so that a message is the least likely to overtake the create.
+    pub fn transmit_early(
+        &mut self,
+        shape: Shape,
+        outbound: &mut control::Outbound,
+        entry: &Onward,
+        out: &mut impl FnMut(Outgoing<'_>),
+    ) {
+        let Some(early) = &mut self.early else { return };
+        for after in (0..std::mem::take(&mut self.answer_cells).min(early.room())).rev() {
+            let mut draft = Draft::new(shape, &Frame::Floor(0));
+            if outbound.cells(draft.room()) > after.into() {
+                outbound.fill(&mut draft);
+            }
+            early.send(&mut draft.cell, entry, out);
+        }
     }
 
     pub fn deadline(&self) -> Stamp {
@@ -123,20 +168,33 @@ impl Builder {
             out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));
         }
         self.due = now + self.patience + Duration::from_millis(self.slacks_ms[0]);
-        (self.slacks_ms, self.last_left) = (&self.slacks_ms[1..], now);
+        (self.slacks_ms, self.last_left, self.attempts) = (&self.slacks_ms[1..], now, self.attempts + 1);
     }
 
     /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.
-    pub fn read(&mut self, cell: &mut Cell, layers: &mut Vec<Channel>) -> Option<Result<Welcome, Ending>> {
+    pub fn read(
+        &mut self,
+        cell: &mut Cell,
+        shape: Shape,
+        layers: &mut Vec<Channel>,
+    ) -> Option<Result<Welcomed, Ending>> {
+        let mut stamps = [Stamps::default(); 2];
         for depth in 0..self.relays {
             let layer = self.layer(cell, layers, depth)?;
             match CREATED.unwrap(cell, depth, layer)? {
                 Note::Pass => {}
+                Note::Turned(turn) if shape.stamps_at(depth) => {
+                    stamps.iter_mut().zip(turn).for_each(|(stamps, reading)| stamps.push(reading))
+                }
                 note => return ending(depth, note).map(Err),
             }
         }
         let text = self.layer(cell, layers, self.relays)?.open(&[], CREATED.span(cell, self.relays))?;
-        Some(get::<Greeting>(text)?.map_err(|reason| Ending::Endpoint { reason }))
+        Some(
+            get::<Greeting>(text)?
+                .map(|welcome| Welcomed { welcome, stamps })
+                .map_err(|reason| Ending::Endpoint { reason }),
+        )
     }
 
     fn layer<'a>(&mut self, cell: &mut Cell, layers: &'a mut Vec<Channel>, depth: usize) -> Option<&'a mut Channel> {

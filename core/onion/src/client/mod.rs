@@ -4,6 +4,7 @@ mod build;
 mod echo;
 mod event;
 mod flight;
+mod handshake_times;
 mod pairs;
 mod passage;
 mod planted;
@@ -14,14 +15,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::{Stamp, prefetch};
-use alibi_proof::{MOST_RELAYS, Timing};
+use alibi_proof::{MOST_RELAYS, Timing, Timings};
 use rand::prelude::*;
 
-use self::build::Builder;
+use self::build::{Builder, Welcomed};
 pub use self::echo::Cueing;
 use self::echo::Echo;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Cargo, CircuitState, Flight};
+use self::handshake_times::HandshakeTimes;
 use self::pairs::Arrival;
 pub use self::passage::Passage;
 pub use self::route::{Hop, Route};
@@ -73,6 +75,7 @@ pub struct ClientCircuit {
     answer_reading: Option<(u64, Stamp)>,
     /// The time that her clock has missed by that one, since the endpoint was last heard.
     missed_us: u64,
+    handshake: Option<Box<HandshakeTimes>>,
 }
 
 enum State {
@@ -129,6 +132,7 @@ impl ClientCircuit {
             far_reading: None,
             answer_reading: None,
             missed_us: 0,
+            handshake: None,
         })
     }
 
@@ -231,6 +235,30 @@ impl ClientCircuit {
     /// Queues a message for the next cells, or for its deadline if none leaves sooner. It may precede `Ready`.
     pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
+    }
+
+    /// Whether control messages could still follow its create at once.
+    pub fn takes_early(&self) -> bool {
+        matches!(&self.state, State::Building(builder) if builder.takes_early())
+    }
+
+    /// Has the queued messages follow the create, if they still can, and so many more cells of answers follow the welcome.
+    pub fn send_early(&mut self, answer_cells: u8) {
+        if let State::Building(builder) = &mut self.state
+            && builder.takes_early()
+        {
+            builder.answer_cells = builder.answer_cells.saturating_add(answer_cells);
+        }
+    }
+
+    /// The stages' times by the handshake, once. Under `echo` they come with the answer to her first question.
+    pub fn take_handshake_times(&mut self) -> Option<Timings> {
+        self.handshake.take_if(|it| it.timings().is_some())?.timings()
+    }
+
+    /// Drops the probes that have not left, with no event. A request may have their cue.
+    pub fn take_back_probes(&mut self) {
+        self.flights.retain(|flight| !flight.is_probe() || flight.has_begun());
     }
 
     /// Since when the round trips that have their replies have lacked some of their timings.
@@ -372,10 +400,14 @@ impl ClientCircuit {
     fn created(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
         let State::Building(builder) = &mut self.state else { return None };
         self.onion.entry.open_created(cell)?;
-        let answer = builder.read(cell, &mut self.onion.layers);
+        let answer = builder.read(cell, self.shared.shape, &mut self.onion.layers);
         self.prompt |= builder.is_prompt(now, answer.is_none());
         match answer? {
-            Ok(welcome) => {
+            Ok(Welcomed { welcome, stamps: [outward, stamps] }) => {
+                let timing = if self.shared.echo.is_some() { Timing::Echo } else { Timing::Own };
+                let answer = Arrival { now, stamps, left_us: welcome.left.us() };
+                let time = |sent| HandshakeTimes::new(sent, outward, answer, self.shared.shape, timing);
+                self.handshake = builder.only_departure().and_then(time).map(Box::new);
                 let rtt = builder.rtt(now);
                 (self.shared.usual_rtt, self.far_reading) = (rtt, Some((welcome.left.us(), now)));
                 self.shared.echo.iter_mut().for_each(|echo| echo.usual_rtt = rtt);
@@ -431,6 +463,7 @@ impl ClientCircuit {
     /// Takes an answer that came in the first anchor's own layer.
     fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
         self.shared.echo.as_mut()?.hear(now, answer);
+        self.handshake.iter_mut().for_each(|times| _ = times.echo(answer));
         if let Some((earlier_us, came)) = self.answer_reading.replace((answer.left_us, now)) {
             let own_us = now.at_least_since(came).as_micros() as u64;
             self.missed_us =

@@ -22,6 +22,13 @@ pub struct Arrival {
     pub left_us: u64,
 }
 
+impl Arrival {
+    /// The first anchor's clock before the cell left it.
+    pub fn left_first_anchor_us(&self) -> u32 {
+        self.stamps.first().map_or(self.left_us as u32, |stamp| u32::from_be_bytes(*stamp))
+    }
+}
+
 /// A request cell as it first left.
 #[derive(Clone, Copy)]
 pub struct Departure {
@@ -83,7 +90,7 @@ impl Pairs {
 
     /// Under `echo`, begins the first stage's pair of a cell that has just come. No `question` of that number is made yet.
     pub fn await_echo(&mut self, cell: Arrival, question: u32) {
-        let left_us = cell.stamps.first().map_or(cell.left_us as u32, |stamp| u32::from_be_bytes(*stamp));
+        let left_us = cell.left_first_anchor_us();
         self.unechoed.push(Unechoed { question: planted::first_question(question), left_us });
     }
 

@@ -65,7 +65,10 @@ impl ClientCircuit {
 
     fn send_upkeep(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         match (&mut self.state, &mut self.onion.entry.link) {
-            (State::Building(builder), _) => builder.transmit(now, &self.onion.entry, &self.onion.layers, out),
+            (State::Building(builder), _) => {
+                builder.transmit(now, &self.onion.entry, &self.onion.layers, out);
+                builder.transmit_early(self.shared.shape, &mut self.outbound, &self.onion.entry, out);
+            }
             (State::Open, Some(_)) => {
                 self.send_pings(now, out);
                 self.send_the_rest(now, out);

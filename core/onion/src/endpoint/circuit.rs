@@ -8,7 +8,7 @@ use alibi_base::Stamp;
 use super::job::Job;
 use super::notices::Notices;
 use super::{Event, Handle};
-use crate::channel::Channel;
+use crate::channel::{Channel, Seed};
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
 use crate::frame::{Draft, Frame, Left, frames};
@@ -21,7 +21,7 @@ use crate::question::Questions;
 use crate::shape::Shape;
 use crate::stamping::{Checker, Stamps};
 use crate::timing::raw_us;
-use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, SendError, WINDOW, control, noise};
+use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, SendError, WINDOW, control, early, noise};
 
 /// What is fixed by the create.
 pub struct Mode {
@@ -40,12 +40,19 @@ pub struct Arrival<'a, T> {
     pub events: &'a mut VecDeque<Event<T>>,
 }
 
+/// Kept until the client's first cell, in case the create comes again. Only answers to early cells are sent before that.
+struct Building {
+    check: Check,
+    reply: noise::Reply,
+    greeting: Greeting,
+    early: early::Receiver,
+}
+
 pub struct Circuit {
     link: Link,
     layer: Channel,
     mode: Mode,
-    /// Kept until the client's first cell, in case the create comes again. Nothing else is sent before that.
-    greeting: Option<Box<(Check, noise::Reply, Greeting)>>,
+    building: Option<Box<Building>>,
     heard: Stamp,
     floor: Trip,
     jobs: BTreeMap<Trip, Job>,
@@ -60,12 +67,25 @@ pub struct Circuit {
 }
 
 impl Circuit {
-    pub fn new(now: Stamp, link: Link, check: Check, opened: Opened, mode: Mode, greeting: Greeting) -> Self {
+    pub fn new(
+        now: Stamp,
+        link: Link,
+        check: Check,
+        opened: Opened,
+        mode: Mode,
+        greeting: Greeting,
+        nonce: Seed,
+    ) -> Self {
         Self {
             link,
             layer: opened.layer,
             mode,
-            greeting: Some(Box::new((check, opened.reply, greeting))),
+            building: Some(Box::new(Building {
+                check,
+                reply: opened.reply,
+                greeting,
+                early: early::Receiver::new(nonce),
+            })),
             heard: now,
             floor: 0,
             jobs: BTreeMap::new(),
@@ -89,19 +109,19 @@ impl Circuit {
     }
 
     pub fn expires(&self) -> Stamp {
-        self.heard + if self.greeting.is_some() { UNCONFIRMED_TIMEOUT } else { IDLE_TIMEOUT }
+        self.heard + if self.building.is_some() { UNCONFIRMED_TIMEOUT } else { IDLE_TIMEOUT }
     }
 
     /// When there is more to do, given that `transmit` has just run.
     pub fn deadline(&self) -> Stamp {
         let paced = self.jobs.values().any(Job::has_unsent).then(|| self.pacer.ready_at());
-        let control = self.outbound.deadline().filter(|_| self.greeting.is_none());
+        let control = self.outbound.deadline().filter(|_| self.building.as_ref().is_none_or(|it| it.early.owes_cell()));
         paced.into_iter().chain(control).fold(self.expires(), Stamp::min)
     }
 
     /// Answers the circuit's create.
     pub fn greet(&mut self, check: Check, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
-        let (_, reply, greeting) = self.greeting.as_deref().filter(|(ours, ..)| *ours == check)?;
+        let Building { reply, greeting, .. } = self.building.as_deref().filter(|ours| ours.check == check)?;
         let (mut cell, depth) = ([0; CELL_BYTES], self.mode.shape.relays());
         put(CREATED.plaintext(&mut cell, depth), greeting);
         self.layer.seal(&[], CREATED.span(&mut cell, depth))?;
@@ -119,9 +139,19 @@ impl Circuit {
         self.layer.open(&[], CELL.span(cell, depth))?;
         // A cell that lacks a stamp is as good as lost.
         let stamps = self.mode.stamps.check(cell)?;
-        (self.heard, self.greeting) = (arrival.now, None);
+        (self.heard, self.building) = (arrival.now, None);
         for frame in frames(CELL.plaintext(cell, depth)) {
             self.frame(frame, stamps, arrival);
+        }
+        Some(())
+    }
+
+    /// Whoever later learns an identity key could read the early cells of a circuit to it, so such a circuit takes none.
+    pub fn receive_early<T>(&mut self, cell: &mut Cell, arrival: &mut Arrival<'_, T>) -> Option<()> {
+        let building = self.building.as_mut().filter(|_| self.mode.carries_payload)?;
+        let text = building.early.open(cell, self.mode.shape.relays())?;
+        for frame in frames(text).filter(|frame| matches!(frame, Frame::Control(_))) {
+            self.frame(frame, Stamps::default(), arrival);
         }
         Some(())
     }
@@ -190,7 +220,7 @@ impl Circuit {
     }
 
     pub fn say_goodbye(&mut self, reason: Vec<u8>, out: &mut impl FnMut(Outgoing<'_>)) {
-        if self.greeting.is_none() {
+        if self.building.is_none() {
             // It pairs with nothing, and any time before its leaving is true.
             let mut draft = Draft::new(self.mode.shape, &Left::from_us(raw_us(self.heard)));
             draft.push(&Frame::Close { reason });
@@ -199,10 +229,16 @@ impl Circuit {
     }
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        if self.greeting.is_some() {
+        let (shape, left) = (self.mode.shape, Left::from_us(raw_us(now)));
+        if let Some(building) = &mut self.building {
+            while building.early.owes_cell() && self.outbound.claim_cell(now) {
+                let mut draft = Draft::new(shape, &left);
+                self.outbound.fill(&mut draft);
+                building.early.answer();
+                send(&mut self.layer, &mut self.link, &mut draft, 0, out);
+            }
             return;
         }
-        let (shape, left) = (self.mode.shape, Left::from_us(raw_us(now)));
         let mut answer = std::mem::take(&mut self.owes_answer).then(|| Frame::Answer(self.questions.answer(now)));
         for (&trip, job) in &mut self.jobs {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {

@@ -170,8 +170,10 @@ impl<T> Endpoint<T> {
         self.see_time(now);
         let Some((kind, id)) = parse_header(bytes).filter(|_| !self.has_slept) else { return false };
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
-            (Kind::Forward, Ok(cell)) => match self.handles.get(&id) {
-                Some(&handle) => return self.cell(now, handle, cell, tag),
+            (Kind::Forward | Kind::Early, Ok(cell)) => match self.handles.get(&id) {
+                Some(&handle) => return self.cell(now, handle, kind, cell, tag),
+                // It may have overtaken its create.
+                None if kind == Kind::Early => {}
                 None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
             },
             (Kind::Create, Ok(cell)) => {
@@ -188,13 +190,14 @@ impl<T> Endpoint<T> {
         false
     }
 
-    fn cell(&mut self, now: Stamp, handle: Handle, cell: &mut Cell, tag: u64) -> bool {
+    fn cell(&mut self, now: Stamp, handle: Handle, kind: Kind, cell: &mut Cell, tag: u64) -> bool {
         if !self.in_place && self.entries.get(&handle).is_some_and(|entry| entry.circuit.carries_payload()) {
             return false;
         }
         let (has_room, mut taken) = (self.has_room(), false);
         let destroyed = self.change(handle, |circuit, events| {
-            taken = circuit.receive(cell, &mut Arrival { now, handle, tag, has_room, events }).is_some();
+            let receive = if kind == Kind::Early { Circuit::receive_early } else { Circuit::receive };
+            taken = receive(circuit, cell, &mut Arrival { now, handle, tag, has_room, events }).is_some();
             Ok(circuit.destroyed)
         });
         if destroyed == Ok(true) {
@@ -224,7 +227,7 @@ impl<T> Endpoint<T> {
         let link = self.gate.link(create, &orders.link_secret);
         let mode = Mode { carries_payload, shape, stamps: Checker::new(shape, &orders.nonce) };
         let greeting = greeting.map(|words| Welcome { words, left: Left::from_us(raw_us(now)) });
-        let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
+        let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting, orders.nonce);
         circuit.greet(create.check, &mut self.loose.sink());
 
         let (handle, timer) = (Handle(self.next_handle), circuit.expires());

@@ -16,7 +16,7 @@ use crate::link::{Link, Onward, Signal};
 use crate::packet::Cell;
 use crate::question::Question;
 use crate::stamping::Stamper;
-use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, noise};
+use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, early, noise};
 
 /// How often one create may come, which is more often than a client sends it.
 const MAX_CREATES: u8 = 16;
@@ -64,6 +64,7 @@ struct Building {
     next_create: Cell,
     creates: u8,
     answers: u8,
+    early: early::Receiver,
 }
 
 impl Circuit {
@@ -72,7 +73,9 @@ impl Circuit {
         (create.depth > 0 || orders.stamp_key.is_none()).then_some(())?;
         let (onward, nested) = (Onward::new(orders.next, orders.next_secret), &opened.payload[ORDERS_BYTES..]);
         let next_create = create::unnest(&onward, create.depth + 1, orders.next_by_identity, nested);
-        let building = Building { check: create.check, reply: opened.reply, next_create, creates: 0, answers: 0 };
+        let early = early::Receiver::new(orders.early_secret);
+        let building =
+            Building { check: create.check, reply: opened.reply, next_create, creates: 0, answers: 0, early };
         Some(Self {
             depth: create.depth,
             is_exit: orders.is_exit,
@@ -127,7 +130,13 @@ impl Circuit {
 
     pub fn created(&mut self, cx: &mut Context<'_, impl Host>, cell: &mut Cell, tag: u64) -> Option<Fate> {
         self.onward.open_created(cell)?;
-        self.answer(cx.host, cell, Note::Pass, tag).map(|()| Fate::Lives)
+        let turn = self.stamper.as_ref().and_then(|it| Some([it.read(self.heard)?, it.read(cx.now)?]));
+        self.answer(cx.host, cell, turn.map_or(Note::Pass, Note::Turned), tag).map(|()| Fate::Lives)
+    }
+
+    pub fn early(&mut self, host: &mut impl Host, cell: &mut Cell) -> Option<Fate> {
+        self.building.as_mut()?.early.pass(cell, self.depth, &self.onward, &mut |packet| host.send(packet))?;
+        Some(Fate::Lives)
     }
 
     pub fn rejected(&mut self, cx: &mut Context<'_, impl Host>, from: SocketAddr, cause: Cause) -> Option<Fate> {
@@ -250,8 +259,8 @@ impl Circuit {
                 Some((_, None)) => return Some(self.forget(cx.host, Cause::Forgotten)),
                 None => *CELL.tag(cell, self.depth) = Default::default(),
             }
-        } else if self.building.is_some() {
-            return None;
+        } else if let Some(building) = &mut self.building {
+            building.early.answer()?;
         }
         let (circuit, depth, layers) = (self.back.id, self.depth, self.layers(cell, direction));
         cx.host.passing(Passing { circuit, depth, direction, tag, layers }).then_some(())?;

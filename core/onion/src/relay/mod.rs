@@ -153,6 +153,7 @@ impl Relay {
                     self.create(now, &create, tag, host);
                 }
             }
+            (Kind::Early, Ok(cell)) => _ = self.visit(now, id, host, |circuit, cx| circuit.early(cx.host, cell)),
             (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell, tag)),
             (Kind::Reject, Err(_)) => {
                 let cause = create::parse_reject(bytes);

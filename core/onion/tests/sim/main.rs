@@ -2,6 +2,7 @@
 
 mod building;
 mod control;
+mod early;
 mod echo;
 mod hostile;
 mod junk;

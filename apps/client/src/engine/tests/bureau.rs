@@ -15,7 +15,7 @@ use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, Se
 use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
 use alibi_records::volunteers::Volunteers;
 
-const COMMIT: Duration = Duration::from_millis(20);
+pub const COMMIT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Bureau {
@@ -51,6 +51,7 @@ pub struct Bureau {
     /// A relay drops every plan on the first circuit that asks for one.
     pub loses_plans: bool,
     pub first_asker: Option<Handle>,
+    pub open_shard: u16,
     pub log_down: bool,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
@@ -163,7 +164,7 @@ impl Bureau {
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
             read_begun,
-            open_shards: vec![0],
+            open_shards: vec![self.open_shard],
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: request
                 .relays

@@ -16,6 +16,7 @@ mod places;
 mod printing;
 mod room;
 mod sim;
+mod start;
 mod storms;
 mod trouble;
 mod uploads;
