@@ -17,7 +17,7 @@ const SUSPICION_KEPT: f32 = 0.994;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub feedback: Feedback,
-    circle: u8,
+    pub(super) circle: u8,
 }
 
 impl Report {
