@@ -16,6 +16,8 @@ use crate::turn::Turn;
 /// Feedback waits this long for a cell to ride on.
 const FEEDBACK_WAIT: Duration = Duration::from_secs(5);
 const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+/// Contacts with their proof take several cells, which could hold up a reply. So they wait this long for a lull.
+const LULL_WAIT: Duration = Duration::from_secs(2);
 /// Volunteers leave and instances are added while a client runs.
 const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
 
@@ -29,6 +31,10 @@ impl Core {
         if self.dialer.stale && turn.reached(contacts_due) {
             self.circuits[control].say(&Up::Contacts, turn.now);
             self.dialer.contacts_due = Some(turn.after(CONTACTS_WAIT));
+        }
+        let is_sending = self.circuits.in_role(Role::Active).is_some() && self.has_round_trips();
+        if self.dialer.unvouched_since.take_if(|since| !is_sending || turn.reached(*since + LULL_WAIT)).is_some() {
+            self.circuits[control].say(&Up::VouchedContacts, turn.now);
         }
         if let Some(since) = self.circuits[control].health.silent_since() {
             // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through

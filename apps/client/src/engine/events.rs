@@ -7,7 +7,7 @@ use alibi_onion::LinkId;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::Welcome;
-use alibi_protocol::{Contacts, Dismissal, Down, Up};
+use alibi_protocol::{Contacts, Dismissal, Down};
 use alibi_prover::Calendar;
 use alibi_records::receipts::NotSaved;
 
@@ -145,7 +145,7 @@ impl Core {
             Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
                 self.take_contacts(contacts, turn)
             }
-            Down::Contacts(_) if self.dialer.stale => self.circuits[id].say(&Up::VouchedContacts, turn.now),
+            Down::Contacts(_) if self.dialer.stale => _ = self.dialer.unvouched_since.get_or_insert(turn.now),
             Down::VouchedContacts(sent) => {
                 sent.check(|head| turn.shared.heads.verify(head))
                     .into_iter()

@@ -104,6 +104,8 @@ pub struct Dialer {
     pub is_current: bool,
     /// When they may next be asked for.
     pub contacts_due: Option<Stamp>,
+    /// When contacts came that name strangers, if she has yet to ask for their proof.
+    pub unvouched_since: Option<Stamp>,
     /// Until when no further refusal is held back for them.
     sought_until: Stamp,
     /// Whether no circuit answered at the last turn.
@@ -125,6 +127,7 @@ impl Dialer {
             stale: false,
             is_current: false,
             contacts_due: None,
+            unvouched_since: None,
             sought_until: Stamp::default(),
             is_cut_off: false,
         }

@@ -97,12 +97,12 @@ fn nothing_queues_before_a_new_commands_message_or_its_reply_on_a_slow_link() {
         let strangers = Vec::from_iter((100..200).map(stranger));
         send(&mut sim);
         sim.bureau.listed.extend(strangers);
-        (sim.bureau.snapshot, sim.bureau.receipts) = (11, Default::default());
+        sim.bureau.snapshot = 11;
         let contacts = sim.disk[&Slot::Contacts].clone();
         send(&mut sim);
         let unqueued_us = RTT.as_micros() as f64 + 2.0 * 1228.0 * 8.0 / mbit;
-        let (claim, _) = sim.bureau.receipts.values().next().unwrap();
-        assert!(f64::from(claim.measured.unwrap().rtt_us) < unqueued_us + 500.0, "{timing:?} at {mbit}: {claim:?}");
+        let (claim, _) = sim.bureau.receipts[&sim.history()[&3].sent.unwrap().id];
+        assert!(f64::from(claim.measured.unwrap().rtt_us()) < unqueued_us + 500.0, "{timing:?} at {mbit}: {claim:?}");
         assert!(sim.disk[&Slot::Contacts] != contacts, "{timing:?} at {mbit}: her contacts were not renewed");
     }
 }
