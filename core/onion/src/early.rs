@@ -7,24 +7,46 @@
 //! No handshake has finished yet, so each layer's key comes from the create, and has no forward secrecy. Each early cell
 //! lets one backward cell pass before the client has shown that she receives at her address.
 
+use std::collections::VecDeque;
+
 use alibi_base::Hash;
 
 use crate::channel::{Channel, Seed};
 use crate::layer::{CELL, Note};
 use crate::link::Onward;
 use crate::packet::{Cell, Kind, get, write_header};
-use crate::{CELL_BYTES, Direction, Outgoing, Purpose};
+use crate::{CELL_BYTES, Direction, LinkId, Outgoing, Purpose};
 
 /// The most that one circuit has.
 const MOST_CELLS: u8 = 8;
+/// The most cells that a node holds for all its circuits, because they came too soon.
+const MOST_HELD: usize = 32;
 
-fn layer(secret: &Seed, sends: Direction) -> Channel {
+pub fn layer(secret: &Seed, sends: Direction) -> Channel {
     Channel::new(&Hash::of("alibi early layer 1", secret).0, sends)
 }
 
-fn send(cell: &mut Cell, to: &Onward, out: &mut impl FnMut(Outgoing<'_>)) {
+pub fn send(cell: &mut Cell, to: &Onward, out: &mut impl FnMut(Outgoing<'_>)) {
     write_header(cell, Kind::Early, to.id);
     out(Outgoing::untagged(to.peer, cell, Purpose::Setup));
+}
+
+/// The latest cells that overtook a create or its answer. Nobody can check them yet, so a flood pushes them out, and
+/// the client then asks again.
+#[derive(Default)]
+pub struct Overtakers(VecDeque<Box<Cell>>);
+
+impl Overtakers {
+    #[cold]
+    pub fn hold(&mut self, cell: &Cell) {
+        self.0.truncate(MOST_HELD - 1);
+        self.0.push_front(Box::new(*cell));
+    }
+
+    /// The oldest of one link's.
+    pub fn take(&mut self, id: LinkId) -> Option<Box<Cell>> {
+        self.0.remove(self.0.iter().rposition(|cell| LinkId::of(&cell[..]) == Some(id))?)
+    }
 }
 
 /// The client's side.

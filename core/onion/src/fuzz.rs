@@ -11,6 +11,7 @@ use rand::prelude::*;
 use crate::channel::Channel;
 use crate::client::{self, Hop, Route};
 use crate::create::{self, EndpointOrders, Gate, Greeting, ORDERS_BYTES};
+use crate::early;
 use crate::endpoint::{self, Decision};
 use crate::frame::Left;
 use crate::layer::{CELL, CREATED, Note};
@@ -64,6 +65,14 @@ pub fn hostile_client(seed: u64, script: Script<'_>) -> usize {
     };
     receive(&mut table, now, &mut cell);
     let mut created = sent(|out| table.transmit(now, out));
+    let mut early_layer = early::layer(&nonce, Direction::Forward);
+    for text in (0..10).map_while(|step| script(&mut StdRng::seed_from_u64(seed ^ u64::from(step)), step)) {
+        let mut cell = sealed(&text, depth, &mut early_layer);
+        receive(&mut table, now, &mut sent(|out| early::send(&mut cell, &onward, out)));
+    }
+    while let Some(event) = table.next_event() {
+        assert!(matches!(event, endpoint::Event::Control { .. }), "an early cell carried payload");
+    }
     onward.open_created(&mut created).unwrap();
     let (mut link, mut layer) = (onward.link.unwrap(), initiator.finish(CREATED.prefix(&mut created, depth)).unwrap());
 
@@ -271,7 +280,7 @@ mod tests {
         let [plain, stamping] = [0, 1].map(|stamps| {
             let script = |rng: &mut StdRng, step| match step {
                 // Its last field asks for stamps.
-                0 => Some([&[0; 42][..], &[stamps]].concat()),
+                0 => Some([&[0; 58][..], &[stamps]].concat()),
                 _ => (step < 300)
                     .then(|| vec![rng.random_range(0..11), rng.random_range(0..3), 0, rng.random_range(0..2)]),
             };

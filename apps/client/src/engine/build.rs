@@ -270,10 +270,12 @@ impl Core {
         let Circuit { wire, proving, health, .. } = &mut self.circuits[id];
         let timings = wire.take_handshake_times()?;
         let slack_us = slack::slack_us(&proving.as_ref()?.course, &timings)?;
-        if !self.offers.waiting.is_empty() && health.probes <= 1 && slack_us >= 0 && health.slack.is_convincing(slack_us) {
+        if !self.offers.waiting.is_empty()
+            && health.probes <= 1
+            && slack_us >= 0
+            && health.slack.is_convincing(slack_us)
+        {
             wire.take_back_probes();
-            // The pace needs the time of her own link.
-            wire.ping(0);
             self.probed(id, Some(timings), turn);
         }
         Some(())

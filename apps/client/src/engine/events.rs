@@ -81,8 +81,8 @@ impl Core {
                 // A relay that answers shows that the silence is not her own connection's.
                 self.traffic.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
-                if let (Some(proving), Some(chooser)) = (&mut circuit.proving, self.progress.chooser())
-                    && (circuit.role == Role::Trying || circuit.health.is_fit() && proving.choice.pings_us[0].is_none())
+                if let (Role::Trying, Some(proving), Some(chooser)) =
+                    (circuit.role, &mut circuit.proving, self.progress.chooser())
                 {
                     chooser.pinged(&mut proving.choice, hop, micros(rtt));
                 }

@@ -44,6 +44,7 @@ pub struct Builder {
     early: Option<early::Sender>,
     /// The backward cells that the next early cells are to make room for.
     pub answer_cells: u8,
+    pub overtakers: early::Overtakers,
 }
 
 impl Builder {
@@ -102,6 +103,7 @@ impl Builder {
             attempts: 0,
             early: carries_payload.then(|| early::Sender::new(early_secrets)),
             answer_cells: 0,
+            overtakers: early::Overtakers::default(),
         };
         Ok((builder, Onward::new(route.hops[0].address, secrets[0])))
     }

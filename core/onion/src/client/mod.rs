@@ -389,7 +389,14 @@ impl ClientCircuit {
     pub fn receive(&mut self, now: Stamp, datagram: &mut [u8]) -> bool {
         let Some((kind, _)) = parse_header(datagram).filter(|(_, id)| *id == self.id()) else { return false };
         let taken = match (kind, <&mut Cell>::try_from(&mut *datagram)) {
-            (Kind::Backward, Ok(cell)) if self.is_open() => self.cell(now, cell),
+            (Kind::Backward, Ok(cell)) => match &mut self.state {
+                State::Open => self.cell(now, cell),
+                State::Building(builder) => {
+                    builder.overtakers.hold(cell);
+                    None
+                }
+                _ => None,
+            },
             (Kind::Created, Ok(cell)) => self.created(now, cell),
             (Kind::Reject, _) => create::parse_reject(datagram).map(|cause| self.end(Ending::Hop { hop: 0, cause })),
             _ => None,
@@ -408,11 +415,14 @@ impl ClientCircuit {
                 let answer = Arrival { now, stamps, left_us: welcome.left.us() };
                 let time = |sent| HandshakeTimes::new(sent, outward, answer, self.shared.shape, timing);
                 self.handshake = builder.only_departure().and_then(time).map(Box::new);
-                let rtt = builder.rtt(now);
+                let (rtt, mut overtakers) = (builder.rtt(now), std::mem::take(&mut builder.overtakers));
                 (self.shared.usual_rtt, self.far_reading) = (rtt, Some((welcome.left.us(), now)));
                 self.shared.echo.iter_mut().for_each(|echo| echo.usual_rtt = rtt);
                 (self.state, self.confirm_by, self.last_sent) = (State::Open, Some(now + CONFIRM_DELAY), now);
                 self.shared.events.push_back(Event::Ready { welcome: welcome.words });
+                while let Some(mut cell) = overtakers.take(self.id()) {
+                    self.receive(now, &mut cell[..]);
+                }
             }
             Err(ending) => self.end(ending),
         }

@@ -16,6 +16,7 @@ use rand::CryptoRng;
 use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
+use crate::early::Overtakers;
 use crate::frame::Left;
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::shape::Shape;
@@ -98,6 +99,7 @@ pub struct Endpoint<T> {
     touched: Vec<Handle>,
     /// Datagrams that no circuit will be there to send. Each answers one that came.
     loose: Loose,
+    overtakers: Overtakers,
     events: VecDeque<Event<T>>,
     in_place: bool,
     /// The first time that it was given.
@@ -134,6 +136,7 @@ impl<T> Endpoint<T> {
             timers: BTreeSet::new(),
             touched: Vec::new(),
             loose: Loose::default(),
+            overtakers: Overtakers::default(),
             events: VecDeque::new(),
             in_place: true,
             started: None,
@@ -172,8 +175,7 @@ impl<T> Endpoint<T> {
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
             (Kind::Forward | Kind::Early, Ok(cell)) => match self.handles.get(&id) {
                 Some(&handle) => return self.cell(now, handle, kind, cell, tag),
-                // It may have overtaken its create.
-                None if kind == Kind::Early => {}
+                None if kind == Kind::Early => self.overtakers.hold(cell),
                 None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
             },
             (Kind::Create, Ok(cell)) => {
@@ -235,6 +237,9 @@ impl<T> Endpoint<T> {
         self.handles.insert(create.id, handle);
         self.timers.insert((timer, handle));
         self.next_handle += 1;
+        while let Some(mut cell) = self.overtakers.take(create.id) {
+            self.cell(now, handle, Kind::Early, &mut cell, 0);
+        }
         Some(())
     }
 

@@ -134,6 +134,10 @@ impl Circuit {
         self.answer(cx.host, cell, turn.map_or(Note::Pass, Note::Turned), tag).map(|()| Fate::Lives)
     }
 
+    pub fn awaits_created(&self) -> bool {
+        self.onward.link.is_none()
+    }
+
     pub fn early(&mut self, host: &mut impl Host, cell: &mut Cell) -> Option<Fate> {
         self.building.as_mut()?.early.pass(cell, self.depth, &self.onward, &mut |packet| host.send(packet))?;
         Some(Fate::Lives)

@@ -19,6 +19,7 @@ use self::shares::Shares;
 pub use self::shares::Source;
 use crate::client::Cause;
 use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
+use crate::early::Overtakers;
 use crate::layer::Note;
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::survey::{self, Load};
@@ -100,6 +101,7 @@ pub struct Relay {
     /// From the aliases by which warnings name its links to endpoints, to their ids.
     aliases: HashMap<LinkId, LinkId>,
     shares: Shares,
+    overtakers: Overtakers,
     next_sweep: Stamp,
 }
 
@@ -112,6 +114,7 @@ impl Relay {
             onward: HashMap::default(),
             aliases: HashMap::default(),
             shares: Shares::new(limits.circuits),
+            overtakers: Overtakers::default(),
             next_sweep: Stamp::default(),
         }
     }
@@ -146,15 +149,33 @@ impl Relay {
                 }
             }
             (Kind::Backward, Ok(cell)) => {
-                self.visit_onward(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Backward, cell, tag));
+                let mut is_too_soon = false;
+                self.visit_onward(now, id, host, |circuit, cx| {
+                    is_too_soon = circuit.awaits_created();
+                    circuit.receive(cx, Direction::Backward, cell, tag)
+                });
+                if is_too_soon {
+                    self.overtakers.hold(cell);
+                }
             }
             (Kind::Create, Ok(cell)) => {
                 if let Some(create) = self.gate.check(from, id, cell, 0..MOST_RELAYS) {
                     self.create(now, &create, tag, host);
                 }
             }
-            (Kind::Early, Ok(cell)) => _ = self.visit(now, id, host, |circuit, cx| circuit.early(cx.host, cell)),
-            (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell, tag)),
+            (Kind::Early, Ok(cell)) => {
+                if !self.visit(now, id, host, |circuit, cx| circuit.early(cx.host, cell)) {
+                    self.overtakers.hold(cell);
+                }
+            }
+            (Kind::Created, Ok(cell)) => {
+                self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell, tag));
+                while let Some(mut cell) = self.overtakers.take(id) {
+                    self.visit_onward(now, id, host, |circuit, cx| {
+                        circuit.receive(cx, Direction::Backward, &mut cell, 0)
+                    });
+                }
+            }
             (Kind::Reject, Err(_)) => {
                 let cause = create::parse_reject(bytes);
                 self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
@@ -235,6 +256,11 @@ impl Relay {
             self.admit(now, create, host);
         }
         self.visit(now, create.id, host, |circuit, cx| circuit.create(cx, create, tag));
+        while self.circuits.contains_key(&create.id)
+            && let Some(mut cell) = self.overtakers.take(create.id)
+        {
+            self.visit(now, create.id, host, |circuit, cx| circuit.early(cx.host, &mut cell));
+        }
     }
 
     fn admit(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) -> Option<()> {

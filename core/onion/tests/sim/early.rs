@@ -26,6 +26,23 @@ fn an_early_message_is_answered_within_the_first_round_trip() {
 }
 
 #[test]
+fn cells_that_overtake_the_create_or_its_answer_on_any_link_wait_for_it() {
+    for (link, kind) in (0..4).flat_map(|link| [(link, 0), (link, 1)]) {
+        let mut net = Network::new(7, Own);
+        net.link = Box::new(move |packet| {
+            packet.extra = Some(ms(5) * u32::from((packet.link(), packet.bytes[0] & 0xf) == (link, kind)));
+            Vec::new()
+        });
+        speak_early(&mut net, 2);
+        net.run(ms(5) * u32::from(kind == 0));
+        assert_eq!(net.controls, [b"word"]);
+        net.endpoint.send_control(net.handle(), vec![7; 1_500], net.now(ENDPOINT)).unwrap();
+        net.run(ms(23));
+        assert_eq!(net.events[1..], [Event::Control(vec![7; 1_500])], "link {link}, kind {kind}");
+    }
+}
+
+#[test]
 fn an_address_that_never_answers_gets_no_more_datagrams_than_it_sent() {
     for asked in [0, 1, 3, 200] {
         let mut net = Network::new(2, Own);
