@@ -2,6 +2,8 @@
 //!
 //! They include the hops' work on the handshakes, so they are a little longer than a cell's. No receipt holds them.
 
+use std::time::Duration;
+
 use alibi_base::Stamp;
 use alibi_proof::{Timing, Timings};
 
@@ -30,9 +32,12 @@ impl HandshakeTimes {
     }
 
     /// She made every question after the circuit had opened, so the first to arrive ends a loop through her.
-    pub fn echo(&mut self, answer: &Answer) -> Option<()> {
+    ///
+    /// This answer will be her request's cue, and may have queued behind her lease. So the time that it `took` counts too.
+    pub fn echo(&mut self, answer: &Answer, took: Duration) -> Option<()> {
         let mut stages_us = self.timings.stages.to_vec();
-        stages_us[0] = echo_us(self.unechoed_us?, answer.arrivals.first()?.at_us)?;
+        stages_us[0] =
+            echo_us(self.unechoed_us?, answer.arrivals.first()?.at_us)?.max(took.as_micros().try_into().ok()?);
         *self = Self { timings: Timings::summed(&stages_us), unechoed_us: None };
         Some(())
     }

@@ -473,7 +473,8 @@ impl ClientCircuit {
     /// Takes an answer that came in the first anchor's own layer.
     fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
         self.shared.echo.as_mut()?.hear(now, answer);
-        self.handshake.iter_mut().for_each(|times| _ = times.echo(answer));
+        let took = self.cue_time();
+        self.handshake.iter_mut().for_each(|times| _ = times.echo(answer, took));
         if let Some((earlier_us, came)) = self.answer_reading.replace((answer.left_us, now)) {
             let own_us = now.at_least_since(came).as_micros() as u64;
             self.missed_us =

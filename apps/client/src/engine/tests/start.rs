@@ -86,24 +86,20 @@ fn no_payload_goes_in_a_session_whose_remembered_shard_has_closed() {
 }
 
 #[test]
-fn nothing_queues_before_a_new_commands_message_or_its_reply_on_a_slow_link() {
-    for (timing, mbit) in TIMINGS.into_iter().flat_map(|timing| [0.5, 1.0, 4.0].map(|mbit| (timing, mbit))) {
+fn what_a_new_command_asks_beside_its_message_costs_no_proof_on_a_slow_link() {
+    for (timing, slack_ms) in TIMINGS.into_iter().flat_map(|timing| [3, 6, 12, 24].map(|ms| (timing, ms))) {
         let mut sim = used(7, timing, &[0, 4, 2]);
-        let limits = Limits { mbit: Some(mbit), buffer_ms: 500.0, ..Limits::default() };
-        sim.bottleneck = Some(Bottleneck::new(limits, 7));
-        sim.profile.policy = Policy::new(["NZ".parse().unwrap()], false);
+        let limit = sim.events.iter().find_map(|(_, it)| if let Event::Ready(it) = it { it.max_rtt } else { None });
+        let cell_time = (limit.unwrap() - RTT - Duration::from_millis(slack_ms)) / 2;
+        let mbit = Some(1228.0 * 8.0 / cell_time.as_micros() as f64);
+        sim.bottleneck = Some(Bottleneck::new(Limits { mbit, buffer_ms: 500.0, ..Limits::default() }, 7));
         // She knows none of these, so their proof is sent too.
-        let stranger = |number| Entry { key: PublicKey([number; 32]), ..sim.bureau.listed[0].clone() };
-        let strangers = Vec::from_iter((100..200).map(stranger));
-        send(&mut sim);
-        sim.bureau.listed.extend(strangers);
+        let volunteer = sim.bureau.listed[0].clone();
+        sim.bureau.listed.extend((100..200).map(|number| Entry { key: PublicKey([number; 32]), ..volunteer.clone() }));
         sim.bureau.snapshot = 11;
         let contacts = sim.disk[&Slot::Contacts].clone();
         send(&mut sim);
-        let unqueued_us = RTT.as_micros() as f64 + 2.0 * 1228.0 * 8.0 / mbit;
-        let (claim, _) = sim.bureau.receipts[&sim.history()[&3].sent.unwrap().id];
-        assert!(f64::from(claim.measured.unwrap().rtt_us()) < unqueued_us + 500.0, "{timing:?} at {mbit}: {claim:?}");
-        assert!(sim.disk[&Slot::Contacts] != contacts, "{timing:?} at {mbit}: her contacts were not renewed");
+        assert!(sim.disk[&Slot::Contacts] != contacts, "{timing:?}, {slack_ms} ms: her contacts were not renewed");
     }
 }
 
