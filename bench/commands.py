@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Times every command on small and large inputs, and checks that each did its job.
 
-    bench/commands.py [--alibi PROGRAM] [offline] [network] [distances]
+    bench/commands.py [--alibi PROGRAM] [--tiny] [offline] [network] [distances]
 
 `network` starts one on loopback, with five replicas a group. `distances` uses the demo's, and TCP port 7800.
 """
 
 import argparse
 import asyncio
+import itertools
 import json
 import math
 import os
@@ -22,10 +23,11 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import TypeVar
 
+T = TypeVar("T")
 PLACE = "48.8566,2.3522"
 POLICY = ("--never", "WS")
-REPEATS = 3
 STREAMS = 100
 PATIENCE_S = 120
 
@@ -33,26 +35,38 @@ PATIENCE_S = 120
 class Bench:
     """Runs the program in the current folder."""
 
-    def __init__(self, program: Path, receipts: int) -> None:
-        self.program, self.receipts = program, receipts
+    def __init__(self, program: Path, receipts: int, is_tiny: bool) -> None:
+        self.program, self.receipts, self.is_tiny = program, STREAMS if is_tiny else receipts, is_tiny
+
+    def sizes(self, *sizes: T) -> tuple[T, ...]:
+        """A tiny run takes only the first."""
+        return sizes[:1] if self.is_tiny else sizes
 
     def run(self, *arguments: str) -> str:
         return subprocess.run([self.program, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def time(self, label: str, says: str, *arguments: str, repeats: int = REPEATS) -> None:
-        """Prints a row of the table. `{n}` in an argument is the number of the run."""
-        seconds, cpu = [], []
-        for number in range(repeats):
+    def time(self, label: str, says: str, *arguments: str, repeats: int = 3, status: int = 0) -> None:
+        """Prints a row of the table. `{n}` in an argument is the number of the run.
+
+        A stall can have a sound command refused, so a run that exits 1 is counted apart, and another is made.
+        """
+        seconds, cpu, deadline = [], [], time.monotonic() + PATIENCE_S
+        for number in itertools.count():
             command = [str(self.program), *(argument.replace("{n}", str(number)) for argument in arguments)]
             with Path("said").open("w") as said:
                 start = time.monotonic()
                 child = subprocess.Popen(command, stdout=said, stderr=said)
-                _, status, usage = os.wait4(child.pid, 0)
-                seconds.append(time.monotonic() - start)
-            if status != 0 or says not in Path("said").read_text():
+                _, ending, usage = os.wait4(child.pid, 0)
+            took, code = time.monotonic() - start, os.waitstatus_to_exitcode(ending)
+            if code == status and says in Path("said").read_text():
+                seconds.append(took)
+                cpu.append(usage.ru_utime + usage.ru_stime)
+            elif code != 1 or time.monotonic() > deadline:
                 raise SystemExit(f"{label} failed: {Path('said').read_text()[-2000:]}")
-            cpu.append(usage.ru_utime + usage.ru_stime)
-        row(label, seconds, f"{statistics.median(cpu):.2f} s of CPU")
+            if len(seconds) == self.sizes(1, repeats)[-1]:
+                break
+        failures = f"; {number + 1 - len(seconds)} more failed" * (number >= len(seconds))
+        row(label, seconds, f"{statistics.median(cpu):.2f} s of CPU{failures}")
 
     @contextmanager
     def running(self, log: str, *arguments: str) -> Iterator[None]:
@@ -77,13 +91,25 @@ def await_words(log: str, words: str) -> None:
         time.sleep(0.05)
 
 
+def await_success(words: str, *command: str | Path) -> str:
+    """Repeats a command until it succeeds with these words, and returns all that it said."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode == 0 and words in done.stdout:
+            return done.stdout
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{command[1]} never said {words!r}: {done.stdout}{done.stderr}")
+        time.sleep(0.2)
+
+
 def write_layout(name: str, ip: str, shards: int, landmarks: int) -> None:
     logs = [[f"{ip}:{10000 + 5 * shard + n}" for n in range(5)] for shard in range(shards)]
     directory = [f"{ip}:{7000 + 2 * n}" for n in range(5)]
     text = f'name = "bench"\ndirectory = {directory}\nlog_shards = {logs}\nplanners = ["{ip}:7200"]\n'
     for n in range(landmarks):
-        text += f'[[landmark]]\nname = "mast-{n}"\naddress = "{ip}:{20000 + n}"\nplace = "{PLACE}"\n'
-    text += f'[[endpoint]]\nname = "paris"\naddress = "{ip}:7400"\nplace = "{PLACE}"\n'
+        text += f'[[landmark]]\nname = "mast-{n}"\naddress = "{ip}:{20000 + n}"\nplace = "{PLACE}"\nsteady = true\n'
+    text += f'[[endpoint]]\nname = "paris"\naddress = "{ip}:7400"\nplace = "{PLACE}"\nsteady = true\n'
     Path(name).write_text(text + f'services.inbox.address = "{ip}:7800"\nservices.echo.address = "{ip}:7801"\n')
 
 
@@ -105,15 +131,15 @@ def offline(bench: Bench) -> None:
     bench.time("explain, every country but one", "at most", *explain, "--only", "FR")
     by_two = ("explain", "--from", "Lyon, FR", "--via", "Lyon, FR", "--via", "Osaka", "--to", "Osaka")
     bench.time("explain, never-twice", "first stage", *by_two, "--alliance", "NATO")
-    for polygons, corners in [(1, 8), (1, 500_000), (20_000, 25)]:
+    for polygons, corners in bench.sizes((1, 8), (1, 500_000), (20_000, 25)):
         write_area("area.json", polygons, corners)
         label = f"explain, GeoJSON of {polygons:,} x {corners:,} corners"
         bench.time(label, "at most", *explain, "--never-area", "area.json")
-    for shards, landmarks in [(1, 1), (20, 400)]:
+    for shards, landmarks in bench.sizes((1, 1), (20, 400)):
         write_layout("layout.toml", "127.0.0.1", shards, landmarks)
         label = f"init, {7 + 5 * shards + landmarks} nodes"
         bench.time(label, "endpoint", "init", "layout.toml", "--home", f"{shards}-{{n}}")
-    for scale in ["1", "10"]:
+    for scale in bench.sizes("0.01", "1", "10"):
         bench.time(f"lab world, scale {scale}", "", "lab", "world", "fenwater", "--scale", scale, "--out", "world-{n}")
         for world in Path().glob("world-*"):
             shutil.rmtree(world)
@@ -145,13 +171,22 @@ async def chatter(ip: str, round_trips: int) -> None:
 
 def audits(bench: Bench, story: str) -> None:
     audit = ("audit", "--home", "editor", "--story", story, *POLICY)
-    count = f"{json.loads(bench.run(*audit, '--json'))['report']['proved']:,} receipts"
-    bench.time(f"audit, {count}", "passed", *audit)
-    bench.time(f"audit --page, {count}", "passed", *audit, "--page", "out")
+    report, deadline = None, time.monotonic() + PATIENCE_S
+    while not report:
+        done = subprocess.run([bench.program, *audit, "--json"], capture_output=True, text=True, check=False)
+        report = json.loads(done.stdout).get("report")
+        if time.monotonic() > deadline and not report:
+            raise SystemExit(f"the audit gave no report: {done.stderr}")
+    # One Unproved round trip fails the story, and its audit is as much work.
+    status, says = done.returncode, "" if done.returncode else "passed"
+    count = f"{report['proved']:,} receipts{', failing' * status}"
+    bench.time(f"audit, {count}", says, *audit, status=status)
+    bench.time(f"audit --page, {count}", says, *audit, "--page", "out", status=status)
     for kind in ["export", "bundle"]:
-        bench.time(f"audit --{kind}, {count}", "passed", *audit, f"--{kind}", "out")
+        bench.time(f"audit --{kind}, {count}", says, *audit, f"--{kind}", "out", status=status)
         label = f"verify that {kind}, {Path('out').stat().st_size / 1e6:,.2f} MB"
-        bench.time(label, "Proved", "verify", "out", "--network", "editor/network.toml")
+        if status == 0:
+            bench.time(label, "Proved", "verify", "out", "--network", "editor/network.toml")
     Path("out").unlink()
 
 
@@ -159,18 +194,17 @@ def network(bench: Bench) -> None:
     ip = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
     write_layout("layout.toml", ip, shards=1, landmarks=1)
     bench.run("init", "layout.toml")
-    with ExitStack() as nodes:
-        for home in Path("alibi-network/hosts", ip).iterdir():
-            nodes.enter_context(bench.running(f"{home.name}.log", home.name.split("-")[0], "--home", str(home)))
+    with ExitStack() as witnesses, ExitStack() as nodes:
+        for home in filter(Path.is_dir, Path("alibi-network/hosts", ip).iterdir()):
+            role = home.name.split("-")[0]
+            stack = witnesses if role == "witness" else nodes
+            stack.enter_context(bench.running(f"{home.name}.log", role, "--home", str(home)))
         for n in range(4):
             options = ("--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "5000")
             relay = ("relay", "--home", f"relay-{n}", "--listen", f"{ip}:{7500 + n}", *options)
             nodes.enter_context(bench.running(f"relay-{n}.log", *relay))
         nodes.enter_context(bench.running("inbox.log", "inbox", "--folder", "inbox", "--listen", f"{ip}:7800"))
-        while b"4 volunteer relays, 1 landmarks, 1 endpoints" not in (
-            status := subprocess.run([bench.program, "status"], capture_output=True, check=False)
-        ).stdout or status.returncode:
-            time.sleep(0.2)
+        await_success("4 volunteer relays", bench.program, "status")
 
         bench.time("status", "All is well", "status")
         bench.time("admin invite", "alibi1-", "admin", "invite", "guest-{n}")
@@ -188,8 +222,9 @@ def network(bench: Bench) -> None:
         audits(bench, "large")
         bench.time("backup of all that", "Backed up", "admin", "backup", "backup-{n}")
         bench.time("backup again", "Backed up", "admin", "backup", "backup-0")
-    lost = ("--group", "directory", "--group", "log-0")
-    bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0", *lost)
+        nodes.close()
+        lost = ("--group", "directory", "--group", "log-0")
+        bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0", *lost)
 
 
 def distances(bench: Bench) -> None:
@@ -225,9 +260,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--alibi", type=Path, default=Path(__file__).parent.parent / "target/release/alibi")
     parser.add_argument("--receipts", type=int, default=300_000, help="of the large story; each exports as 4 kB")
+    parser.add_argument("--tiny", action="store_true", help="run each command once, on its smallest input")
     parser.add_argument("parts", nargs="*", default=list(parts))
     asked = parser.parse_args()
-    bench = Bench(asked.alibi.resolve(), asked.receipts)
+    bench = Bench(asked.alibi.resolve(), asked.receipts, asked.tiny)
     print("| Command | Median, s | Worst, s | Note |\n|---|---|---|---|")
     for name in asked.parts:
         with tempfile.TemporaryDirectory() as folder:

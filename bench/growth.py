@@ -34,7 +34,7 @@ LIMITS = {
 }
 
 
-def simulate(options: argparse.Namespace, scale: int) -> Figures:
+def simulate(options: argparse.Namespace, scale: float) -> Figures:
     with tempfile.TemporaryDirectory() as scratch:
         world, run = Path(scratch, "world"), Path(scratch, "run")
         write_world(options.alibi, world, scale, options.seed, options.warmup_s, options.duration_s)
@@ -61,7 +61,7 @@ def simulate(options: argparse.Namespace, scale: int) -> Figures:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scales", type=int, nargs="+", default=[1, 3, 10, 20])
+    parser.add_argument("--scales", type=float, nargs="+", default=[1, 3, 10, 20])
     parser.add_argument("--at", type=int, default=100)
     parser.add_argument("--clients", type=int, default=6_000, help="how many of each world's clients run")
     parser.add_argument("--seed", type=int, default=1)
@@ -73,7 +73,7 @@ def main() -> None:
     scales = sorted(options.scales)
     with ThreadPoolExecutor() as pool:
         runs = list(pool.map(lambda scale: simulate(options, scale), scales))
-    print("| Role | For one node |", *(f"{scale} |" for scale in scales), f"Power | {options.at} | Limit |")
+    print("| Role | For one node |", *(f"{scale:g} |" for scale in scales), f"Power | {options.at} | Limit |")
     print("|---" * (len(scales) + 5) + "|")
     for name in sorted(set.intersection(*map(set, runs))):
         figures = [run[name] for run in runs]
