@@ -51,6 +51,8 @@ pub struct Pace {
     steps_left: u32,
     queued_rate: f64,
     cuts_in_a_row: u32,
+    /// The cells that bulk counts for with each of its request cells.
+    cells_apart: u32,
     size: Size,
     resends: Resends,
     policer: Policer,
@@ -82,6 +84,11 @@ impl Pace {
         self.steps_left == 0
     }
 
+    /// Whether cells are too far apart to keep cues coming.
+    fn awaits_cues(&self, cells_apart: u32) -> bool {
+        self.path.is_echoed && self.rate * self.path.cue_s() < 1.5 * f64::from(cells_apart)
+    }
+
     fn spacing(&self) -> Spacing {
         let lead = if self.is_searching() { self.path.lead_s() } else { 0.0 };
         Spacing { gap: 1.0 / self.rate, lead, least_gap: 1.0 / self.path.filling_rate(self.size.cells()) }
@@ -109,7 +116,8 @@ impl Pace {
     }
 
     /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
-    pub fn cueing(&self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
+    pub fn cueing(&mut self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
+        self.cells_apart = ticket.cells / request_cells;
         let trip_s = f64::from(ticket.cells) / self.rate;
         let times_s = [self.path.cue_s(), trip_s / f64::from(request_cells), trip_s + self.path.rtt_s];
         let [oldest, every, lasts] = times_s.map(Duration::from_secs_f64);
@@ -125,12 +133,17 @@ impl Pace {
     }
 
     pub fn flow(&self) -> Flow {
-        let (Path { rtt_s, cell_bytes, .. }, rate) = (self.path, self.rate);
+        let (Path { least_rtt_s, rtt_s, cell_bytes, .. }, rate) = (self.path, self.rate);
         let in_time =
             if self.is_searching() { self.spacing().train_cells() } else { (rate * self.path.piece_s()) as u32 };
         let piece_cells = self.size.cells().min(in_time.max(2));
         // A stall or a dead relay spoils all that is in flight, so the window has little to spare.
-        let window_cells = (rate * (1.25 * rtt_s + self.path.room_s())) as u32 + 3 * piece_cells;
+        let mut flight_s = 1.25 * rtt_s;
+        // A search overshoots a policer by a window. While cues keep coming, no reply waits for a cue or an echo.
+        if self.is_searching() && !self.awaits_cues(self.cells_apart) {
+            flight_s = flight_s.min(1.25 * least_rtt_s + 3.0 * self.path.cue_s());
+        }
+        let window_cells = (rate * (flight_s + self.path.room_s())) as u32 + 3 * piece_cells;
         Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes }
     }
 
@@ -187,7 +200,7 @@ impl Pace {
                 self.steps_left = CALM_STEPS;
             }
             // Until cues keep coming, a question goes between each two cells.
-            let gaps = if self.path.is_echoed && self.rate * self.path.cue_s() < 1.5 { 2.0 * gaps } else { gaps };
+            let gaps = if self.awaits_cues(1) { 2.0 * gaps } else { gaps };
             rate = rate.max(self.rate + (1.0 / within_s.max(through_s / gaps) - self.rate) / (TRAIN_SPEED - 1.0));
         }
         let limit = self.policer.limit(self.rate, now_s);

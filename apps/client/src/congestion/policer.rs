@@ -54,7 +54,7 @@ impl Policer {
 
     /// The most that a rate may rise to. Trains pass a policer, so near its rate only loss can tell.
     pub fn limit(&mut self, rate: f64, now_s: f64) -> f64 {
-        self.rate.take_if(|policed| rate > 4.0 * *policed);
+        self.rate.take_if(|policed| rate > 8.0 * *policed);
         match self.rate {
             None => f64::INFINITY,
             Some(policed) if now_s < self.until_s => policed,

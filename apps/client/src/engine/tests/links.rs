@@ -192,6 +192,7 @@ fn jitter_does_not_pass_for_a_queue() {
 #[test]
 fn a_policer_and_a_short_buffer_are_found_by_their_losses() {
     link(100.0).within(|limits| limits.policer_mbit = Some(2.0)).gives(30, 0.5, 0.1);
+    Case { timing: Timing::Echo, ..link(100.0) }.within(|limits| limits.policer_mbit = Some(2.0)).gives(60, 0.2, 0.12);
     link(10.0).within(|limits| limits.buffer_ms = 5.0).gives(20, 0.55, 0.02);
 }
 
@@ -203,6 +204,15 @@ fn stalls_do_not_drag_the_pace_down() {
             case.gives(15, least_goodput, most_unproved);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_stalls_do_not_use_up_a_small_networks_relays() {
+    let mut bulk = Bulk::open(link(20.0).within(|limits| limits.stalls_per_s = 1.0));
+    bulk.sim.bureau.routes.truncate(4);
+    bulk.run(Duration::from_secs(40));
+    assert!(bulk.run(Duration::from_secs(10)).bytes > 0, "a known issue: each stall stops a circuit for good");
 }
 
 /// Bulk that has found the rate of its link.
