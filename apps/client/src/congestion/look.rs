@@ -34,6 +34,7 @@ pub struct Look {
     /// The most that the time rose within one round trip, or from one to the next.
     jump_s: f64,
     pub was_held: bool,
+    pub has_bulk: bool,
     train: (u64, Ends),
     earlier: Trains,
 }
@@ -83,6 +84,7 @@ impl Look {
             least_rtt_s,
             jump_s: ends.growth_s(),
             was_held,
+            has_bulk: answer.ticket.is_bulk,
             train: (train, ends),
             earlier: Trains::default(),
         }
@@ -92,6 +94,7 @@ impl Look {
         let (ends, Ticket { train, was_held, .. }) = (Ends::of(answer), answer.ticket);
         self.jump_s = self.jump_s.max(ends.growth_s()).max(ends.0.rtt_s - self.ends.1.rtt_s);
         self.ends.widen(ends);
+        self.has_bulk |= answer.ticket.is_bulk;
         self.cells += answer.ticket.cells;
         (self.answers, self.was_held) = (self.answers + 1, self.was_held || was_held);
         self.least_rtt_s = self.least_rtt_s.min(seconds(answer.passage.least_us));

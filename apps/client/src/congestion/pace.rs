@@ -108,11 +108,11 @@ impl Pace {
     }
 
     /// Counts a round trip that starts, and spaces its cells.
-    pub fn take(&mut self, cells: u32, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
+    pub fn take(&mut self, cells: u32, is_bulk: bool, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
         let spacing = self.spacing();
         // Cells go a little faster than round trips start, so that none gather at either end.
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
-        self.pacer.take(cells, &spacing, seconds(now))
+        self.pacer.take(cells, is_bulk, &spacing, seconds(now))
     }
 
     /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
@@ -227,7 +227,9 @@ impl Pace {
         } else {
             (self.steps_left, self.queued_rate) = (CALM_STEPS, self.rate);
         }
-        self.cut_to(carried * (1.0 - 2.0 * step));
+        // The queues that a few messages meet are others'.
+        let least = if look.has_bulk { 0.0 } else { self.path.first_rate() };
+        self.cut_to(least.max(carried * (1.0 - 2.0 * step)));
     }
 
     /// Takes a round trip that lost a cell.

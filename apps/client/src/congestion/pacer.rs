@@ -27,6 +27,7 @@ pub struct Ticket {
     pub train: u64,
     /// Whether it waited for the pacer. A rate that is not used does not rise.
     pub was_held: bool,
+    pub is_bulk: bool,
 }
 
 #[derive(Debug, Default)]
@@ -66,13 +67,13 @@ impl Pacer {
         wait_s
     }
 
-    pub fn take(&mut self, cells: u32, spacing: &Spacing, now_s: f64) -> Ticket {
+    pub fn take(&mut self, cells: u32, is_bulk: bool, spacing: &Spacing, now_s: f64) -> Ticket {
         let was_held = self.is_holding && now_s <= self.due_s + LATE_S + f64::from(2 * cells) * spacing.gap;
         let start_s = (now_s - LATE_S) + self.wait_s(cells, spacing, now_s - LATE_S);
         if start_s > self.next_s + 1e-6 {
             self.train = self.place;
         }
-        let ticket = Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held };
+        let ticket = Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, is_bulk };
         self.due_s = self.due_s.max(start_s) + f64::from(cells) * spacing.gap;
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);

@@ -7,7 +7,7 @@ pub const RANDOM_SHARE: f64 = 0.12;
 const BY_CHANCE: f64 = 8.0;
 const LEAST_BREAKS: u32 = 5;
 /// How long she stays below a policer's rate, at first and at most.
-const HEEDED_S: [f64; 2] = [8.0, 64.0];
+const HEEDED_S: [f64; 2] = [30.0, 240.0];
 
 #[derive(Debug, Default)]
 pub struct Policer {
@@ -58,7 +58,7 @@ impl Policer {
         match self.rate {
             None => f64::INFINITY,
             Some(policed) if now_s < self.until_s => policed,
-            Some(_) => rate * (1.0 + RANDOM_SHARE * 3.0 / 4.0),
+            Some(_) => rate * (1.0 + RANDOM_SHARE / 3.0),
         }
     }
 }

@@ -251,8 +251,8 @@ impl Core {
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
             Ok(trip) => {
-                let ticket = self.traffic.pace.take(paced.max(cells), &mut circuit.wire, turn.now);
-                if attempt.is_bulk() && ticket.was_held {
+                let ticket = self.traffic.pace.take(paced.max(cells), attempt.is_bulk(), &mut circuit.wire, turn.now);
+                if ticket.is_bulk && ticket.was_held {
                     circuit.wire.keep_cueing(self.traffic.pace.cueing(&ticket, cells, turn.now));
                 }
                 proving.flights.insert(trip, Flight { attempt, cells, left: None, ticket }).and(None)
