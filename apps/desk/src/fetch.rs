@@ -27,7 +27,7 @@ const LOG_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub struct Report {
-    /// The items of hers that some bureau has and that are now in the folder, the oldest first.
+    /// The items of hers that are now in the folder, the oldest first.
     pub items: Vec<Fetched>,
     pub unfetched: Vec<Unfetched>,
     pub absent: Vec<Absent>,
@@ -99,6 +99,9 @@ impl Desk {
 
         let (taker, stock) = (&Taker { desk: self.clone(), out: out.into() }, &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
+        // An item that has left the stores may still lack its certificate.
+        let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
+        wanted.extend(only_here.filter(|id| self.record(*id).is_some()).map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
         let certifier = &Certifier::new(&shards, &self.network);

@@ -48,7 +48,10 @@ fn an_item_that_its_bureau_has_lost_is_shown_as_missing_until_the_outbox_has_sen
     room.start_inbox();
     let lost = format!("inbox lost --home {}", room.network.home_of("endpoint-7400").display());
     room.run_until(&lost, |ran| ran.out.contains(&name));
+    let certificate = room.path("edna-items").join(&kept).join("certificate.json");
+    fs::remove_file(&certificate).unwrap();
     room.fetch_all("edna");
+    assert!(certificate.exists());
     fs::remove_dir_all(room.path("ana/mailbox")).unwrap();
     assert_eq!(room.succeed("replies --home ana")["replies"][0]["reply"]["message"], "thanks");
 }
