@@ -25,10 +25,10 @@ use tokio::task::JoinHandle;
 use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
 
-/// Challenges that fall due within this time share one wake-up.
+/// The least time between turns.
 const TICK: Duration = Duration::from_millis(40);
 const OVERDUE_TICK: Duration = Duration::from_millis(10);
-/// How often timings and findings are passed on.
+/// How often findings are passed on.
 pub const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 /// When to do what is due. What the last turn left over goes soon, or the tick would cap a busy surveyor's rate.
@@ -98,11 +98,14 @@ impl Driver {
             let reading = arrivals.read();
             for datagram in inbox.datagrams() {
                 if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
-                    self.surveyor.answered(arrived, &answer).or_else(|| keeper.timer.answered(arrived, &answer));
+                    if keeper.timer.answered(arrived, &answer).is_some() {
+                        keeper.enforce(reading.now);
+                    } else {
+                        self.surveyor.answered(arrived, &answer);
+                    }
                 }
             }
             let now = reading.now;
-            keeper.enforce(now);
             if now < due {
                 continue;
             }
@@ -116,13 +119,14 @@ impl Driver {
             keeper.confer(now);
             self.surveyor.stand(keeper.enforce(now).then_some(now));
             if now >= report_due {
-                self.report(now);
+                self.report_findings();
                 reported = now;
             }
             self.send(keeper.timer.poll(clock::now()), &mut outbox);
             polled = clock::now();
             let challenges = self.surveyor.poll(polled);
             self.send(challenges.into_iter().map(|(address, challenge)| (address, challenge.encode())), &mut outbox);
+            self.report_timings(polled);
         }
     }
 
@@ -140,15 +144,19 @@ impl Driver {
         }
     }
 
-    fn report(&mut self, now: Stamp) {
+    fn report_timings(&mut self, now: Stamp) {
         if self.planner_started.swap(false, Ordering::Relaxed) {
             self.surveyor.start_over(now);
         }
-        let (timings, findings) = (self.surveyor.take_timings(), self.surveyor.findings());
+        let timings = self.surveyor.take_timings(now);
         if !timings.is_empty() {
             let (planners, started) = (self.planners.clone(), self.planner_started.clone());
             self.runtime.spawn(async move { started.fetch_or(planners.survey(timings).await, Ordering::Relaxed) });
         }
+    }
+
+    fn report_findings(&mut self) {
+        let findings = self.surveyor.findings();
         // Findings stay until they are acted on, so one call at a time loses none, and spares a struggling directory.
         if !findings.is_empty() && self.reporting.as_ref().is_none_or(JoinHandle::is_finished) {
             let directory = self.directory.clone();

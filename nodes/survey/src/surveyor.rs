@@ -26,8 +26,10 @@ const CLOSELY: Duration = Duration::from_secs(1);
 const WATCH_PER_NODE: Duration = Duration::from_millis(1);
 /// A relay that goes unchallenged for much longer registers again.
 const LONGEST_WATCH: Duration = Duration::from_secs(10);
-/// The period for far anchors.
+/// The period for far anchors, and what each anchor takes of it once they are many. So the cost is not their square.
 const ANCHOR_PERIOD: Duration = Duration::from_secs(30);
+const PERIOD_PER_ANCHOR: Duration = Duration::from_millis(400);
+const LONGEST_ANCHOR_PERIOD: Duration = Duration::from_secs(120);
 /// A time cannot be trusted until it is the least of a few, so the first visits come sooner.
 const EAGER_VISITS: u32 = 3;
 const EAGER_ANCHOR_PERIOD: Duration = Duration::from_secs(4);
@@ -44,6 +46,11 @@ const LATE_US: u32 = 3_000;
 const LATE_GAP: Duration = Duration::from_millis(100);
 /// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
 const MOST_AT_ONCE: usize = 16;
+/// Challenges leave in passes this far apart, each in the nearest, since a wake-up costs more than a challenge.
+const PASS: Duration = Duration::from_millis(250);
+/// How long a timing may wait to share a call: one that may change a plan, and one that only bears out the last.
+const NEWS_WAIT: Duration = Duration::from_millis(500);
+const ROUTINE_WAIT: Duration = Duration::from_secs(2);
 
 /// Decides whom to challenge, and what the answers show.
 #[derive(Debug)]
@@ -63,6 +70,10 @@ pub struct Surveyor {
     /// Until when the extra challenges for late answers are used up.
     late_turn: Stamp,
     timings: Vec<Timing>,
+    report_by: Stamp,
+    /// Until then it is making first visits, which the planners are waiting for.
+    eager_until: Stamp,
+    next_pass: Stamp,
 }
 
 impl Surveyor {
@@ -81,6 +92,9 @@ impl Surveyor {
             last_answer,
             late_turn,
             timings,
+            report_by: Stamp::default(),
+            eager_until: Stamp::default(),
+            next_pass: Stamp::default(),
         }
     }
 
@@ -129,7 +143,7 @@ impl Surveyor {
 
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Option<Stamp> {
-        self.schedule.next()
+        self.schedule.next().map(|due| due.max(self.next_pass))
     }
 
     /// The challenges that are due. They must leave no earlier than `now`.
@@ -141,7 +155,7 @@ impl Surveyor {
         }
         let mut challenges = Vec::new();
         while challenges.len() < MOST_AT_ONCE
-            && let Some(task) = self.schedule.take(now)
+            && let Some(task) = self.schedule.take(now + PASS / 2)
         {
             let Some(node) = self.visit(now, task) else { continue };
             let nonce = self.random.random();
@@ -149,6 +163,7 @@ impl Surveyor {
             self.expiries.push_back((now + TIMEOUT, nonce));
             challenges.push((self.targets.nodes[&node].peer.address, Challenge { node, nonce }));
         }
+        self.next_pass = if challenges.len() < MOST_AT_ONCE { now + PASS } else { Stamp::default() };
         challenges
     }
 
@@ -174,23 +189,32 @@ impl Surveyor {
         self.waiting.remove(&answer.nonce);
         let rtt_us = rtt_us(sent, now);
         let load = answer.load.packets_per_s;
-        (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
+        let is_new = std::mem::take(&mut target.misses) > 0 || sent < self.eager_until;
+        target.least_rtt_us = target.least_rtt_us.min(rtt_us);
+        let is_busy = target.watched && load as f32 > BUSY_SHARE * target.capacity as f32;
+        let is_late = target.watched && rtt_us - target.least_rtt_us > LATE_US;
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
-        self.timings.push(Timing { node: RelayId::from(&key), heard });
-        if target.watched && load as f32 > BUSY_SHARE * target.capacity as f32 {
+        if is_busy {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
-        } else if target.watched && rtt_us - target.least_rtt_us > LATE_US && self.late_turn <= now + CLOSELY {
+        } else if is_late && self.late_turn <= now + CLOSELY {
             self.late_turn = self.late_turn.max(now) + LATE_GAP;
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
         if !target.is_anchor && self.conflicts.timed(now, rtt_us, own, target, self.confirmed) {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
+        self.note(&key, heard, now + if is_new || is_busy || is_late { NEWS_WAIT } else { ROUTINE_WAIT });
         Some(())
     }
 
-    pub fn take_timings(&mut self) -> Vec<Timing> {
-        std::mem::take(&mut self.timings)
+    fn note(&mut self, key: &PublicKey, heard: Heard, report_by: Stamp) {
+        self.report_by = if self.timings.is_empty() { report_by } else { self.report_by.min(report_by) };
+        self.timings.push(Timing { node: RelayId::from(key), heard });
+    }
+
+    /// All timings, if one of them cannot wait for the next pass. Call it after each [`Self::poll`].
+    pub fn take_timings(&mut self, now: Stamp) -> Vec<Timing> {
+        if self.report_by <= now + PASS { std::mem::take(&mut self.timings) } else { Vec::new() }
     }
 
     /// The volunteers whose places are contradicted. They stay in the list until the directory drops them.
@@ -216,18 +240,22 @@ impl Surveyor {
     /// Plans a task's next turn, and returns the node to challenge now.
     fn visit(&mut self, now: Stamp, task: Task) -> Option<PublicKey> {
         self.targets.surveyors.get(&self.own)?;
-        let (key, period) = match task {
+        let (key, visits, period) = match task {
             Task::Node(key) => {
                 self.targets.nodes.get_mut(&key)?.visits += 1;
-                (key, self.node_period(&self.targets.nodes[&key])?)
+                let target = &self.targets.nodes[&key];
+                (key, target.visits, self.node_period(target)?)
             }
             Task::Area(area) => {
                 let neighbourhood = self.targets.areas.get_mut(&area)?;
                 neighbourhood.visits += 1;
                 let (key, visits) = (*neighbourhood.volunteers.choose(&mut self.random)?, neighbourhood.visits);
-                (key, self.area_period(visits))
+                (key, visits, self.area_period(visits))
             }
         };
+        if visits <= EAGER_VISITS {
+            self.eager_until = now + PASS;
+        }
         self.schedule.after(now, period, task);
         Some(key)
     }
@@ -241,9 +269,11 @@ impl Surveyor {
         } else if self.conflicts.is_with(&target.peer.key) {
             Some(CLOSELY)
         } else {
+            let all = PERIOD_PER_ANCHOR * self.targets.surveyors.len() as u32;
             let period = if eager { EAGER_ANCHOR_PERIOD } else { ANCHOR_PERIOD };
             let shared = || period * self.targets.sharers(&self.own) * self.targets.sharers(&target.peer.key);
-            (target.is_anchor && target.peer.key != self.own).then(shared)
+            let least = if eager { Duration::ZERO } else { all.min(LONGEST_ANCHOR_PERIOD) };
+            (target.is_anchor && target.peer.key != self.own).then(|| shared().max(least))
         }
     }
 
@@ -258,7 +288,7 @@ impl Surveyor {
         let Some(target) = self.targets.nodes.get_mut(&key).filter(|target| target.watched && at_fault) else { return };
         target.misses += 1;
         if target.misses >= MISSES_FOR_SILENCE {
-            self.timings.push(Timing { node: RelayId::from(&key), heard: Heard::Nothing });
+            self.note(&key, Heard::Nothing, now);
         }
         self.schedule.by(now, Task::Node(key));
     }

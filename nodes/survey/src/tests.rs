@@ -130,7 +130,7 @@ impl World {
 
     fn report(&mut self, from: usize) {
         let (key, surveyor) = (self.entries[from].key, &mut self.surveyors[from]);
-        self.map.surveyed(&key, &surveyor.take_timings());
+        self.map.surveyed(&key, &surveyor.take_timings(self.now));
         self.dropped.extend(surveyor.findings().iter().map(|finding| finding.key.0[0]));
     }
 }

@@ -122,6 +122,7 @@ impl Timer {
     /// What to tell the directory, and whether any of that is news. `is_listed` is whether its snapshot has this run.
     pub fn dispatch(&self, now: Stamp, is_listed: bool) -> (Dispatch, bool) {
         let proves = |timing: &Timing| is_listed && self.surveys.proved_by(&self.key, timing).is_some();
+        let unsurveyed = self.targets.values().filter(|target| target.place.as_ref().is_none_or(|it| it.is_proved));
         let dispatch = Dispatch {
             run: CircuitKey(self.keys.circuit_key()),
             boot: self.boot,
@@ -129,7 +130,7 @@ impl Timer {
             pass: Pass::of(&self.keys),
             number: self.own.0,
             progress: self.progress(now),
-            timings: self.targets.values().map(|target| target.timing).filter(proves).collect(),
+            timings: unsurveyed.map(|target| target.timing).filter(proves).collect(),
             conflicts: self.conflicts.clone(),
         };
         let has_progressed = self.surveys.get(&self.key).is_some_and(|own| own.progress() < dispatch.progress);

@@ -82,13 +82,6 @@ impl Survey {
         }
         if self.report_due <= now {
             self.report_due = now + REPORT_EVERY;
-            let timings = self.surveyor.take_timings();
-            if planners.can_hear(id, hosts, network) {
-                planners.surveyed(self.key, timings);
-                if std::mem::replace(&mut self.planner_starts, planners.starts) != planners.starts {
-                    self.surveyor.start_over(now);
-                }
-            }
             directory.report(id, self.surveyor.findings(), network);
         }
         let (timer, _) = self.timer.get_or_insert_with(|| {
@@ -110,6 +103,14 @@ impl Survey {
         let plain = self.surveyor.poll(now).into_iter().map(|(to, challenge)| (to, challenge.encode()));
         for (to, challenge) in plain.chain(timer.poll(now)) {
             network.send(self.address, Outgoing { to, bytes: &challenge, tag: 0, purpose: Purpose::Survey });
+        }
+        let timings = self.surveyor.take_timings(now);
+        if !timings.is_empty() && planners.can_hear(id, hosts, network) {
+            network.count(id, "reports of timings", 1);
+            planners.surveyed(self.key, timings);
+            if std::mem::replace(&mut self.planner_starts, planners.starts) != planners.starts {
+                self.surveyor.start_over(now);
+            }
         }
         let deadlines = [self.surveyor.deadline(), Some(if is_listed { timer.deadline() } else { now })];
         self.due = next_turn(deadlines.into_iter().flatten().fold(self.report_due, Stamp::min), now);
