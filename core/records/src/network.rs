@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -85,9 +85,14 @@ impl Network {
     pub fn follow_file(mut self, home: &Home, mut take: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
         let home = home.clone();
         let follow = move || {
+            let mut parsed = None;
             loop {
                 thread::sleep(REREAD_EVERY);
-                if let Some(handed_out) = Self::of(&home).ok().filter(|it| self.is_changed_in(it)) {
+                // Parsing it each time would be most of what an idle relay does.
+                let bytes = fs::read(home.network_path()).ok();
+                let Some(Ok(handed_out)) = (bytes != parsed).then(|| Self::of(&home)) else { continue };
+                parsed = bytes;
+                if self.is_changed_in(&handed_out) {
                     tracing::info!("network.toml names other replicas of the directory");
                     self = handed_out;
                     take(&self);
