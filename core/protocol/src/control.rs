@@ -1,7 +1,5 @@
 //! The payload-free messages of a circuit.
 
-use std::time::Duration;
-
 use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::{Attempts, Context, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
@@ -117,10 +115,6 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
-}
-
-/// How long the notice that a run is saved may wait for a reply to ride on, if the run rode on a request. Several claims
-/// show a client who will soon send again, and does not wait for her receipts.
-pub fn notice_wait(run: &Run) -> Duration {
-    Duration::from_millis(if run.claims().len() >= 3 { 500 } else { 0 })
+    /// How long the notice that it is saved may wait for a reply to ride on.
+    pub notice_within_ms: u16,
 }

@@ -15,7 +15,7 @@ pub mod upload;
 mod vouched;
 
 pub use contacts::{Bureau, Contact, Contacts, MixedContacts, VouchedContacts};
-pub use control::{Claims, Down, Lease, LeaseRequest, Up, notice_wait};
+pub use control::{Claims, Down, Lease, LeaseRequest, Up};
 pub use hello::{Dismissal, Hello, Redemption};
 pub use invitation::Invitation;
 pub use moment::Moment;

@@ -63,9 +63,9 @@ impl Backend {
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
             Question::Attempts(question, known) => Down::Attempts(self.log.attempts(question, &known).await?),
             Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
-            Question::Save { context, run } => {
+            Question::Save { context, run, haste } => {
                 let id = run.id();
-                self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
+                self.log.submit_with(haste, context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_log::FindAttempts;
+use alibi_log::{FindAttempts, Haste};
 use alibi_planner::Report;
 use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
@@ -39,6 +39,7 @@ pub enum Question {
     Save {
         context: Arc<Context>,
         run: Run,
+        haste: Haste,
     },
     TryLog(PublicKey),
     /// With those that her home remembers.
@@ -103,7 +104,7 @@ fn lease(
 }
 
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
-    let Claims { context, run } = claims;
+    let Claims { context, run, notice_within_ms } = claims;
     let id = run.id();
     // The first copy's answer is still to come, and the answers to a long outage's repeats would all leave at once.
     if caller.is_saving(id) {
@@ -119,7 +120,8 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
     let Some(token) = caller.errand(Some(id)) else { return refuse(NotSaved::Busy) };
-    Some(Answer::Later(Question::Save { context, run }, Duration::ZERO, token))
+    let within = Duration::from_millis(notice_within_ms.into());
+    Some(Answer::Later(Question::Save { haste: Haste::of(&run, within), context, run }, within, token))
 }
 
 fn later(caller: &mut Caller, within_ms: u16, question: Question) -> Option<Answer> {

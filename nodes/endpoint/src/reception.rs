@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_planner::Report;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
-use alibi_protocol::{Dismissal, Down, notice_wait};
+use alibi_protocol::{Dismissal, Down};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -71,7 +71,6 @@ pub struct Reception {
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
     look_at: Stamp,
-    last_request: Option<(Handle, Stamp)>,
 }
 
 impl Reception {
@@ -92,7 +91,6 @@ impl Reception {
             running,
             retries,
             look_at,
-            last_request: None,
         }
     }
 
@@ -196,7 +194,8 @@ impl Reception {
     }
 
     pub fn answer(&mut self, waiting: Waiting, answer: &Down) {
-        self.tell(waiting.circuit, answer, waiting.due);
+        let due = if matches!(answer, Down::NotSaved(..)) { Stamp::default() } else { waiting.due };
+        self.tell(waiting.circuit, answer, due);
     }
 
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
@@ -252,7 +251,6 @@ impl Reception {
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        self.last_request = Some((asker.0, now));
         let caller = self.circuits.data(asker.0)?;
         let (client, request) = (caller.key, Request::decode(request));
         if let (Some((_, Some(id))), Some(sender)) = (&request, caller.sender.clone()) {
@@ -286,10 +284,6 @@ impl Reception {
                 None
             }
             Answer::Later(question, within, _errand) => {
-                let within = match &question {
-                    Question::Save { run, .. } if self.last_request == Some((circuit, now)) => notice_wait(run),
-                    _ => within,
-                };
                 Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))
             }
             Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),

@@ -136,7 +136,7 @@ pub fn ups() -> Vec<Vec<u8>> {
         pings_us: [500, 12_000, 13_000].into_iter().collect(),
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
-    let claims = Up::Claims(Claims { context, run });
+    let claims = Up::Claims(Claims { context, run, notice_within_ms: 2_000 });
     let attempts = Up::Attempts {
         item: alibi_records::receipts::ItemTag([1; 16]),
         own: RECEIPT.context.session.id(),

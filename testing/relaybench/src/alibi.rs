@@ -136,7 +136,7 @@ fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     let claim = Claim { seq: 100_000, snapshot, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);
     let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::FORGED].into()));
-    (codec::encode(&Up::Claims(Claims { context: None, run })), codec::encode(&saved))
+    (codec::encode(&Up::Claims(Claims { context: None, run, notice_within_ms: 0 })), codec::encode(&saved))
 }
 
 fn start_endpoint(address: SocketAddr) -> anyhow::Result<Hop> {

@@ -16,6 +16,7 @@ mod outbox;
 mod outcome;
 mod payload;
 mod questions;
+mod rhythm;
 mod run;
 mod state;
 mod tcp;

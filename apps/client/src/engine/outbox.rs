@@ -1,8 +1,8 @@
 //! Claims that the log has not yet saved. Each is signed once.
 //!
 //! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
-//! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
-//! near the end of that. For any other they leave as soon as no reply is outstanding.
+//! receipts lets claims gather, and lets the signed run *linger* for a request to ride on, and its notice for a reply.
+//! For any other they leave as soon as no reply is outstanding.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,14 +11,15 @@ use std::time::Duration;
 use alibi_base::{Identity, Stamp};
 use alibi_onion::LinkId;
 use alibi_proof::Verdict;
-use alibi_protocol::{Claims, Up, notice_wait};
+use alibi_protocol::{Claims, Up};
 use alibi_prover::{Sealed, SignedClaim, Timed};
 use alibi_records::receipts::{Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
 
+use super::rhythm::Rhythm;
 use crate::congestion::allowance::Allowance;
 use crate::platform::store::{Kept, Slot};
 use crate::routing::circuit::Circuit;
-use crate::turn::{Action, Turn};
+use crate::turn::{Action, Turn, short_ms};
 
 /// The unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
@@ -27,10 +28,11 @@ const BEHIND: Duration = Duration::from_secs(5);
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
 /// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
 const GATHER: Duration = Duration::from_millis(1_800);
+/// How long a run lingers, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.
+const RUN_LINGERS: Duration = Duration::from_secs(1);
+const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
-/// Claims gather until this many offers in a row have each found every receipt saved.
-const AWAITED: u8 = 16;
 /// Runs that may await the log's answer at once; one only, while it does not answer.
 const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
@@ -67,11 +69,13 @@ struct Signed {
     is_refused: bool,
     /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
     since: Option<Stamp>,
+    /// When it leaves in a cell of its own. `None` if it is urgent, or has left before.
+    lingers_until: Option<Stamp>,
 }
 
 impl Signed {
     fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
-        Self { claim, marks, is_inherited: false, is_refused: false, since: None }
+        Self { claim, marks, is_inherited: false, is_refused: false, since: None, lingers_until: None }
     }
 
     fn is_behind(&self, now: Stamp) -> bool {
@@ -83,6 +87,8 @@ struct Flying {
     signed: Signed,
     via: LinkId,
     left: Stamp,
+    /// How long it and its notice may wait for cells.
+    lingering: Duration,
     until: Stamp,
 }
 
@@ -102,8 +108,7 @@ pub struct Outbox {
     trouble: NotSaved,
     /// The time from a run's leaving to its notice. It rises faster than it falls.
     saving: Option<Duration>,
-    /// The offers for which claims will still gather.
-    gathering: u8,
+    rhythm: Rhythm,
 }
 
 /// What lets claims go early.
@@ -131,7 +136,7 @@ impl Outbox {
             queued,
             flying: Vec::new(),
             saving: None,
-            gathering: 0,
+            rhythm: Rhythm::default(),
             trouble: NotSaved::Unreachable,
         }
     }
@@ -178,14 +183,14 @@ impl Outbox {
     }
 
     /// Takes word of an offer, and whether an earlier one still awaits its verdict.
-    pub fn offered(&mut self, unjudged: bool) {
-        self.gathering = if unjudged || self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
+    pub fn offered(&mut self, unjudged: bool, now: Stamp) {
+        self.rhythm.offered(unjudged || self.claims > 0, now);
     }
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         let gather = match chance {
-            Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
+            Chance { idle: true, closing, .. } if closing || self.rhythm.awaits_receipts() => Duration::ZERO,
             Chance { riding: true, .. } => GATHER * 2 / 3,
             _ => GATHER,
         };
@@ -198,8 +203,13 @@ impl Outbox {
         };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
             // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
-            let Draft { claims, marks, .. } = self.drafts.remove(index);
-            self.queue(SignedClaim::of(identity, claims), marks, turn);
+            let draft = self.drafts.remove(index);
+            let lingers_until = (!is_urgent(&draft)).then(|| turn.now + RUN_LINGERS.saturating_sub(draft.held));
+            let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
+            self.queue(Signed { lingers_until, ..signed }, turn);
+        }
+        if chance.closing {
+            self.queued.iter_mut().for_each(|signed| signed.lingers_until = None);
         }
     }
 
@@ -209,12 +219,12 @@ impl Outbox {
     }
 
     pub fn close_session(&mut self, count: SignedClaim, turn: &mut Turn) {
-        self.queue(count, Vec::new(), turn);
+        self.queue(Signed::new(count, Vec::new()), turn);
     }
 
-    fn queue(&mut self, claim: SignedClaim, marks: Vec<Mark>, turn: &mut Turn) {
-        turn.act(Action::Write(Slot::Run(claim.id()), Some(claim.encode())));
-        self.queued.push_back(Signed { since: Some(turn.now), ..Signed::new(claim, marks) });
+    fn queue(&mut self, signed: Signed, turn: &mut Turn) {
+        turn.act(Action::Write(Slot::Run(signed.claim.id()), Some(signed.claim.encode())));
+        self.queued.push_back(Signed { since: Some(turn.now), ..signed });
     }
 
     /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
@@ -240,22 +250,32 @@ impl Outbox {
 
     /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
     pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
+        let expected = self.rhythm.expects_offer_until().filter(|until| turn.now < *until && self.stalls == 0);
+        let leave_at = self.queued.iter().map(|signed| signed.lingers_until.min(expected)).min().flatten();
+        if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
+            return false;
+        }
         let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW });
         while let Some(signed) = self.queued.pop_front_if(|_| {
             self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
         }) {
             let sealed = signed.claim.context();
+            let notice_within = signed.lingers_until.and(expected).map_or(Duration::ZERO, |_| NOTICE_LINGERS);
             let claims = Claims {
                 context: (circuit.carried != Some(sealed.hash())).then(|| Box::new(sealed.context().clone())),
                 run: signed.claim.run().clone(),
+                notice_within_ms: short_ms(notice_within),
             };
-            circuit.say(&Up::Claims(claims), turn.now);
-            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + notice_wait(signed.claim.run());
+            let ride_wait = if riding { 2 * circuit.wire.cue_time() } else { Duration::ZERO };
+            circuit.say(&Up::Claims(claims), turn.now + ride_wait);
+            let lingering = ride_wait + notice_within;
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering;
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
-                signed: Signed { is_refused: false, ..signed },
+                signed: Signed { is_refused: false, lingers_until: None, ..signed },
                 via: circuit.id(),
                 left: turn.now,
+                lingering,
                 until,
             });
         }
@@ -281,7 +301,12 @@ impl Outbox {
         if let Some(flying) = self.flying.iter().find(|flying| flying.signed.claim.id() == saved.run()) {
             // After a repeat, the answer may be to either.
             let usual = self.saving.unwrap_or(FIRST_SAVING);
-            let took = if self.stalls > 0 { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
+            let whole = turn.now.at_most_since(flying.left);
+            let took = if self.stalls > 0 {
+                usual * 5 / 4
+            } else {
+                usual.clamp(whole.saturating_sub(flying.lingering), whole)
+            };
             let usual = self.saving.unwrap_or(took);
             self.saving =
                 Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));

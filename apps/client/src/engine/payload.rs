@@ -39,7 +39,7 @@ impl Core {
                     number: shared.offers,
                     earlier: None,
                 });
-                self.outbox.offered(self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some()));
+                self.outbox.offered(self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some()), now);
                 self.offers.backlog.offered();
                 self.offers.refuse_excess(&self.traffic.allowance, &mut Turn::new(now, shared));
                 return !is_held;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_directory::Follower;
-use alibi_records::receipts::{Context, NotSaved, Run, Saved};
+use alibi_records::receipts::{Context, MAX_CLAIMS, NotSaved, Run, Saved};
 use alibi_replica::Witnesses;
 use alibi_rpc::Node;
 use foldhash::HashMap;
@@ -28,6 +28,8 @@ use crate::calls::Submit;
 /// The most runs that may wait on one shard. Past it they stay in their clients' outboxes.
 const MOST_WAITING: usize = 65_536;
 const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: Submit::MOST };
+/// A call costs both ends as much as dozens of runs in it, so runs that can wait share one this often.
+const LEISURE: Duration = Duration::from_millis(400);
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
 const TRIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -46,8 +48,32 @@ pub struct Submitter {
     census: Census,
 }
 
-/// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
-type Lane = (u16, bool);
+/// Which runs may share a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Haste {
+    /// Openings wait for the witnesses, and no claim may.
+    Opening,
+    Prompt,
+    Leisurely,
+}
+
+impl Haste {
+    /// For a run whose client wants no answer sooner than `within`. A full run is an upload's, whose end must not wait.
+    pub fn of(run: &Run, within: Duration) -> Self {
+        match run.is_opening() {
+            true => Self::Opening,
+            false if within >= 2 * LEISURE && run.claims().len() < MAX_CLAIMS => Self::Leisurely,
+            false => Self::Prompt,
+        }
+    }
+
+    fn pace(self) -> Pace {
+        if self == Self::Leisurely { Pace { each: LEISURE, longest: LEISURE, ..PACE } } else { PACE }
+    }
+}
+
+/// The shard that runs should go to, and how soon.
+type Lane = (u16, Haste);
 
 /// When a trial ended, for whom, and how.
 type Tried = (Instant, PublicKey, Result<(), NotSaved>);
@@ -81,12 +107,17 @@ impl Submitter {
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
     /// again is always safe.
     pub async fn submit(&self, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
+        self.submit_with(Haste::of(&run, Duration::ZERO), context, run).await
+    }
+
+    /// The same, with the [`Haste::of`] the run.
+    pub async fn submit_with(&self, haste: Haste, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
         // One oversized run would have its whole batch refused.
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
         }
         let shard = self.directory.view().roster.shard_for(&self.instance, context.session.shard);
-        let queue = self.queue((shard, run.is_opening()))?;
+        let queue = self.queue((shard, haste))?;
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
@@ -154,7 +185,7 @@ impl Submitter {
             Entry::Vacant(place) => place,
         };
         let (lines, own) = (self.lines.clone(), self.lines.to(lane.0)?);
-        let runs = Batcher::start(PACE, move |batch: Vec<Waiting>| {
+        let runs = Batcher::start(lane.1.pace(), move |batch: Vec<Waiting>| {
             let (lines, own) = (lines.clone(), own.clone());
             async move {
                 let outcomes = lines.save(&own, &batch).await;
