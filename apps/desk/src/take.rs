@@ -6,6 +6,7 @@ use std::sync::Arc;
 use alibi_parcel::{Draft, Parcel, Unopened};
 use alibi_protocol::mail::{Ask, Held, ItemId};
 use alibi_protocol::upload::UploadId;
+use alibi_verify::Listing;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 
@@ -42,10 +43,8 @@ impl Taker {
         let (mut others, mut failure) = (Vec::new(), None);
         for (bureau, held) in copies {
             let mut taken = self.open(bureau, *held).await;
-            // Damage to a cover can look as if it were another's.
-            if taken.as_ref().is_err_and(|why| {
-                matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::NotYours | Unopened::Io(_)))
-            }) {
+            if taken.as_ref().is_err_and(|why| matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::Io(_))))
+            {
                 taken = match bureau.ask(Ask::Inspect(held.file)).await {
                     Ok(_) => self.open(bureau, *held).await,
                     Err(why) => Err(why.into()),
@@ -87,6 +86,8 @@ impl Taker {
         let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, !self.has(id));
         if is_new {
             let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
+            let listing = Listing { statement: contents.statement.clone(), files: contents.listed.clone() };
+            write_json(&draft.path().join(Listing::FILE), &listing)?;
             parcel.unpack(&draft)?;
             write_json(&draft.path().join(ABOUT), &record.item)?;
             draft.finish(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;

@@ -56,9 +56,14 @@ impl Pacer {
     pub fn take_several(&mut self, now: Stamp, weight: u32) -> bool {
         let ready = now.raw_ns >= self.ready_at().raw_ns;
         if ready {
-            let repaid = Duration::from_nanos(now.raw_ns - self.since.raw_ns);
-            (self.debt, self.since) = (self.debt.saturating_sub(repaid) + self.gap * weight, now);
+            self.owe(now, self.gap * weight);
         }
         ready
+    }
+
+    /// Counts the time of an event that could not wait.
+    pub(crate) fn owe(&mut self, now: Stamp, time: Duration) {
+        let repaid = Duration::from_nanos(now.raw_ns.saturating_sub(self.since.raw_ns));
+        (self.debt, self.since) = (self.debt.saturating_sub(repaid) + time, now.max(self.since));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Delivery, Stamp};
-use alibi_onion::client::{Hop, Route};
+use alibi_onion::client::{Hop, LinkLoss, Route};
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
 use alibi_records::receipts::{self, Anchor, Basis, Context, Link, SessionId};
@@ -12,7 +12,7 @@ use alibi_records::snapshot::{CircuitKey, Entry};
 use rand::CryptoRng;
 
 use crate::claim::Sealed;
-use crate::tcp::Connection;
+use crate::tcp::{Connection, ENTRY, OWN};
 
 /// The context and the terms of one circuit, made together with it from the same entries.
 #[derive(Debug)]
@@ -22,6 +22,7 @@ pub struct Course {
     context: Arc<Sealed>,
     terms: Terms,
     timing: Timing,
+    anyway: bool,
     anchors: Vec<Entry>,
     chunk_bytes: usize,
     /// If its entry is reached by TCP.
@@ -33,6 +34,8 @@ pub struct Course {
 pub struct Tuning {
     pub timing: Timing,
     pub link: Link,
+    /// It need not be able to prove, and all its round trips are Unproved.
+    pub anyway: bool,
     pub ipv6_only: bool,
     /// As in [`Route`].
     pub tolerant: bool,
@@ -51,7 +54,8 @@ impl Course {
         random: &mut impl CryptoRng,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<(Self, ClientCircuit), Reason> {
-        let (borders, Tuning { timing, link, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
+        let (borders, Tuning { timing, link, anyway, ipv6_only, tolerant, expected_rtt, brisk }) =
+            (Borders::current(), tuning);
         let (endpoint, relays) = nodes.split_last().ok_or(Reason::PastLimits)?;
         let anchors = Vec::from_iter(nodes.iter().filter(|node| node.is_anchor()).cloned());
         if !anchors.iter().all(Entry::is_steady) {
@@ -68,7 +72,7 @@ impl Course {
             basis: Basis::Stages { timing, link },
         };
         let terms = Terms::new(borders, policy, &Vec::from_iter(context.anchors().map(|anchor| anchor.disc)))?;
-        if !terms.attainable() {
+        if !anyway && !terms.attainable() {
             return Err(Reason::TooSlow);
         }
 
@@ -82,7 +86,17 @@ impl Course {
         let wire = ClientCircuit::new(now, random, &route, hello).map_err(|_| Reason::PastLimits)?;
         let (link, session, chunk_bytes) = (wire.id(), session.id(), route.chunk_bytes());
         Ok((
-            Self { link, session, context: Sealed::new(context), terms, timing, anchors, chunk_bytes, connection },
+            Self {
+                link,
+                session,
+                context: Sealed::new(context),
+                terms,
+                timing,
+                anyway,
+                anchors,
+                chunk_bytes,
+                connection,
+            },
             wire,
         ))
     }
@@ -92,19 +106,25 @@ impl Course {
         let Some(connection) = &mut self.connection else { return wire.transmit(now, out) };
         connection.before = connection.passed;
         wire.transmit(now, &mut |packet| {
-            connection.passed[0] += 1;
+            connection.passed[OWN] += 1;
             out(packet);
         });
     }
 
     /// Takes word that its connection has brought a datagram.
     pub fn received_by_tcp(&mut self) {
-        self.connection.iter_mut().for_each(|connection| connection.passed[1] += 1);
+        self.connection.iter_mut().for_each(|connection| connection.passed[ENTRY] += 1);
     }
 
-    /// Takes what her kernel and her entry's say of its connection.
+    /// Takes what her kernel and her entry's say of its connection. Each report names only the latest resends, so none may be left out.
     pub fn report(&mut self, own: Delivery, far: Delivery) {
         self.connection.iter_mut().for_each(|connection| connection.report([own, far]));
+    }
+
+    /// Over TCP no cell is missing, but a resend costs as a loss does.
+    pub fn resent(&self) -> Option<LinkLoss> {
+        let short = |count: u64| count.try_into().unwrap_or(u32::MAX);
+        self.connection.as_ref().map(|it| LinkLoss { sent: short(it.passed.iter().sum()), lost: short(it.doubted) })
     }
 
     /// When each reply came that waits for such a report, the oldest first.
@@ -120,6 +140,10 @@ impl Course {
         &self.terms
     }
 
+    pub fn is_anyway(&self) -> bool {
+        self.anyway
+    }
+
     pub fn timing(&self) -> Timing {
         self.timing
     }
@@ -127,6 +151,10 @@ impl Course {
     /// The landmarks and the endpoint, which the snapshot in use must list just so.
     pub fn anchors(&self) -> &[Entry] {
         &self.anchors
+    }
+
+    pub fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
     }
 
     /// The cells that a request or a reply takes.

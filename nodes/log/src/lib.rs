@@ -9,6 +9,7 @@ mod batch;
 mod calendar;
 pub mod calls;
 mod check;
+mod cosigning;
 mod days;
 pub mod deliveries;
 mod gate;
@@ -31,7 +32,8 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use alibi_replica::Witnesses;
-pub use attempts::FindAttempts;
+pub use attempts::{FindAttempts, Vouch};
+pub use cosigning::Cosigner;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
 pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};

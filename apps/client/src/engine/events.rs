@@ -27,7 +27,7 @@ impl Core {
         while let Some((id, event)) =
             self.circuits.iter_mut().find_map(|circuit| Some((circuit.id(), circuit.wire.next_event()?)))
         {
-            news |= !matches!(event, WireEvent::PayloadSent { .. });
+            news |= !matches!(event, WireEvent::PayloadSent { .. } | WireEvent::ReplyBegan { .. });
             self.handle(id, event, turn);
         }
         news
@@ -55,11 +55,13 @@ impl Core {
             WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
             WireEvent::Warned => circuit.health.warned(turn),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(id, trip, flaw, turn),
+            WireEvent::ReplyBegan { trip } => self.reply_began(id, trip),
             WireEvent::Replied { trip, reply } => {
                 circuit.health.heard_endpoint(turn.now);
                 self.replied(id, trip, &reply, turn);
             }
-            WireEvent::Finished { trip, outcome, left_us } => {
+            WireEvent::Finished { trip, outcome, left_us, passage } => {
+                self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
             // The circuit's health has its own timer for those, and the close that follows says more.

@@ -34,7 +34,7 @@ const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Runs that may await the log's answer at once; one only, while it does not answer.
-const WINDOW: usize = 8;
+const WINDOW: usize = CAPACITY / MAX_CLAIMS;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);

@@ -39,6 +39,23 @@ struct Cue {
     cells: usize,
 }
 
+/// While requests leave close together, she keeps cues coming. Cells then leave at their pace, on whichever cue is fresh.
+#[derive(Debug, Clone, Copy)]
+pub struct Cueing {
+    /// How old a cue may be.
+    pub oldest: Duration,
+    /// About how far apart request cells leave.
+    pub every: Duration,
+    pub until: Stamp,
+}
+
+impl Cueing {
+    /// The longest time between questions. The rest of a cue's life is for jitter.
+    fn interval(&self) -> Duration {
+        self.oldest * 3 / 4
+    }
+}
+
 pub struct Echo {
     pub wait: Duration,
     /// The first stage's smoothed RTT by her clock.
@@ -48,6 +65,9 @@ pub struct Echo {
     /// The sum of the open questions' cells.
     ordered: usize,
     cue: Option<Cue>,
+    cueing: Option<Cueing>,
+    /// When the latest question left.
+    asked: Stamp,
     stale_cues: u8,
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
@@ -70,6 +90,8 @@ impl Echo {
             open: VecDeque::new(),
             ordered: 0,
             cue: None,
+            cueing: None,
+            asked: Stamp::default(),
             stale_cues: 0,
             due: None,
             wants_answer: false,
@@ -80,6 +102,16 @@ impl Echo {
         }
     }
 
+    /// It has no effect if cells are too far apart to carry the questions.
+    pub fn keep_cueing(&mut self, cueing: Cueing) {
+        self.cueing = Some(cueing).filter(|it| it.every < it.interval());
+    }
+
+    /// The request cells that the pacer has counted, and that wait only for their cues.
+    pub fn ordered(&self) -> usize {
+        if self.cueing.is_some() { 0 } else { self.ordered }
+    }
+
     /// The number of the first question that has yet to be made.
     pub fn next_number(&self) -> u32 {
         self.next_number
@@ -87,7 +119,11 @@ impl Echo {
 
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
     pub fn follow(&mut self, now: Stamp, gap: Duration, is_last: bool) {
-        let by = if is_last || gap >= self.wait { Stamp::default() } else { now + self.wait };
+        let by = match self.cueing {
+            Some(cueing) => self.asked + cueing.interval(),
+            None if is_last || gap >= self.wait => Stamp::default(),
+            None => now + self.wait,
+        };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
         self.wants_answer |= is_last;
     }
@@ -115,8 +151,12 @@ impl Echo {
 
     /// Begins a transmission, by dropping a cue that is too old.
     pub fn freshen(&mut self, now: Stamp) {
-        let Some(cue) = &self.cue else { return };
-        match (now.at_most_since(cue.came) <= self.wait, cue.cells > 0) {
+        self.cueing.take_if(|cueing| cueing.until <= now);
+        let Some(cue) = &mut self.cue else { return };
+        if self.cueing.is_some() {
+            cue.cells = 0;
+        }
+        match (now.at_most_since(cue.came) <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
             (true, true) => self.stale_cues = 0,
             (true, false) => {}
             (false, true) if self.stale_cues == MOST_STALE => {}
@@ -129,7 +169,8 @@ impl Echo {
         let cue = self.cue.as_mut()?;
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
-            None => pacer.take(now).then_some(())?,
+            // Among cells that the pacer counted a whole cue ago, one more would come too close.
+            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take(now)).then_some(())?,
         }
         Some(cue.left_us)
     }
@@ -147,7 +188,7 @@ impl Echo {
     ) -> Option<Question> {
         self.cue.iter_mut().for_each(|cue| cue.cells = 0);
         let mut cells = 0;
-        while self.ordered + cells < unsent {
+        while self.cueing.is_none() && self.ordered + cells < unsent {
             let burst = pacer.burst().min(unsent - self.ordered - cells);
             let by = now + pacer.gap * RIDING_LEAD.max(burst as u32) * u32::from(rides && cells == 0);
             if !pacer.take_several(pacer.ready_at().clamp(now, by), burst as u32) {
@@ -157,22 +198,24 @@ impl Echo {
         }
         // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
         if cells > 0 && !rides {
-            let _always_ready = pacer.take(pacer.ready_at().max(now));
+            pacer.owe(now, pacer.gap);
         }
         if needed.is_none() {
             (self.due, self.wants_answer) = (None, false);
         }
-        if cells == 0 && self.due.is_none_or(|due| due > now) {
+        let is_cue_due = self.cueing.is_some_and(|it| self.asked + it.interval() <= now + it.every * u32::from(rides));
+        if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
         }
         let number = self.next_number;
-        let wants_answer = rides || cells > 0 || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+        let wants_answer =
+            rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }
         self.unanswered = if wants_answer { 0 } else { self.unanswered + 1 };
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
-        (self.due, self.wants_answer) = (None, false);
+        (self.due, self.wants_answer, self.asked) = (None, false, now);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
     }
@@ -198,7 +241,11 @@ impl Echo {
 
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
-        let paced = (unsent > self.ordered).then(|| pacer.ready_at());
-        [cued, paced, self.due, self.overdue_at(lateness)].into_iter().flatten().min()
+        let is_paced = if self.cueing.is_some() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
+        let cueing = self.cueing.map(|cueing| self.asked + cueing.interval());
+        [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

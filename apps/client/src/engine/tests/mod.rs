@@ -1,5 +1,6 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
+mod anyway;
 mod bureau;
 mod causes;
 mod clock;
@@ -10,6 +11,7 @@ mod exposure;
 mod history;
 mod home;
 mod instances;
+mod links;
 mod places;
 mod printing;
 mod room;
