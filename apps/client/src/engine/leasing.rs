@@ -12,7 +12,7 @@ use crate::Refusal;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::Circuit;
 use crate::routing::progress::Activity;
-use crate::routing::renewal::Needs;
+use crate::routing::renewal::{Needs, Usage};
 use crate::turn::Turn;
 
 /// An instance whose newest read of the directory is this old will soon give no lease that is of use.
@@ -40,12 +40,17 @@ impl Core {
         let own = lacking.filter(|it| !it.health.is_silent() && !self.renewal.gives_none(it.endpoint));
         let Some(via) = own.map(Circuit::id).or(self.control()) else { return };
         let courses = || self.circuits.chosen().map(|(_, proving)| &proving.course);
-        let for_payload = self.progress.goal().is_some() && self.progress.refusal.is_none();
+        let usage = match self.progress.goal().is_some() && self.progress.refusal.is_none() {
+            true if riding => Usage::Sending,
+            true if self.circuits.have_flights() => Usage::AwaitingReply,
+            true => Usage::Ready,
+            false => Usage::Refused,
+        };
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
         let due = if self.progress.refusal.as_ref().is_some_and(Refusal::is_busy) {
             self.renewal.is_doubted
         } else {
-            self.renewal.is_due(&self.leases, for_payload, riding || self.circuits.have_flights(), turn)
+            self.renewal.is_due(&self.leases, usage, turn)
         };
         let all_asked = courses().map(|course| self.leases.vouch_for(course).is_some()).min() == Some(true);
         let unchecked = !self.listed.has_all(self.relays_in_use(), self.leases.snapshot())
@@ -57,6 +62,8 @@ impl Core {
         let entries = courses().flat_map(|course| course.anchors()).chain(self.progress.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
+        let is_routine = riding && !unchecked && !self.renewal.is_doubted;
+        let ride_wait = if is_routine { self.circuits[via].ride_wait() } else { Duration::ZERO };
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
             relays: &Vec::from_iter(self.relays_in_use()),
@@ -65,7 +72,7 @@ impl Core {
             riding,
             via,
             endpoint: self.circuits[via].endpoint,
-            timeout: self.circuits[via].wire.timeout() + self.traffic.lateness.get(),
+            timeout: self.circuits[via].wire.timeout() + ride_wait + self.traffic.lateness.get(),
         };
         let overdue = self.renewal.is_overdue(via, turn.now);
         if (riding || self.traffic.allowance.allows(turn))
@@ -74,7 +81,7 @@ impl Core {
             self.traffic.allowance.spend(f32::from(!riding));
             let awaits_read = request.fresh && self.traffic.lateness.queued_until() <= turn.now;
             self.listed.asked(&request);
-            self.circuits[via].say(&Up::Lease(request), turn.now);
+            self.circuits[via].say(&Up::Lease(request), turn.now + ride_wait);
             if overdue {
                 self.circuits[via].answer_overdue(turn);
                 // An endpoint that is heard is waiting for the directory, which another may reach.

@@ -266,7 +266,7 @@ impl Outbox {
                 run: signed.claim.run().clone(),
                 notice_within_ms: short_ms(notice_within),
             };
-            let ride_wait = if riding { 2 * circuit.wire.cue_time() } else { Duration::ZERO };
+            let ride_wait = if riding && signed.lingers_until.is_some() { circuit.ride_wait() } else { Duration::ZERO };
             circuit.say(&Up::Claims(claims), turn.now + ride_wait);
             let lingering = ride_wait + notice_within;
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering;

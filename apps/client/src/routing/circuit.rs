@@ -297,6 +297,11 @@ impl Circuit {
         (time(self.health.slack.mean_us()) / 4).clamp(ECHO_WAITS[0], ECHO_WAITS[1])
     }
 
+    /// How long a message waits for a request that is about to leave, since under `echo` that needs a cue first.
+    pub fn ride_wait(&self) -> Duration {
+        2 * self.wire.cue_time()
+    }
+
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
     pub fn say(&mut self, message: &Up, deadline: Stamp) {
         self.wire.send_control(codec::encode(message), deadline).ok();

@@ -11,9 +11,9 @@ use rand::Rng;
 use crate::Refusal;
 use crate::turn::{Action, Turn, short_ms};
 
-/// The ages from which a renewal rides on a data cell, or leaves while a reply is awaited, and from which it
-/// gets a cell of its own anyway. A reply may wait on a slow service, so leases in use stay young.
-const RENEW_AT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(20)];
+/// The ages from which a renewal rides on a data cell, from which it gets a cell of its own while a reply is awaited,
+/// and from which it gets one anyway. A reply may wait on a slow service, so leases in use stay young.
+const RENEW_AT: [Duration; 3] = [Duration::from_secs(8), Duration::from_secs(12), Duration::from_secs(20)];
 /// A client that can send nothing still renews this often, which keeps its circuit open.
 const IDLE_RENEWAL: Duration = Duration::from_secs(60);
 /// A request that rides on a data cell is answered on the reply, if the service is this quick.
@@ -28,6 +28,16 @@ const ASKS_REMEMBERED: usize = 4;
 const MOST_LEASELESS: usize = 3;
 /// How long each is then left alone: while offers wait, and otherwise.
 const LEASELESS_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+
+/// What the client is doing at this moment.
+#[derive(Clone, Copy)]
+pub enum Usage {
+    /// A cell is about to leave anyway.
+    Sending,
+    AwaitingReply,
+    Ready,
+    Refused,
+}
 
 /// What the client needs from the directory at this moment.
 pub struct Needs<'a> {
@@ -101,9 +111,14 @@ impl Renewal {
         self.fault.clone().unwrap_or(Refusal::NoLease)
     }
 
-    /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway, or a reply is awaited.
-    pub fn is_due(&self, leases: &Leases, for_payload: bool, riding: bool, turn: &mut Turn) -> bool {
-        let renew_at = if for_payload { RENEW_AT[usize::from(!riding)] } else { IDLE_RENEWAL };
+    /// Whether the lease is old or in doubt.
+    pub fn is_due(&self, leases: &Leases, usage: Usage, turn: &mut Turn) -> bool {
+        let renew_at = match usage {
+            Usage::Sending => RENEW_AT[0],
+            Usage::AwaitingReply => RENEW_AT[1],
+            Usage::Ready => RENEW_AT[2],
+            Usage::Refused => IDLE_RENEWAL,
+        };
         let left = leases.latest(turn.now).map_or(Duration::ZERO, |(age, _)| renew_at.saturating_sub(age));
         self.is_doubted || turn.reached(turn.now + left)
     }
