@@ -183,8 +183,8 @@ impl Outbox {
     }
 
     /// Takes word of an offer, and whether an earlier one still awaits its verdict.
-    pub fn offered(&mut self, unjudged: bool, now: Stamp) {
-        self.rhythm.offered(unjudged || self.claims > 0, now);
+    pub fn offered(&mut self, is_message: bool, unjudged: bool, now: Stamp) {
+        self.rhythm.offered(is_message, unjudged || self.claims > 0, now);
     }
 
     /// Signs the drafts that are due.

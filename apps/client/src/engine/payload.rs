@@ -43,7 +43,8 @@ impl Core {
                     number: shared.offers,
                     earlier: None,
                 });
-                self.outbox.offered(self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some()), now);
+                let unjudged = self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some());
+                self.outbox.offered(self.offers.waiting.back().is_some_and(Attempt::is_message), unjudged, now);
                 self.offers.backlog.offered();
                 self.offers.refuse_excess(&self.traffic.allowance, &mut Turn::new(now, shared));
                 return !is_held;

@@ -15,15 +15,17 @@ const LONGEST_GAP: Duration = Duration::from_secs(5);
 pub struct Rhythm {
     /// The offers for which she is still taken not to wait.
     unawaited: u8,
+    /// `None` if it was a stream's, whose cells have no room to spare.
     last_offer: Option<Stamp>,
     usual_gap: Duration,
 }
 
 impl Rhythm {
     /// Takes word of an offer, and whether an earlier one still lacks its receipt.
-    pub fn offered(&mut self, overlaps: bool, now: Stamp) {
+    pub fn offered(&mut self, is_message: bool, overlaps: bool, now: Stamp) {
         self.unawaited = if overlaps { AWAITED } else { self.unawaited.saturating_sub(1) };
-        let gap = self.last_offer.replace(now).map(|last| now.at_most_since(last));
+        let gap =
+            std::mem::replace(&mut self.last_offer, is_message.then_some(now)).map(|last| now.at_most_since(last));
         if let Some(gap) = gap.filter(|gap| *gap < LONGEST_GAP) {
             self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         }

@@ -58,7 +58,7 @@ pub enum Haste {
 }
 
 impl Haste {
-    /// For a run whose client wants no answer sooner than `within`. A full run is an upload's, whose end must not wait.
+    /// For a run whose client wants no answer sooner than `within`. Full runs come so fast that waiting would fill her outbox.
     pub fn of(run: &Run, within: Duration) -> Self {
         match run.is_opening() {
             true => Self::Opening,

@@ -112,7 +112,7 @@ impl Bureau {
             Up::Lease(request) => (self.lease(circuit, &request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
-            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
+            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, claims.notice_within_ms),
             Up::Feedback(feedback) => return self.feedback.push(feedback),
             Up::Contacts => (
                 Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),

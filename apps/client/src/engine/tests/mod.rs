@@ -86,15 +86,27 @@ fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
         sim.load((1000.0 / rate) as u64, rate);
-        sim.run_s(3);
+        sim.run_s(5);
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(2_300)), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(if rate > 10.0 { 2_300 } else { 4_800 })), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");
         assert!(packets < most_packets && run >= least_run);
+    }
+}
+
+#[test]
+fn nothing_lingers_once_she_closes() {
+    for seed in 0..10 {
+        let mut sim = working_with(seed, |_| {});
+        sim.load(20, 1.0);
+        sim.core.close();
+        sim.run(3 * RTT + Duration::from_millis(20));
+        assert!(sim.history().values().all(|trip| trip.saved.is_some()));
+        assert_eq!(sim.events.last().unwrap().1, Event::Closed);
     }
 }
 
