@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
 use crate::listing::anchors_of;
+use crate::marks::Marks;
 use crate::state::{Command, State};
 use crate::{Ledger, Legacy, View};
 
@@ -58,9 +59,11 @@ pub struct RosterPart {
 pub struct Succession {
     /// Positions and snapshots count on from here.
     pub start: u64,
+    pub reached: Option<u64>,
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
+    pub marks: Marks,
     pub closes: bool,
 }
 
@@ -85,12 +88,12 @@ pub struct Restoring<'a> {
 }
 
 impl Restoring<'_> {
-    /// Whether the register names an order that neither the source nor the operator's folder has.
+    /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
     pub fn lacks_orders(&self) -> io::Result<bool> {
-        match self.legacy.last_order.filter(|id| !self.seen.orders.contains(id)) {
-            Some(id) => Ok(!ledger_in(self.source)?.done.contains(&id)),
-            None => Ok(false),
-        }
+        let Legacy { last_order, joinings, .. } = &self.legacy;
+        let has_all =
+            |done: &BTreeSet<u64>| last_order.is_none_or(|id| done.contains(&id)) && joinings.go_on_from(done);
+        Ok(!has_all(&self.seen.orders) && !has_all(&ledger_in(self.source)?.done))
     }
 
     /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
@@ -113,8 +116,8 @@ impl Restoring<'_> {
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
         let closes = self.closes()?;
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
-        let Legacy { last_order, key_changes, joinings, .. } = legacy.clone();
-        let last = Command::Succeed(Succession { start, last_order, key_changes, joinings, closes });
+        let Legacy { reached, last_order, key_changes, joinings, marks, .. } = legacy.clone();
+        let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
         let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }
@@ -123,6 +126,24 @@ impl Restoring<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_joining_that_no_longer_fits_in_the_head_is_owed_as_an_order_is() {
+        let (folder, first) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let source = &folder.path().join("source");
+        alibi_replica::create(source, &[Peer { key: first, address: ([192, 0, 2, 1], 1).into() }]).unwrap();
+        let lacks = |joinings: &Joinings, orders: &[u64]| {
+            let seen = &Seen { orders: orders.iter().copied().collect(), ..Seen::default() };
+            let legacy = Legacy { joinings: joinings.clone(), ..Legacy::default() };
+            Restoring { source, seen, legacy }.lacks_orders().unwrap()
+        };
+        let (mut joinings, other) = (Joinings::default(), PublicKey([2; 32]));
+        joinings.note(&first, &first);
+        (1..crate::joinings::MOST).for_each(|_| joinings.note(&other, &other));
+        assert!(!lacks(&joinings, &[]));
+        joinings.note(&other, &other);
+        assert!(lacks(&joinings, &[]) && !lacks(&joinings, &[Ledger::id_of_joining(&first)]));
+    }
 
     #[tokio::test]
     async fn an_order_that_is_given_up_is_still_owed_from_the_first_entry_on() {
