@@ -46,7 +46,7 @@ const LATE_US: u32 = 3_000;
 const LATE_GAP: Duration = Duration::from_millis(100);
 /// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
 const MOST_AT_ONCE: usize = 16;
-/// Challenges leave in passes this far apart, each in the nearest, since a wake-up costs more than a challenge.
+/// Challenges leave in passes up to this far apart, each in the nearest, since a wake-up costs more than a challenge.
 const PASS: Duration = Duration::from_millis(250);
 /// How long a timing may wait to share a call: one that may change a plan, and one that only bears out the last.
 const NEWS_WAIT: Duration = Duration::from_millis(500);
@@ -153,9 +153,15 @@ impl Surveyor {
                 self.missed(now, key, sent);
             }
         }
+        if now < self.next_pass {
+            return Vec::new();
+        }
+        // First visits are too many to bunch, and surveyors that started together must not stay in step.
+        let gap =
+            if now < self.eager_until { Duration::ZERO } else { PASS.mul_f32(self.random.random_range(0.5..1.0)) };
         let mut challenges = Vec::new();
         while challenges.len() < MOST_AT_ONCE
-            && let Some(task) = self.schedule.take(now + PASS / 2)
+            && let Some(task) = self.schedule.take(now + gap / 2)
         {
             let Some(node) = self.visit(now, task) else { continue };
             let nonce = self.random.random();
@@ -163,7 +169,7 @@ impl Surveyor {
             self.expiries.push_back((now + TIMEOUT, nonce));
             challenges.push((self.targets.nodes[&node].peer.address, Challenge { node, nonce }));
         }
-        self.next_pass = if challenges.len() < MOST_AT_ONCE { now + PASS } else { Stamp::default() };
+        self.next_pass = if challenges.len() < MOST_AT_ONCE { now + gap } else { Stamp::default() };
         challenges
     }
 
@@ -291,5 +297,6 @@ impl Surveyor {
             self.note(&key, Heard::Nothing, now);
         }
         self.schedule.by(now, Task::Node(key));
+        self.next_pass = now;
     }
 }

@@ -35,6 +35,7 @@ impl Core {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
                 let is_held = self.traffic.allowance.holds_messages()
                     && self.offers.waiting.front().is_some_and(Attempt::is_message);
+                let is_message = matches!(offer.request, Request::Message { .. });
                 shared.offers += 1;
                 self.offers.wait_again(Attempt {
                     offer,
@@ -44,7 +45,7 @@ impl Core {
                     earlier: None,
                 });
                 let unjudged = self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some());
-                self.outbox.offered(self.offers.waiting.back().is_some_and(Attempt::is_message), unjudged, now);
+                self.outbox.offered(is_message, unjudged, now);
                 self.offers.backlog.offered();
                 self.offers.refuse_excess(&self.traffic.allowance, &mut Turn::new(now, shared));
                 return !is_held;
