@@ -42,6 +42,8 @@ impl Core {
         let courses = || self.circuits.chosen().map(|(_, proving)| &proving.course);
         let usage = match self.progress.goal().is_some() && self.progress.refusal.is_none() {
             true if riding => Usage::Sending,
+            // A stream's cells are full, so waiting for the next would save nothing.
+            true if self.circuits.have_flights() && self.streams.has_had_any() => Usage::Sending,
             true if self.circuits.have_flights() => Usage::AwaitingReply,
             true => Usage::Ready,
             false => Usage::Refused,

@@ -33,8 +33,8 @@ const RUN_LINGERS: Duration = Duration::from_secs(1);
 const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
-/// Runs that may await the log's answer at once; one only, while it does not answer.
-const WINDOW: usize = CAPACITY / MAX_CLAIMS;
+/// Runs that may await the log's answer at once, beside those that her claims would fill; one only, while it does not answer.
+const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
@@ -255,7 +255,7 @@ impl Outbox {
         if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
             return false;
         }
-        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW });
+        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
         while let Some(signed) = self.queued.pop_front_if(|_| {
             self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
         }) {
