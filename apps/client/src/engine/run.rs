@@ -48,6 +48,7 @@ impl Core {
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
         let mut riding = false;
         while self.phase != Phase::Closed {
+            self.try_tcp(turn);
             self.check_circuits(turn);
             self.mind_connections(turn);
             self.mind_comeback(now);

@@ -160,7 +160,7 @@ impl<'a> Network<'a> {
                 surveyor.answered(self.now + Duration::from_micros(rtt_us as u64), &answer);
             }
             if batch {
-                self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings());
+                self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings(self.now));
             }
             surveyor.stand(Some(self.now));
             dropped.extend(surveyor.findings().iter().map(|finding| finding.key));
