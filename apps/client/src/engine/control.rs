@@ -39,6 +39,8 @@ impl Core {
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
                 self.dial(&self.ranked_bureaus(turn.now), turn);
+            } else {
+                self.try_tcp(turn);
             }
             return;
         }
@@ -56,7 +58,6 @@ impl Core {
         }
     }
 
-    /// It comes before any probe, or those of silent circuits could use up all that she allows herself.
     pub(super) fn try_tcp(&mut self, turn: &mut Turn) {
         let is_silent = |control| self.circuits[control].health.is_silent();
         if self.way.link() == Link::Udp && self.way.doubts_udp(turn) && self.control().is_some_and(is_silent) {

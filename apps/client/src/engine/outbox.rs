@@ -35,6 +35,9 @@ const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Runs that may await the log's answer at once, beside those that her claims would fill; one only, while it does not answer.
 const WINDOW: usize = 8;
+/// A run of several claims shows that nobody waits for it, so its repeat waits at least this much longer.
+const SEVERAL: usize = 3;
+const UNHURRIED: Duration = Duration::from_millis(500);
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
@@ -269,7 +272,8 @@ impl Outbox {
             let ride_wait = if riding && signed.lingers_until.is_some() { circuit.ride_wait() } else { Duration::ZERO };
             circuit.say(&Up::Claims(claims), turn.now + ride_wait);
             let lingering = ride_wait + notice_within;
-            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering;
+            let unhurried = if signed.claim.run().claims().len() >= SEVERAL { UNHURRIED } else { Duration::ZERO };
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering.max(unhurried);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { is_refused: false, lingers_until: None, ..signed },

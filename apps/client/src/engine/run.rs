@@ -48,7 +48,10 @@ impl Core {
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
         let mut riding = false;
         while self.phase != Phase::Closed {
-            self.try_tcp(turn);
+            // Silent circuits' probes could use up all that she allows herself. They come first only if a queue may be why.
+            if !self.traffic.allowance.has_met_queue(now) {
+                self.try_tcp(turn);
+            }
             self.check_circuits(turn);
             self.mind_connections(turn);
             self.mind_comeback(now);
