@@ -64,7 +64,7 @@ impl Core {
         let entries = courses().flat_map(|course| course.anchors()).chain(self.progress.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
-        let is_routine = riding && !unchecked && !self.renewal.is_doubted;
+        let is_routine = riding && !unchecked && !self.renewal.is_doubted && !self.streams.has_had_any();
         let ride_wait = if is_routine { self.circuits[via].ride_wait() } else { Duration::ZERO };
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),

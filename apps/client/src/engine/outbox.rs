@@ -72,7 +72,7 @@ struct Signed {
     is_refused: bool,
     /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
     since: Option<Stamp>,
-    /// When it leaves in a cell of its own. `None` if it is urgent, or has left before.
+    /// When it leaves in a cell of its own. `None` if not even its notice may linger.
     lingers_until: Option<Stamp>,
 }
 
@@ -207,9 +207,9 @@ impl Outbox {
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
             // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
             let draft = self.drafts.remove(index);
-            let lingers_until = (!is_urgent(&draft)).then(|| turn.now + RUN_LINGERS.saturating_sub(draft.held));
+            let lingers = if is_urgent(&draft) { Duration::ZERO } else { RUN_LINGERS.saturating_sub(draft.held) };
             let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
-            self.queue(Signed { lingers_until, ..signed }, turn);
+            self.queue(Signed { lingers_until: Some(turn.now + lingers), ..signed }, turn);
         }
         if chance.closing {
             self.queued.iter_mut().for_each(|signed| signed.lingers_until = None);
@@ -269,7 +269,11 @@ impl Outbox {
                 run: signed.claim.run().clone(),
                 notice_within_ms: short_ms(notice_within),
             };
-            let ride_wait = if riding && signed.lingers_until.is_some() { circuit.ride_wait() } else { Duration::ZERO };
+            let ride_wait = if riding && signed.lingers_until.min(expected) > Some(turn.now) {
+                circuit.ride_wait()
+            } else {
+                Duration::ZERO
+            };
             circuit.say(&Up::Claims(claims), turn.now + ride_wait);
             let lingering = ride_wait + notice_within;
             let unhurried = if signed.claim.run().claims().len() >= SEVERAL { UNHURRIED } else { Duration::ZERO };
