@@ -253,7 +253,10 @@ impl Outbox {
 
     /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
     pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        let expected = self.rhythm.expects_offer_until().filter(|until| turn.now < *until && self.stalls == 0);
+        let expected = self
+            .rhythm
+            .expects_offer_until(allowance.has_met_queue(turn.now))
+            .filter(|until| turn.now < *until && self.stalls == 0);
         let leave_at = self.queued.iter().map(|signed| signed.lingers_until.min(expected)).min().flatten();
         if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
             return false;

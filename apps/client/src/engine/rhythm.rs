@@ -35,8 +35,13 @@ impl Rhythm {
         self.unawaited == 0
     }
 
-    /// Until when another offer is expected. `None` if it may be waiting for the last one's receipt.
-    pub fn expects_offer_until(&self) -> Option<Stamp> {
-        self.last_offer.filter(|_| self.unawaited == AWAITED).map(|last| last + GAPS_TO_STOP * self.usual_gap)
+    /// Until when another offer is worth waiting for. `None` if it may be waiting for the last one's receipt.
+    /// While packets `are_scarce`, any chance of one is.
+    pub fn expects_offer_until(&self, are_scarce: bool) -> Option<Stamp> {
+        let last = self.last_offer.filter(|_| !self.awaits_receipts())?;
+        match are_scarce {
+            true => Some(last + GAPS_TO_STOP * LONGEST_GAP),
+            false => (self.unawaited == AWAITED).then(|| last + GAPS_TO_STOP * self.usual_gap),
+        }
     }
 }
