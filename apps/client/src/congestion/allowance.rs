@@ -20,7 +20,7 @@ use crate::turn::Turn;
 
 /// The time over which her usual rate of offers is taken, and the cells a second that she needs beside them.
 const USUAL_S: f32 = 12.0;
-const UPKEEP_PER_S: f32 = 0.35;
+const UPKEEP_PER_S: f32 = 0.15;
 /// She has sped up when she is this many messages ahead of twice her usual rate, and of her allowance.
 const AHEAD: f32 = 5.0;
 /// The allowance begins at this many times her usual rate. The most caution leaves her half of that.
