@@ -56,7 +56,7 @@ A lossy link stopped four circuits a second. A verdict comes one cue after its r
 
 ## What was not replaced
 
-The aim was to replace the allowance and the backlog too. They govern a few messages a second among thousands of clients, where the pace is never the limit.
+The aim was to replace the allowance and the backlog too. They govern a few messages a second among thousands of clients.
 These are the story's shares in `surge` at scale 0.2, thinned to the story and 200 other clients, in the simulator:
 
 | | Seed 14 | Seed 15 |
@@ -67,12 +67,20 @@ These are the story's shares in `surge` at scale 0.2, thinned to the story and 2
 | With single cells exempt from the pace | 62.7% | 63.4% |
 | Without the backlog | 58.9% | 62.4% |
 
-So the backlog stays. Taking out the allowance was not tried. [Its own entry](storms.md) says what each of its rules is worth.
+The last build has 65.9% and 69.3%. Unthinned, it has 62.2% and 66.6%, against 62.3% and 64.4%, with a newer planner too.
+
+At first others' queues could cut a client that sent only messages to 23 cells a second, and `deaths` held offers for over a second at p99. Now only bulk takes the rate below its start, which gave 17 ms on one seed.
+
+The backlog stays. Taking out the allowance was not tried. [Its own entry](storms.md) says what each of its rules is worth.
 
 ## What is left
 
 - **The route matters more than the pace.** Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
 - A stall stops a circuit whenever four round trips are in flight, so a small network can still run out of sets of relays.
 - A policer passes trains, so the search overshoots it until the first losses are known. That costs about one window.
-  Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A search now has a smaller one.
+  Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A smaller one gave 7% to 26%, since each new try at the policer cost 3% to 5%.
+  Waiting 30 s and not 8 for that try, and rising more gently, gave 3% to 9% in four runs.
+- Under `echo` at 0.6 Mbit/s, with 15 ms of slack, a real upload had 18% of TCP's goodput with 25% Unproved, and the download did not finish.
+- Other real runs under `own` were worse than [the table](../docs/performance.md#bulk-beside-tcp): 48% and 53% at 25 Mbit/s with 2% loss, and 63% and 67% at 150 Mbit/s.
+- A first forecast said 45 s where 27 s remained. Only that one was checked on real processes.
 - Two senders on one bottleneck were not measured.
