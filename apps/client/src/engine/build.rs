@@ -263,18 +263,14 @@ impl Core {
         }
     }
 
-    /// Spares the remembered circuit its probe, if the handshake had time enough to spare. One that was late counts for
+    /// Counts the remembered circuit's handshake as its first probe, if it was in time. One that was late counts for
     /// nothing, since it includes the hops' work. Any other circuit is probed, since the planner learns from its pings.
     pub(super) fn pass_by_handshake(&mut self, turn: &mut Turn) -> Option<()> {
         let id = self.circuits.in_role(Role::Trying).filter(|&id| self.progress.head_start == HeadStart::Taken(id))?;
         let Circuit { wire, proving, health, .. } = &mut self.circuits[id];
         let timings = wire.take_handshake_times()?;
         let slack_us = slack::slack_us(&proving.as_ref()?.course, &timings)?;
-        if !self.offers.waiting.is_empty()
-            && health.probes <= 1
-            && slack_us >= 0
-            && health.slack.is_convincing(slack_us)
-        {
+        if !self.offers.waiting.is_empty() && health.probes <= 1 && slack_us >= 0 {
             wire.take_back_probes();
             self.probed(id, Some(timings), turn);
         }
