@@ -3,7 +3,7 @@
 
     bench/commands.py [--alibi PROGRAM] [--tiny] [offline] [network] [distances]
 
-`network` starts one on loopback, with five replicas a group. `distances` uses the demo's, and TCP port 7800.
+`network` starts one on loopback, with five replicas a group. `distances` serves the world `demo`.
 """
 
 import argparse
@@ -15,7 +15,6 @@ import os
 import random
 import re
 import shutil
-import socket
 import statistics
 import subprocess
 import tempfile
@@ -29,6 +28,8 @@ T = TypeVar("T")
 PLACE = "48.8566,2.3522"
 POLICY = ("--never", "WS")
 STREAMS = 100
+# From Madrid, from Sydney, and from Madrid under `echo`.
+SENDERS = ("never-once", "going-around", "virtual")
 PATIENCE_S = 120
 
 
@@ -45,8 +46,8 @@ class Bench:
     def run(self, *arguments: str) -> str:
         return subprocess.run([self.program, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def time(self, label: str, says: str, *arguments: str, repeats: int = 3, status: int = 0) -> None:
-        """Prints a row of the table. `{n}` in an argument is the number of the run.
+    def time(self, label: str, says: str, *arguments: str, repeats: int = 3, status: int = 0) -> float:
+        """Prints a row of the table, and returns its median. `{n}` in an argument is the number of the run.
 
         A stall can have a sound command refused, so a run that exits 1 is counted apart, and another is made.
         """
@@ -67,6 +68,7 @@ class Bench:
                 break
         failures = f"; {number + 1 - len(seconds)} more failed" * (number >= len(seconds))
         row(label, seconds, f"{statistics.median(cpu):.2f} s of CPU{failures}")
+        return statistics.median(seconds)
 
     @contextmanager
     def running(self, log: str, *arguments: str) -> Iterator[None]:
@@ -228,31 +230,22 @@ def network(bench: Bench) -> None:
 
 
 def distances(bench: Bench) -> None:
-    """A message reaches the service half an RTT after it leaves, which dates its leaving."""
-    with socket.create_server(("127.0.0.1", 7800)) as service, bench.running("demo.log", "demo", "--keep"):
-        service.settimeout(PATIENCE_S)
-        await_words("demo.log", "stays up")
-        for city, never in [("madrid", "RU"), ("sydney", "CN")]:
-            script = next(Path().glob(f"alibi-demo-*/{city}")).resolve()
-            doctor = subprocess.check_output([script, "doctor", "--never", never], text=True)
-            rtt = float(re.findall(r"takes ([\d.]+) ms", doctor)[0]) / 1000
-            cold, ready = [], []
-            for _ in range(10):
-                for ledger in script.parent.glob(f"**/*{city}*/**/*.ledger"):
-                    ledger.unlink()
-                start = time.monotonic()
-                send = subprocess.Popen([script, "send", "--never", never, "--", "hello"], stderr=subprocess.DEVNULL)
-                with service.accept()[0] as connection:
-                    left = time.monotonic() - rtt / 2
-                    while connection.recv(100):
-                        pass
-                    connection.sendall(b"\n")
-                if send.wait() == 0:
-                    cold.append(time.monotonic() - start)
-                    ready.append(time.monotonic() - left)
-            note = f"RTT {rtt:.3f} s, {len(cold)} of 10 Proved"
-            row(f"send from {city}: cold start to saved", cold, note)
-            row(f"send from {city}: leaving to saved", ready, note)
+    """Times a new `send` from its start to its exit, and sets that against the RTT in its receipts."""
+    bench.run("lab", "world", "demo", "--out", "world")
+    with bench.running("serve.log", "lab", "serve", "world"):
+        await_words("serve.log", "stays up")
+        scripts, export = next(Path.cwd().glob("alibi-demo-*")), Path("receipts.jsonl").resolve()
+        for name in bench.sizes(*(name for name in SENDERS if (scripts / name).exists())):
+            reporter = Bench(scripts / name, 0, bench.is_tiny)
+            send = ("send", "hello", "--service", "echo", "--story", name, "--never", "CN")
+            reporter.time(f"send, {name}: the first ever", "Proved and saved", *send, repeats=1)
+            took = reporter.time(f"send, {name}", "Proved and saved", *send, repeats=21)
+            export.write_text("")
+            audit = ("audit", "--story", name, "--export", export)
+            subprocess.run([scripts / "editor", *audit], capture_output=True, check=False)
+            rtts_us = (json.loads(line).get("rtt_us") for line in export.read_text().splitlines())
+            if seconds := [us / 1e6 for us in rtts_us if us]:
+                row("its round trip", seconds, f"the command takes {took / statistics.median(seconds):.2f} of these")
 
 
 def main() -> None:

@@ -61,7 +61,7 @@ def figures(report: dict[str, Any], found: list[Storm]) -> dict[str, object]:
         short = [start for start in starts if share(start, start + WINDOW_S) < BACK * usual]
         back = max(short, default=end - 1) + 1
         result[f"{storm.name}_back_s"] = back - end if back in starts else None
-        result[f"{storm.name}_share_after_5_s"] = round(share(end + 5, end + 5 + WINDOW_S) / usual, 3)
+        result[f"{storm.name}_share_after_5_s"] = round(share(end + 5, end + 5 + WINDOW_S) / (usual or math.inf), 3)
         if storm.name == "burst":
             during = proved[math.ceil(storm.from_s) : int(storm.until_s)]
             result["burst_per_s"] = round(statistics.fmean(during))

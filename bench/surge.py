@@ -45,7 +45,7 @@ def summary(report: Path) -> str:
     return (
         f"story: {story['share']:.1%} proved, {statistics.fmean(during):.0f} a second; "
         f"worst 10 s {story['worst_10s_of_carry']:.1%} of what could be carried; "
-        f"{worst:.0f} to {best:.0f} a second ({worst / best:.1%} of the peak); "
+        f"{worst:.0f} to {best:.0f} a second ({worst / max(1, best):.1%} of the peak); "
         f"others: {story['others_share_before']:.1%} before, {story['others_share_during']:.1%} during"
     )
 
