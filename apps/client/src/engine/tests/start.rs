@@ -44,7 +44,7 @@ fn a_new_command_is_done_in_three_round_trips_and_under_echo_two_first_stages_mo
 }
 
 #[test]
-fn a_bureau_that_has_restarted_costs_one_round_trip_more_than_asking_for_its_key_first() {
+fn a_bureau_that_has_restarted_costs_one_command_three_round_trips_and_no_plan() {
     let mut sim = used(2, Timing::Own, &[0, 1, 2]);
     sim.restart_endpoint();
     let (plans, took) = (sim.bureau.plans_asked, send(&mut sim));

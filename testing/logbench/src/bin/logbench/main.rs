@@ -37,6 +37,9 @@ struct Settings {
     /// How long each load at `fenwater`'s own rate lasts
     #[arg(long, default_value_t = 10.0)]
     paced_s: f64,
+    /// Leave out the loads at a set rate, and the lone writer
+    #[arg(long)]
+    only_flat_out: bool,
     /// How many times to measure everything, with a new seed each time
     #[arg(long, default_value_t = 3)]
     repeats: u64,
@@ -74,7 +77,8 @@ async fn main() -> anyhow::Result<()> {
         let flat_out = settings.mixes.iter().map(|&mix| (mix, Load::Writers(log::WRITERS), settings.receipts));
         let paced = [Load::Rate(FULL_RATE), Load::LosingLeader(FULL_RATE)];
         let paced = paced.map(|load| (Mix::Fenwater, load, (FULL_RATE * settings.paced_s) as usize));
-        for (mix, load, receipts) in flat_out.chain(paced).chain([(Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]) {
+        let others = paced.into_iter().chain([(Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]);
+        for (mix, load, receipts) in flat_out.chain(others.filter(|_| !settings.only_flat_out)) {
             let (measured, kept) = log::measure(&settings, seed, mix, load, receipts).await?;
             let rest = format!("{:.1} | {:.0}", kept.bytes_a_receipt, kept.audited_per_cpu_second);
             print_row(&format!("alibi, {mix}"), load, &measured, &rest);
