@@ -27,7 +27,7 @@ The figure in brackets is that time over the RTT in the receipts. It includes th
 | Madrid to Paris | 206 ms | 208 ms | 159 ms |
 | Madrid to Paris, `echo` | | 351 ms | 152 ms |
 
-Madrid's rows are weak evidence. Each network drew other routes, with RTTs from 16 to 33 ms, and fixed costs were over half of the time.
+Madrid's rows are weak evidence. Each network drew other routes, with RTTs from 16 to 33 ms, and fixed costs were much of the time.
 
 ## Options
 
@@ -46,7 +46,7 @@ a date from before it was saved. Any other circuit's might not, so she then sign
 
 ## What went wrong
 
-- I took it that cells seldom overtake a create. The simulator's jitter reorders them, and 11 of 16 commands then waited 100 to 300 ms for a timer.
+- I took it that cells seldom overtake a create. The simulator's jitter reorders them, and 10 of 16 commands then waited 100 to 300 ms for a timer.
   Nodes now hold such cells.
 - On a link of under 1 Mbit/s the cue queued behind the lease and the opening's notice. The handshake was in time, and the message was Unproved.
   I blamed the proof of her contacts, and then a ping, before I traced the packets. The cue's own time now counts against the handshake.
