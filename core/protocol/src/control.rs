@@ -75,6 +75,8 @@ pub enum Down {
     InboxTried {
         is_down: bool,
     },
+    /// This instance loses packets or its inbox is down, so another may serve her better. It is repeated while that lasts.
+    Ailing,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

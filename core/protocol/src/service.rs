@@ -158,19 +158,23 @@ pub struct Welcome {
     pub record: u64,
     /// The endpoint's wall clock, in seconds since 1970. No proof rests on it.
     pub date_s: u64,
+    /// See [`crate::Down::Ailing`].
+    pub is_ailing: bool,
     pub services: ServiceList,
 }
 
 impl Welcome {
     pub fn encode(&self) -> Vec<u8> {
-        [&self.record.to_be_bytes()[..], &self.date_s.to_be_bytes(), &self.services.0].concat()
+        [&self.record.to_be_bytes()[..], &self.date_s.to_be_bytes(), &[self.is_ailing.into()], &self.services.0]
+            .concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
         let number = |bytes| <[u8]>::split_first_chunk(bytes).map(|(first, rest)| (u64::from_be_bytes(*first), rest));
         let (record, rest) = number(bytes).unwrap_or_default();
-        let (date_s, services) = number(rest).unwrap_or_default();
-        Self { record, date_s, services: ServiceList(services.to_vec()) }
+        let (date_s, rest) = number(rest).unwrap_or_default();
+        let (ailing, services) = rest.split_first().unwrap_or((&0, &[]));
+        Self { record, date_s, is_ailing: *ailing != 0, services: ServiceList(services.to_vec()) }
     }
 }
 

@@ -40,6 +40,10 @@ impl Dialler {
         result.unwrap_or(Err(Error::Unreachable("shutting down".into())))
     }
 
+    pub fn peers(&self) -> Vec<Peer> {
+        self.attempts.lock().keys().copied().collect()
+    }
+
     /// The connection that calls to this peer now take, if it is made.
     pub fn current(&self, peer: Peer) -> Option<Connection> {
         self.attempts.lock().get(&peer)?.borrow().clone()?.ok()

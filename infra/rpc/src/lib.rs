@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use node::{Line, Node};
+pub use node::{Line, Node, Packets};
 pub use release::GetRelease;
 
 /// A request, with the reply that it gets.

@@ -1,5 +1,6 @@
 //! The handle that makes and serves calls.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -38,6 +39,13 @@ impl PartialEq for Line {
     fn eq(&self, other: &Self) -> bool {
         self.0.stable_id() == other.0.stable_id()
     }
+}
+
+/// What a connection has sent, and those of them that its peer's acknowledgements show to be lost.
+#[derive(Debug, Clone, Copy)]
+pub struct Packets {
+    pub sent: u64,
+    pub lost: u64,
 }
 
 impl Node {
@@ -134,6 +142,15 @@ impl Node {
     /// A count that changes whenever a packet comes from a peer that is being called, be it only an acknowledgement.
     pub fn heard_from(&self, peer: Peer) -> u64 {
         self.0.dialler.current(peer).map_or(0, |connection| connection.stats().udp_rx.datagrams)
+    }
+
+    /// The packets of the present connection to each peer that is being called.
+    pub fn packets(&self) -> HashMap<Peer, Packets> {
+        let of = |peer| {
+            let path = self.0.dialler.current(peer)?.stats().path;
+            Some((peer, Packets { sent: path.sent_packets, lost: path.lost_packets }))
+        };
+        self.0.dialler.peers().into_iter().filter_map(of).collect()
     }
 
     /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.

@@ -3,6 +3,7 @@
 //! It forwards requests to listed TCP services, and is a client's only way to the directory, the planners and the
 //! log. Each thread owns a socket and the circuits that arrive on it, and shares nothing on a round trip's path.
 
+mod ailments;
 mod backend;
 mod caller;
 mod checkup;

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
+use crate::ailments::Ailments;
 use crate::backend::Backend;
 use crate::{Config, checkup, worker};
 
@@ -80,10 +81,12 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             follower.replicas.write().clone_from(&network.directory);
             follower.registrar.lock().turn_to(network);
         })?;
+        let ailments = Ailments::start(&node, &backend, &config.services);
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
-            workers.spawn_blocking(move || worker::run(backend, keys, &socket, &services, index == 0));
+            let ailments = ailments.clone();
+            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &socket, &services, index == 0));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
         workers.join_next().await.context("no thread carries circuits")???;

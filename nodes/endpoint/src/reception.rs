@@ -60,6 +60,8 @@ pub struct Reception {
     circuit_key: [u8; 32],
     circuits: Endpoint<Caller>,
     services: ServiceList,
+    /// While it is ailing, when it next tells its clients so.
+    ailing: Option<Stamp>,
     /// The wall clock, for welcomes.
     date: Duration,
     /// The anchors root under which every circuit was last checked.
@@ -84,6 +86,7 @@ impl Reception {
             circuit_key,
             circuits,
             services: ServiceList::default(),
+            ailing: None,
             date: Duration::ZERO,
             checked_under: Hash::ZERO,
             senders,
@@ -123,6 +126,20 @@ impl Reception {
         Self { services, ..self }
     }
 
+    /// Takes word of whether the instance is [ailing](Down::Ailing). Call it often.
+    pub fn ail(&mut self, is_ailing: bool, now: Stamp) {
+        const TELL_EVERY: Duration = Duration::from_secs(3);
+        const RIDE_WAIT: Duration = Duration::from_millis(500);
+        self.ailing = is_ailing.then(|| self.ailing.unwrap_or(now));
+        if self.ailing.is_some_and(|due| due <= now) {
+            self.ailing = Some(now + TELL_EVERY);
+            let senders = self.circuits.circuits().filter(|(_, caller)| caller.sender.is_some());
+            for circuit in Vec::from_iter(senders.map(|(circuit, _)| circuit)) {
+                self.tell(circuit, &Down::Ailing, now + RIDE_WAIT);
+            }
+        }
+    }
+
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
         if self.peers.vigil.receive(arrived, packet.bytes) {
@@ -138,7 +155,12 @@ impl Reception {
                         self.peers.pulse.lock().opened(hello.link);
                     }
                     let record = data.sender.as_ref().map_or(0, |sender| sender.record);
-                    let welcome = Welcome { record, date_s: self.date.as_secs(), services: self.services.clone() };
+                    let welcome = Welcome {
+                        record,
+                        date_s: self.date.as_secs(),
+                        is_ailing: self.ailing.is_some(),
+                        services: self.services.clone(),
+                    };
                     Decision::Accept { data, welcome: welcome.encode() }
                 }
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },

@@ -21,6 +21,7 @@ use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::{broadcast, mpsc};
 
+use crate::ailments::Ailments;
 use crate::backend::Backend;
 use crate::config::{Protocol, Service};
 use crate::errands::Errands;
@@ -41,6 +42,7 @@ enum Done {
 
 struct Worker {
     backend: Arc<Backend>,
+    ailments: Arc<Ailments>,
     services: Rc<Services>,
     framed: BTreeMap<String, Framed<Asker>>,
     circuits: Reception,
@@ -56,6 +58,7 @@ struct Worker {
 /// endpoint registers it.
 pub fn run(
     backend: Arc<Backend>,
+    ailments: Arc<Ailments>,
     keys: NodeKeys,
     socket: &Socket,
     services: &BTreeMap<String, Service>,
@@ -70,6 +73,7 @@ pub fn run(
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
+        ailments,
         arrivals: Arrivals::new()?,
         outbox: Outbox::default(),
         errands: Errands::new()?,
@@ -93,6 +97,7 @@ pub fn run(
         worker.act(now);
         if now >= next_tick {
             next_tick = now + TICK;
+            worker.circuits.ail(worker.ailments.any(), now);
             is_first.then(|| worker.register());
         }
         worker.transmit(socket);
@@ -172,7 +177,10 @@ impl Worker {
         }
         while let Some(done) = self.errands.finished() {
             match done {
-                Done::Reply(asker, reply) => self.circuits.reply(asker, &reply),
+                Done::Reply(asker, reply) => {
+                    self.ailments.see(&reply);
+                    self.circuits.reply(asker, &reply);
+                }
                 Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
                 Done::Control(_, None) => {}
                 Done::Directory { updates, roster_changed } => {

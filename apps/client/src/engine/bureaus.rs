@@ -6,6 +6,7 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_onion::LinkId;
 use alibi_onion::client::Route;
 use alibi_protocol::advice::{Answer, Cause, Refusal};
+use alibi_prover::Listing;
 use alibi_records::snapshot::Entry;
 
 use super::state::Core;
@@ -68,6 +69,13 @@ impl Core {
         let Some(current) = self.progress.goal().map(|goal| goal.endpoint) else { return };
         let is_allowed = self.prospects.name(current).is_some();
         if is_allowed && self.prospects.len() == 1 {
+            return;
+        }
+        let is_listed = |key: &_| !matches!(self.leases.listing(key), Listing::Absent);
+        if let Some(refuge) = self.prospects.refuge(errand!(self, turn.now), is_listed)
+            && !self.offers.waiting.is_empty()
+        {
+            self.turn_to(refuge, turn);
             return;
         }
         let is_between_tries = matches!(self.progress.activity, Activity::Free | Activity::Until(_))

@@ -37,10 +37,11 @@ impl Core {
         let circuit = &mut self.circuits[id];
         match event {
             WireEvent::Ready { welcome } => {
-                let Welcome { record, date_s, services } = Welcome::decode(&welcome);
+                let Welcome { record, date_s, is_ailing, services } = Welcome::decode(&welcome);
                 circuit.calendar = Calendar::new(date_s, &circuit.wire);
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
+                self.prospects.ails(circuit.endpoint, is_ailing, turn.now);
                 self.dialer.connected(turn);
                 self.traffic.lateness.opened(circuit.rtt());
                 let endpoint = circuit.endpoint;
@@ -137,6 +138,7 @@ impl Core {
                 }
                 self.outbox.not_saved(run, why, turn);
             }
+            Down::Ailing => self.prospects.ails(self.circuits[id].endpoint, true, turn.now),
             Down::LogTried(outcome) => self.questions.log_tried(outcome),
             Down::InboxTried { is_down } => self.questions.inbox_tried(self.circuits[id].endpoint, is_down),
             Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),

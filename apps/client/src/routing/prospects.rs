@@ -3,7 +3,11 @@
 //! Each has one score: the slack that a circuit to it should have, less a little for each that has failed. The slack is
 //! a guess from the map until a planner has named it. Slack past [`AMPLE_US`] counts for nothing, so clients that
 //! could prove to several bureaus spread over them.
+//!
+//! One that says it is ailing comes after those that may be well. Only its own word counts for that, since she cannot
+//! tell its losses from her link's, or from those that a relay feigns.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, Stamp};
@@ -12,6 +16,8 @@ use alibi_protocol::Bureau;
 use alibi_protocol::advice::{Cause, Plan, Refusal};
 use alibi_protocol::service::{Failure, Reply, Request, ServiceList, Step, UPLOAD_PORT};
 use alibi_records::receipts::Session;
+
+use crate::attempt::PATIENCE;
 
 /// Slack that even a mobile link's jitter seldom uses up.
 const AMPLE_US: f32 = 25_000.0;
@@ -27,6 +33,8 @@ const USUAL_US_PER_KM: f32 = 18.0;
 const USUAL_END_US: f32 = 4_000.0;
 /// How long one that was refused or silent is passed over, unless every other is too.
 const PASSED_FOR: Duration = Duration::from_secs(30);
+/// Once this many are ailing, the trouble is everyone's, and she looks no further.
+const MOST_AILING: usize = 4;
 
 #[derive(Default)]
 pub struct Prospects {
@@ -49,6 +57,8 @@ struct Prospect {
     refusal: Option<Refusal>,
     /// What it said in its last welcome.
     services: Option<ServiceList>,
+    /// From when it first said that it is ailing, until its latest word of that is old.
+    ailing: Range<Stamp>,
 }
 
 /// What limits the choice just now.
@@ -93,6 +103,7 @@ impl Prospects {
                 passed_until: Stamp::default(),
                 refusal: None,
                 services: None,
+                ailing: Range::default(),
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
         }
@@ -172,13 +183,39 @@ impl Prospects {
         named.filter(move |it| none_serves || serves(it))
     }
 
+    /// Takes an instance's own word on whether it is ailing.
+    pub fn ails(&mut self, key: PublicKey, is_ailing: bool, now: Stamp) {
+        let Some(it) = self.get_mut(key) else { return };
+        let since = if it.ailing.contains(&now) { it.ailing.start } else { now };
+        it.ailing = if is_ailing { since..now + PASSED_FOR } else { Range::default() };
+    }
+
+    /// The best instance to go to, if the current one is ailing and moving would lose nothing. One that was refused or
+    /// silent when last tried is not worth a circuit that works. A busy client always awaits some reply, so replies hold
+    /// her only for a while.
+    pub fn refuge(&self, errand: Errand, is_listed: impl Fn(&PublicKey) -> bool) -> Option<PublicKey> {
+        let is_ailing = |it: &&Prospect| it.ailing.contains(&errand.now);
+        let current = self.get(errand.current?).filter(is_ailing)?;
+        let is_held = errand.has_streams || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
+        if is_held || self.all.iter().filter(is_ailing).count() >= MOST_AILING {
+            return None;
+        }
+        let may_be_well = |it: &&Prospect| {
+            !is_ailing(it) && it.passed_until <= errand.now && it.silences == 0 && it.refusal.is_none()
+        };
+        let well = self.eligible(errand).filter(may_be_well).filter(|it| is_listed(&it.bureau.peer.key));
+        well.max_by(|one, other| one.score_us().total_cmp(&other.score_us())).map(|it| it.bureau.peer.key)
+    }
+
     /// The most promising first.
     pub fn ranked(&self, errand: Errand) -> Vec<&Bureau> {
         let stays = self.settled || errand.has_streams || errand.awaits_reply;
         let rank = |it: &Prospect| {
             let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
             let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
-            (is_passed, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
+            // Whether to leave the current one for that is up to `refuge`.
+            let is_shunned = !is_current && it.ailing.contains(&errand.now);
+            (is_passed, is_shunned, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
         };
         let mut ranked: Vec<_> = self.eligible(errand).collect();
         ranked.sort_by_key(|it| rank(it));
@@ -371,6 +408,40 @@ mod tests {
         assert_eq!(prospects.refused(there, Cause::UnknownEndpoint.into()), None);
         assert_eq!(prospects.ranked(there)[0].peer.key, keys[0]);
         assert_eq!(prospects.ranked(Errand { now: there.now + PASSED_FOR, ..there })[0].peer.key, keys[1]);
+    }
+
+    #[test]
+    fn she_leaves_an_ailing_instance_unless_that_would_lose_something() {
+        let (mut prospects, keys, _) = at_the_first(&["paris", "paris"]);
+        let request = Request::Message { service: "wiki".into(), body: Vec::new() };
+        let (here, there) = (errand(keys[0], &request), errand(keys[1], &request));
+        (0..10).for_each(|_| prospects.failed(keys[1]));
+        assert_eq!(prospects.refuge(there, |_| true), None, "her own losses are no word of its");
+        prospects.ails(keys[0], true, here.now);
+        assert_eq!(prospects.refuge(here, |_| true), Some(keys[1]));
+        assert_eq!(prospects.ranked(there)[0].peer.key, keys[1], "she would go back");
+        assert_eq!(prospects.refuge(here, |_| false), None);
+        assert_eq!(prospects.refuge(Errand { has_streams: true, ..here }, |_| true), None);
+        let awaiting = Errand { awaits_reply: true, ..here };
+        assert_eq!(prospects.refuge(awaiting, |_| true), None);
+        assert_eq!(prospects.refuge(Errand { now: here.now + PATIENCE, ..awaiting }, |_| true), Some(keys[1]));
+
+        assert!(prospects.silent(keys[1], there));
+        assert_eq!(prospects.ranked(there)[0].peer.key, keys[0], "an ailing one is better than a dead one");
+        let later = Errand { now: here.now + 2 * PASSED_FOR, ..here };
+        prospects.ails(keys[0], true, later.now);
+        assert_eq!(prospects.refuge(later, |_| true), None);
+    }
+
+    #[test]
+    fn she_stops_moving_when_all_are_ailing() {
+        let (mut prospects, keys, _) = at_the_first(&["paris"; 9]);
+        let request = Request::Message { service: "wiki".into(), body: Vec::new() };
+        let visited = std::iter::successors(Some(keys[0]), |&key| {
+            prospects.ails(key, true, Stamp::default());
+            prospects.refuge(errand(key, &request), |_| true)
+        });
+        assert_eq!(visited.take(20).count(), MOST_AILING);
     }
 
     #[test]
