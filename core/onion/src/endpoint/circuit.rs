@@ -61,6 +61,8 @@ pub struct Circuit {
     questions: Questions,
     owes_answer: bool,
     pacer: Pacer,
+    /// Whether a query has come since it last sent.
+    was_queried: bool,
     pub outbound: control::Outbound,
     inbound: control::Inbound,
     pub destroyed: bool,
@@ -94,6 +96,7 @@ impl Circuit {
             questions: Questions::default(),
             owes_answer: false,
             pacer: Pacer::for_cells(),
+            was_queried: false,
             outbound: control::Outbound::new(),
             inbound: control::Inbound::default(),
             destroyed: false,
@@ -173,6 +176,7 @@ impl Circuit {
                 });
             }
             Frame::Query { trip } if trip >= self.floor => {
+                self.was_queried = true;
                 let unknown = Frame::Status { trip, received: Chunks::default(), replied: false };
                 self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
@@ -252,10 +256,13 @@ impl Circuit {
                 send(&mut self.layer, &mut self.link, &mut draft, tag, out);
             }
         }
+        let was_queried = std::mem::take(&mut self.was_queried);
         while answer.is_some() || !self.notices.is_empty() || self.outbound.claim_cell(now) {
             let mut draft = Draft::new(shape, &left);
             match answer.take() {
                 Some(answer) => draft.push(&answer),
+                // She asks after each late reply, so a status that put replies off would bring ever more queries.
+                None if was_queried => {}
                 // A reply that came close behind it would queue on her link.
                 None => self.pacer.owe(now, self.pacer.gap),
             }

@@ -263,3 +263,18 @@ fn in_a_storm_no_time_is_below_the_truth_and_no_request_runs_twice() {
     }
     assert!(timed_count > 1500 && flawed_count > 100, "{timed_count} timed and {flawed_count} flawed");
 }
+
+#[test]
+fn queries_for_late_replies_do_not_hold_those_replies_up() {
+    let mut net = Network::open(1, Own);
+    net.trip(400, 400).unwrap();
+    net.client.set_pace(ms(40));
+    // The service stalls for a second, so replies gather behind the pace.
+    for number in 0..200 {
+        net.service_time = ms(1_000).saturating_sub(ms(50 * number));
+        net.send(request(400, 400), 1);
+        net.run(ms(50));
+    }
+    net.run(ms(500));
+    assert_eq!((1..=200).filter(|trip| net.reply(*trip).is_some()).count(), 200);
+}
