@@ -1,6 +1,5 @@
 //! Ending a circuit's payload, and what each ending counts against.
 
-use alibi_base::PublicKey;
 use alibi_onion::LinkId;
 
 use super::state::Core;
@@ -53,36 +52,8 @@ impl Core {
             // It may share the hop that broke.
             self.circuits[standby].doubt_unless_just_heard(turn);
         }
-        if let Ending::Broken { hop: Some(hop) } = ending
-            && let Some(&relay) = self.circuits[id].relays.get(usize::from(hop))
-            && self.expects_deaths(turn.now)
-        {
-            self.relay_died(relay, turn);
-        }
         self.heed_counts(turn);
         standby::mind(&mut self.circuits, turn);
-    }
-
-    /// Takes word that one relay is silent while others answer promptly.
-    fn relay_died(&mut self, relay: PublicKey, turn: &mut Turn) {
-        // That explains her overdue answers. The probes that showed it have spent what the next circuit needs.
-        if !self.traffic.allowance.has_met_queue(turn.now) {
-            self.traffic.allowance.heard();
-        }
-        // The next route was drawn before she knew.
-        if let Activity::Drawn { hops, choice } = &self.progress.activity
-            && hops.iter().any(|hop| hop.key == relay)
-        {
-            self.progress.chooser.iter_mut().for_each(|chooser| chooser.ended(turn.now, choice, Ending::Closed));
-            self.progress.enter(Activity::Free);
-        }
-        if let Some(next) = self.circuits.in_role(Role::Trying)
-            && !self.circuits[next].is_open()
-            && self.circuits[next].relays.contains(&relay)
-        {
-            self.leave(next, Ending::Closed, turn);
-            self.circuits[next].close();
-        }
     }
 
     pub(super) fn leave_all(&mut self, turn: &mut Turn) {
