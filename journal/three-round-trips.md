@@ -52,7 +52,8 @@ a date from before it was saved. Any other circuit's might not, so she then sign
   I blamed the proof of her contacts, and then a ping, before I traced the packets. The cue's own time now counts against the handshake.
 - At first the handshake stood in for the probe on every new circuit. That left out the pings that the planner and the pace learn from. In the pace's tests,
   one seed's Unproved share rose past 2% to 2.5% behind a short buffer. A ping of the entry did not mend that, and I did not find out whether it was chance.
-  Only the remembered circuit now skips its probe. An upload on that circuit has no ping of its entry, and its pace was not measured.
+  Only the remembered circuit now skips its probe. An upload on that circuit has no ping of its entry.
+  Over 8 seeds, against 8 others, its goodput was the same. Its Unproved share was 1.15% against 0.90% behind a short buffer, and 0.99% against 0.51% with jitter.
 
 ## What it costs
 
