@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_earth::Traffic;
+use alibi_earth::{Lateness, Traffic};
 use alibi_judge::Costs;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,8 @@ pub struct EarthCosts {
     pub payload: u64,
     pub dropped: u64,
     pub mean_late_us: f64,
+    #[serde(default)]
+    pub lateness: Lateness,
     pub over_a_millisecond_late: u64,
     /// The part of the Earth's CPU time in which its workers polled and found nothing.
     pub spare_s: f64,
@@ -85,6 +87,7 @@ impl Measured {
             payload: grew(|traffic| traffic.payload),
             dropped: grew(|traffic| traffic.dropped),
             mean_late_us: grew(|traffic| traffic.late_ns) as f64 / 1e3 / delivered.max(1) as f64,
+            lateness: last.traffic.lateness.since(first.traffic.lateness),
             over_a_millisecond_late: grew(|traffic| traffic.over_a_millisecond_late),
             spare_s: grew(|traffic| traffic.spare_ns) as f64 / 1e9,
         };
@@ -109,6 +112,7 @@ impl Measured {
             payload: self.earth.payload + other.earth.payload,
             dropped: self.earth.dropped + other.earth.dropped,
             mean_late_us: (late_us(&self.earth) + late_us(&other.earth)) / delivered.max(1) as f64,
+            lateness: self.earth.lateness.and(other.earth.lateness),
             over_a_millisecond_late: self.earth.over_a_millisecond_late + other.earth.over_a_millisecond_late,
             spare_s: self.earth.spare_s + other.earth.spare_s,
         };
@@ -135,12 +139,14 @@ impl Measured {
         let proving = self.proving_s.map_or("never".into(), |seconds| format!("after {seconds:.1} s"));
         let mut text = format!(
             "ready after {:.1} s, proving {proving}\ncores: {roles}\n\
-             earth: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped, \
-             {:.2} cores spare\n",
+             earth: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average (p50 {:.0}, p99 {:.0}), \
+             {} over 1 ms late, {} dropped, {:.2} cores spare\n",
             self.ready_s,
             earth.delivered as f64 / duration_s,
             100.0 * earth.payload as f64 / earth.delivered.max(1) as f64,
             earth.mean_late_us,
+            earth.lateness.quantile_us(0.5),
+            earth.lateness.quantile_us(0.99),
             earth.over_a_millisecond_late,
             earth.dropped,
             earth.spare_s / duration_s,
