@@ -89,7 +89,7 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
                 return runs;
             }
             if rng.random_bool(length as f64 / CLAIMS_A_CIRCUIT) {
-                reporter.change(|context| context.hops[2] = *volunteers.choose(&mut rng).expect("there are relays"));
+                reporter.change(|context| context.hops[0] = *volunteers.choose(&mut rng).expect("there are relays"));
             }
             let snapshot = listed.snapshots[(listed.snapshots.len() as f64 * at / seconds) as usize];
             let proves = (0..length).map(|_| !rng.random_bool(UNPROVED_SHARE));
@@ -111,7 +111,7 @@ pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Ve
     let sign = |number: usize| {
         let (endpoint, reporter) = &mut reporters[number % STORY_REPORTERS];
         if rng.random_bool(1.0 / CLAIMS_A_CIRCUIT) {
-            reporter.change(|context| context.hops[2] = *volunteers.choose(&mut rng).expect("there are relays"));
+            reporter.change(|context| context.hops[0] = *volunteers.choose(&mut rng).expect("there are relays"));
         }
         (*endpoint, reporter.run(listed.snapshots[listed.snapshots.len() * number / receipts], [true]))
     };
