@@ -102,6 +102,12 @@ impl Admission {
         shed
     }
 
+    /// Whether it would shed no circuit of either kind.
+    pub(crate) fn is_calm(&mut self, open: usize) -> bool {
+        self.open = open as f32;
+        !self.limits.iter().any(|limit| limit.is_over(1.0, self.rate))
+    }
+
     /// The packets a second that the relay is sending, which it reports when challenged.
     pub fn load(&mut self, now: Stamp) -> u32 {
         self.age(now);

@@ -164,7 +164,7 @@ impl<H: Hook> Carrier<H> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use alibi_base::Peer;
     use alibi_onion::client::{Cause, Hop, Route};
     use alibi_onion::relay::{Application, Host};
@@ -188,6 +188,10 @@ mod tests {
     }
 
     fn carrier(identity: &Identity, directory: Vec<DirectoryReplica>) -> Carrier<Honest> {
+        carrier_of(400, identity, directory)
+    }
+
+    pub fn carrier_of(capacity: u32, identity: &Identity, directory: Vec<DirectoryReplica>) -> Carrier<Honest> {
         let (operator_keys, snapshot_keys, log_keys) = Default::default();
         let network = Network {
             format: 1,
@@ -198,8 +202,8 @@ mod tests {
             directory,
             witnesses: None,
         };
-        let config = "listen = '127.0.0.1:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400";
-        Carrier::new(&toml::from_str(config).unwrap(), identity, &network, Honest, &mut rand::rng())
+        let config = format!("listen = '127.0.0.1:7400'\nposition = {{ lat = 1.0, lon = 2.0 }}\ncapacity = {capacity}");
+        Carrier::new(&toml::from_str(&config).unwrap(), identity, &network, Honest, &mut rand::rng())
     }
 
     #[test]

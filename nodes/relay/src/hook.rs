@@ -11,6 +11,9 @@ use crate::uplink::Uplink;
 
 /// Sees all that a relay's owner could see, and can do all that they could do.
 pub trait Hook {
+    /// Whether it does nothing, so that cells may go round it.
+    const IS_IDLE: bool = false;
+
     /// Sees a datagram before the relay does, and says whether the relay gets it.
     fn incoming(&mut self, _now: Stamp, _packet: &mut Incoming<'_>) -> bool {
         true
@@ -40,7 +43,9 @@ pub trait Hook {
 
 pub struct Honest;
 
-impl Hook for Honest {}
+impl Hook for Honest {
+    const IS_IDLE: bool = true;
+}
 
 /// What a hook can do of its own accord. None of it passes the hook again.
 pub struct Controls<'a> {

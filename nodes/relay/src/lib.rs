@@ -1,4 +1,4 @@
-//! The relay process: one thread around [`alibi_onion::Relay`].
+//! The relay process: one thread around [`alibi_onion::Relay`], and a few more while it is very busy.
 //!
 //! It registers with the directory, admits only the circuits that it can carry, keeps within its owner's caps, and
 //! says why it is or isn't used. It keeps nothing on disk but the month's count of bytes, and logs no address.
@@ -7,6 +7,7 @@ mod admission;
 mod callers;
 mod carrier;
 mod config;
+mod crew;
 mod door;
 mod held;
 mod hook;

@@ -15,6 +15,7 @@ use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
+use crate::crew::{Arrival, Crew};
 use crate::door::Door;
 use crate::month::Month;
 use crate::neighbourhood::Neighbourhood;
@@ -33,6 +34,7 @@ pub struct Node<H> {
     socket: Socket,
     door: Option<Door>,
     carrier: Carrier<H>,
+    crew: Option<Crew>,
     month: Option<Month>,
     home: Home,
     handed_out: mpsc::Receiver<Network>,
@@ -78,6 +80,7 @@ impl<H: Hook> Node<H> {
             socket,
             door,
             carrier,
+            crew: None,
             month,
             home: home.clone(),
             handed_out,
@@ -137,6 +140,7 @@ impl<H: Hook> Node<H> {
             if now >= self.next_report || self.is_resting() {
                 self.report(now);
                 self.take_handed_out();
+                self.crew.take_if(|crew| crew.is_idle(now));
                 // The roster says what is a landmark, whatever its own options do.
                 if self.survey.is_some() && self.carrier.registrar.standing() == Some(Standing::Unchecked) {
                     self.start_survey()?;
@@ -176,19 +180,27 @@ impl<H: Hook> Node<H> {
     }
 
     fn receive_all(&mut self, now: Stamp, inbox: &mut Inbox) {
-        let mut datagrams = inbox.datagrams().peekable();
-        while let Some(datagram) = datagrams.next() {
-            if let Some(next) = datagrams.peek() {
+        let datagrams = inbox.datagrams();
+        // The month's count is written down before anything leaves, and other threads send at once.
+        let is_shared = Crew::is_wanted(&mut self.carrier, datagrams.len()) && self.month.is_none();
+        let mut arrivals = datagrams
+            .filter(|datagram| !is_caller(datagram.peer))
+            .map(|Datagram { peer, local, tag, bytes, .. }| (Incoming { from: peer, bytes, tag }, local))
+            .peekable();
+        if is_shared {
+            let crew = self.crew.get_or_insert_with(|| Crew::hire(&self.carrier.uplink));
+            let others = crew.carry(&mut self.carrier, arrivals.collect(), |outbox| self.socket.send(outbox));
+            return others.into_iter().for_each(|arrival| self.receive(now, arrival));
+        }
+        while let Some(arrival) = arrivals.next() {
+            if let Some((next, _)) = arrivals.peek() {
                 self.carrier.relay.prefetch(next.bytes);
             }
-            self.receive(now, datagram);
+            self.receive(now, arrival);
         }
     }
 
-    fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes, .. }: Datagram<'_>) {
-        if is_caller(peer) {
-            return;
-        }
+    fn receive(&mut self, now: Stamp, (Incoming { from: peer, bytes, tag }, local): Arrival<'_>) {
         self.carrier.uplink.local = local;
         if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));

@@ -10,7 +10,7 @@ use alibi_net::udp::Outbox;
 use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
 use alibi_onion::survey::Load;
-use alibi_onion::{Outgoing, Pacer, Purpose};
+use alibi_onion::{CELL_BYTES, Outgoing, Pacer, Purpose};
 use alibi_records::Scope;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ use crate::neighbourhood::{Neighbourhood, Question};
 
 /// The rate cap counts in units of this size, rounded up.
 const UNIT_BYTES: usize = 96;
+const CELL_UNITS: u32 = (CELL_BYTES + HEADER_BYTES).div_ceil(UNIT_BYTES) as u32;
+/// A landmark's answer, and a word to each end of a circuit that it forgets.
+const MOST_SENT_FOR_A_CELL: u32 = 3;
 /// How much of the rate may leave at once. Beyond it packets are dropped, since a queue would spoil proofs.
 const BURST: Duration = Duration::from_millis(250);
 /// Packets are metered in lots of this share of a second's capacity, which moves the measured rate by 1% of it.
@@ -77,24 +80,51 @@ impl Uplink {
     pub fn new(config: &Config, scope: Scope) -> Self {
         let gap =
             config.caps.rate_mbit.map(|mbit| Duration::from_nanos((8e3 * UNIT_BYTES as f64 / mbit).ceil() as u64));
+        let rate = gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32));
+        Self::offering(config.offered_per_s(), rate, scope)
+    }
+
+    /// One that only queues and counts, for another thread.
+    pub fn blank(&self) -> Self {
+        Self::offering(self.offered_per_s, None, self.scope)
+    }
+
+    fn offering(offered_per_s: u32, rate: Option<Pacer>, scope: Scope) -> Self {
         Self {
             outbox: Outbox::default(),
             for_callers: Outbox::default(),
             now: Stamp::default(),
             local: None,
             ipv6: None,
-            admission: Admission::new(config.offered_per_s()),
+            admission: Admission::new(offered_per_s),
             metered: 0,
             packets_per_s: 0,
             shedding: false,
             is_steady: None,
             totals: Totals::default(),
-            offered_per_s: config.offered_per_s(),
-            rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
+            offered_per_s,
+            rate,
             scope,
             neighbourhood: None,
             awaited: None,
         }
+    }
+
+    /// Takes the counts of a [blank](Self::blank) one, and what it has for callers.
+    pub fn take_over(&mut self, other: &mut Self) {
+        let Totals { packets_sent, bytes, .. } = std::mem::take(&mut other.totals);
+        self.totals.packets_sent += packets_sent;
+        self.totals.bytes += bytes;
+        self.rate.iter_mut().for_each(|rate| _ = rate.take_several(self.now, packets_sent as u32 * CELL_UNITS));
+        other.for_callers.drain(|to, tag, bytes| self.for_callers.push(to, None, tag, bytes));
+    }
+
+    /// Whether neither shedding nor the rate cap could stop any of so many cells.
+    pub fn lets_all_pass(&mut self, cells: usize, circuits: usize) -> bool {
+        self.meter();
+        let (now, units) = (self.now, cells as u32 * MOST_SENT_FOR_A_CELL * CELL_UNITS);
+        self.rate.is_none_or(|mut copy| copy.take_several(now, units) && copy.take(now))
+            && self.admission.is_calm(circuits)
     }
 
     fn meter(&mut self) {

@@ -4,6 +4,7 @@
 //! resends, and a packet from someone who knows no circuit's ids makes it send at most one, and none longer.
 
 mod circuit;
+mod lot;
 mod shares;
 
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Circuit, Context, Fate};
+pub use self::lot::Lot;
 use self::shares::Shares;
 pub use self::shares::Source;
 use crate::client::Cause;
@@ -122,13 +124,17 @@ impl Relay {
 
     /// Has the processor fetch the circuit that a datagram will need. A busy relay's keys do not fit in its caches.
     pub fn prefetch(&self, datagram: &[u8]) {
-        let id = match parse_header(datagram) {
-            Some((Kind::Forward, id)) => Some(id),
-            Some((Kind::Backward, id)) => self.onward.get(&id).copied(),
-            _ => None,
-        };
-        if let Some(circuit) = id.and_then(|id| self.circuits.get(&id)) {
+        if let Some(circuit) = self.addressee(datagram).and_then(|(id, _)| self.circuits.get(&id)) {
             prefetch::<Circuit>(circuit);
+        }
+    }
+
+    /// The circuit that a cell names, by its id toward the client, and the cell's direction.
+    fn addressee(&self, datagram: &[u8]) -> Option<(LinkId, Direction)> {
+        match parse_header(datagram)? {
+            (Kind::Forward, id) => Some((id, Direction::Forward)),
+            (Kind::Backward, id) => Some((*self.onward.get(&id)?, Direction::Backward)),
+            _ => None,
         }
     }
 
