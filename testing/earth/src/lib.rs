@@ -270,7 +270,8 @@ impl Common {
         } else {
             return self.racks[usize::from(own_worker)].put(parcel);
         };
-        let wanted_ns = if parcel.host == self.settings.host { parcel.due_ns } else { frame.sent_ns.midpoint(parcel.due_ns) };
+        let wanted_ns =
+            if parcel.host == self.settings.host { parcel.due_ns } else { frame.sent_ns.midpoint(parcel.due_ns) };
         self.trays[worker].put(parcel, wanted_ns);
     }
 

@@ -84,7 +84,9 @@ pub(crate) fn pin(thread: Option<Pid>, core: usize) -> rustix::io::Result<()> {
 /// interrupt each other, and those that they start are ordinary.
 #[expect(unsafe_code, reason = "no library sets another process's policy safely")]
 pub(crate) fn put_first(thread: Option<Pid>) -> bool {
-    if crate::knob("X_RT", 1) == 0 { return false; }
+    if crate::knob("X_RT", 1) == 0 {
+        return false;
+    }
     let (policy, least) = (libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 1 });
     // SAFETY: the call only reads `least`, which outlives it.
     unsafe { libc::sched_setscheduler(Pid::as_raw(thread), policy, &least) == 0 }

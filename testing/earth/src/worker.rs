@@ -78,12 +78,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn open(
-        shared: Arc<Common>,
-        index: u16,
-        tray: Receiver<Parcel>,
-        trunk: Option<Trunk>,
-    ) -> io::Result<Self> {
+    pub fn open(shared: Arc<Common>, index: u16, tray: Receiver<Parcel>, trunk: Option<Trunk>) -> io::Result<Self> {
         let settings = &shared.settings;
         let address = SocketAddrV4::new(*settings.address.ip(), settings.address.port() + index);
         Ok(Self {
@@ -115,7 +110,8 @@ impl Worker {
 
     fn run_beside_relays(mut self, core: usize) {
         usher::pin(None, core).expect("the core is one of this process's");
-        let (lead, least, deaf) = (crate::knob("X_LEAD", 8) * 1000, crate::knob("X_LEAST", 6) * 1000, crate::knob("X_DEAF", 150) * 1000);
+        let (lead, least, deaf) =
+            (crate::knob("X_LEAD", 8) * 1000, crate::knob("X_LEAST", 6) * 1000, crate::knob("X_DEAF", 150) * 1000);
         while !self.shared.stopping.load(Ordering::SeqCst) {
             let began_ns = clock::raw_ns();
             if self.turn() || self.help() {

@@ -50,10 +50,14 @@ impl Seating {
         let mut allowed = sched_getaffinity(None)?;
         let cores = take_last(&mut allowed, workers);
         let lends = alibi_earth::knob("X_LEND", 1);
-        if lends == 0 { sched_setaffinity(None, &allowed)?; }
+        if lends == 0 {
+            sched_setaffinity(None, &allowed)?;
+        }
         let kept_back = allowed.count() as usize / KEPT_BACK_PART;
         take_last(&mut allowed, kept_back);
-        if lends == 2 { cores.iter().for_each(|&core| allowed.set(core)); }
+        if lends == 2 {
+            cores.iter().for_each(|&core| allowed.set(core));
+        }
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
         // next. A sandbox may forbid this, which only costs time.
         let _forbidden = personality::set(Persona::ADDR_NO_RANDOMIZE);
