@@ -49,6 +49,7 @@ pub struct Pace {
     cut: u64,
     /// The steps to go before the next search.
     steps_left: u32,
+    queued_rate: f64,
     cuts_in_a_row: u32,
     size: Size,
     resends: Resends,
@@ -88,10 +89,11 @@ impl Pace {
 
     /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
-        // Cells that have gathered for want of a cue must not all leave at a train's speed.
+        // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
         if wire.is_behind(Duration::from_secs_f64(self.path.queue_s())) {
             wire.set_pace(Duration::from_secs_f64(1.0 / self.rate));
-            self.pacer.hold(seconds(turn.now));
+            let latest_s = if self.is_searching() { f64::from(cells) / self.rate } else { 0.0 };
+            self.pacer.hold(seconds(turn.now) + latest_s);
             return false;
         }
         let wait_s = self.pacer.wait_s(cells, &self.spacing(), seconds(turn.now));
@@ -135,7 +137,9 @@ impl Pace {
     /// Takes a round trip whose every cell was timed, and what it had to spare.
     pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
-        if !self.is_searching() && f64::from(spare_us) / 1e6 < LEAST_SPARE * self.path.slack_s {
+        if !self.is_searching()
+            && f64::from(spare_us) / 1e6 + 2.0 * self.path.jitter_s < LEAST_SPARE * self.path.slack_s
+        {
             self.changed = self.pacer.place();
         }
         if ticket.place < self.cut {
@@ -159,7 +163,7 @@ impl Pace {
         let step = (1.3 * self.path.queue_s() / (self.path.rtt_s + look.span_s())).clamp(STEPS[0], STEPS[1]);
         if look.steady_growth_s() > self.path.room_s() {
             self.back_off(look, queue_s, growth, step, now_s);
-        } else if queue_s <= self.path.queue_s() {
+        } else if queue_s <= self.path.queue_s() + look.doubt() * self.path.jitter_s {
             self.cuts_in_a_row = 0;
             if look.first_place() >= self.changed && look.was_held && look.missing_share() < 1.5 * RANDOM_SHARE {
                 self.rise(look, step, now_s);
@@ -174,11 +178,12 @@ impl Pace {
     fn rise(&mut self, look: &Look, step: f64, now_s: f64) {
         let mut rate = self.rate * (1.0 + step);
         if !self.is_searching() {
-            self.steps_left -= 1;
+            // Trains would only queue again near the rate at which she last met a queue.
+            self.steps_left = (self.steps_left - 1).max((0.8..1.1).contains(&(rate / self.queued_rate)).into());
         } else if let Trains { gaps: gaps @ 1.0.., through_s, growth_s } = look.trains() {
             let within_s = self.spacing().within(self.flow().piece_cells);
             // The trains queued for a third of their lead, so the path's rate is near.
-            if 3.0 * growth_s > gaps * (1.0 / self.rate - within_s) {
+            if 3.0 * (growth_s - self.path.jitter_s) > gaps * (1.0 / self.rate - within_s) {
                 self.steps_left = CALM_STEPS;
             }
             // Until cues keep coming, a question goes between each two cells.
@@ -203,8 +208,12 @@ impl Pace {
                 + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs()),
             now_s,
         );
-        // Steps would take long to undo a deep cut, and most of those come of a hiccup.
-        self.steps_left = if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) { 1 } else { CALM_STEPS };
+        if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) {
+            // Steps would take long to undo a deep cut, and most of those come of a hiccup.
+            self.steps_left = 1;
+        } else {
+            (self.steps_left, self.queued_rate) = (CALM_STEPS, self.rate);
+        }
         self.cut_to(carried * (1.0 - 2.0 * step));
     }
 
