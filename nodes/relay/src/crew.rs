@@ -16,7 +16,6 @@ use alibi_onion::survey::Load;
 use alibi_onion::{CELL_BYTES, Incoming, LinkId, Outgoing};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::config::HEADER_BYTES;
 use crate::uplink::Uplink;
 use crate::{Carrier, Hook};
 
@@ -85,14 +84,15 @@ impl Crew {
         let (mut others, mut kept) = (Vec::new(), HashSet::new());
         for (packet, local) in batch {
             // A cell must not overtake the create, or the answer, that came before it on its link.
-            let link = LinkId::of(packet.bytes);
-            if let Some(packet) = if kept.contains(&link) { Some(packet) } else { relay.deal(&mut lots, packet, local) }
-            {
+            let (link, from) = (LinkId::of(packet.bytes), packet.from);
+            let undealt = if kept.contains(&link) { Some(packet) } else { relay.deal(&mut lots, packet, local) };
+            if let Some(packet) = undealt {
                 kept.insert(link);
                 others.push((packet, local));
+            } else {
+                uplink.count(from, &[0; CELL_BYTES]);
             }
         }
-        uplink.totals.bytes += ((count - others.len()) * (CELL_BYTES + HEADER_BYTES)) as u64;
 
         let work = &|(lot, hand): (&mut Lot<'_, _>, &mut Hand)| {
             hand.0.ipv6 = ipv6;
