@@ -44,6 +44,7 @@ impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
         let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
+        let workers = alibi_earth::knob("X_W", workers as u64) as usize;
         if workers <= 1 || cores() < FEWEST_CORES {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
@@ -53,7 +54,7 @@ impl Seating {
         if lends == 0 {
             sched_setaffinity(None, &allowed)?;
         }
-        let kept_back = allowed.count() as usize / KEPT_BACK_PART;
+        let kept_back = if lends == 0 { allowed.count() as usize / KEPT_BACK_PART } else { 0 };
         take_last(&mut allowed, kept_back);
         if lends == 2 {
             cores.iter().for_each(|&core| allowed.set(core));
