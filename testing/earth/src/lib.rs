@@ -15,7 +15,6 @@ mod node;
 mod rack;
 mod tag;
 mod trail;
-mod tray;
 mod trunk;
 mod usher;
 mod worker;
@@ -31,6 +30,7 @@ use std::time::Duration;
 
 use alibi_net::clock;
 use alibi_net::seam::{Frame, Kind, Seam};
+use alibi_net::udp::Waker;
 pub use bottleneck::{Bottleneck, Direction, HEADER_BYTES, Limits};
 use common_clock::CommonClock;
 pub use courier::Courier;
@@ -43,15 +43,9 @@ use rack::Rack;
 use rustix::process::Pid;
 pub use tag::{EXTRA_COPY, SPOILED, TAG_BITS};
 pub use trail::{Crossing, Trail};
-use tray::Tray;
-pub use usher::may_go_first;
 use usher::{Guest, Usher};
 pub use worker::Traffic;
 use worker::Worker;
-
-pub fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
 
 /// What it takes to get from one place to another.
 pub trait Physics: Send + Sync + 'static {
@@ -102,6 +96,7 @@ impl Settings {
 pub struct Earth {
     shared: Arc<Common>,
     threads: Vec<JoinHandle<()>>,
+    workers: Vec<Waker>,
     /// There is one if the workers poll.
     usher: Option<Sender<(NodeId, Guest)>>,
 }
@@ -119,7 +114,7 @@ struct Common {
     /// For each worker, the packets that any other may take.
     racks: Vec<Rack>,
     /// For each worker, the way to hand it a packet that no other may take.
-    trays: Vec<Tray>,
+    trays: Vec<Sender<Parcel>>,
     logbook: Logbook,
     /// It is read only if there are other hosts.
     clock: Mutex<CommonClock>,
@@ -138,11 +133,12 @@ struct Desk {
 impl Earth {
     /// Starts the workers. A node's id is its index in `nodes`.
     pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
-        let (trays, received): (_, Vec<_>) = (0..settings.workers()).map(|_| Tray::new()).collect::<io::Result<_>>()?;
+        let (trays, received): (_, Vec<_>) = (0..settings.workers()).map(|_| mpsc::channel()).unzip();
         let mut earth = Self::idle(settings, nodes, physics, trays);
         let mut trunks = trunk::Trunk::open_all(&earth.shared.settings)?;
         for (index, tray) in (0u16..).zip(received) {
-            let worker = Worker::open(earth.shared.clone(), index, tray, trunks.pop())?;
+            let (worker, waker) = Worker::open(earth.shared.clone(), index, tray, trunks.pop())?;
+            earth.workers.push(waker);
             earth.threads.push(std::thread::Builder::new().name("earth".into()).spawn(move || worker.run())?);
         }
         if !earth.shared.settings.cores.is_empty() {
@@ -155,7 +151,7 @@ impl Earth {
         Ok(earth)
     }
 
-    fn idle(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>, trays: Vec<Tray>) -> Self {
+    fn idle(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>, trays: Vec<Sender<Parcel>>) -> Self {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
         let shared = Arc::new(Common {
             by_address: addresses.collect(),
@@ -170,7 +166,7 @@ impl Earth {
             clock: Mutex::new(CommonClock::new(clock::raw_ns(), clock::wall().as_nanos() as u64)),
             stopping: AtomicBool::new(false),
         });
-        Self { shared, threads: Vec::new(), usher: None }
+        Self { shared, threads: Vec::new(), workers: Vec::new(), usher: None }
     }
 
     /// The seam for a process that runs the given node.
@@ -246,7 +242,7 @@ impl Earth {
 impl Drop for Earth {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::SeqCst);
-        self.shared.trays.iter().for_each(|tray| tray.bell.wake());
+        self.workers.iter().for_each(Waker::wake);
         self.threads.drain(..).for_each(|thread| thread.join().expect("the Earth's threads don't panic"));
     }
 }
@@ -270,9 +266,7 @@ impl Common {
         } else {
             return self.racks[usize::from(own_worker)].put(parcel);
         };
-        let wanted_ns =
-            if parcel.host == self.settings.host { parcel.due_ns } else { frame.sent_ns.midpoint(parcel.due_ns) };
-        self.trays[worker].put(parcel, wanted_ns);
+        let _stopping = self.trays[worker].send(parcel);
     }
 
     /// The two nodes that a frame runs between, if both still have those addresses and nothing is cut.

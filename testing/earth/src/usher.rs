@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use nix::libc;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_setaffinity};
 
@@ -80,23 +79,6 @@ pub(crate) fn pin(thread: Option<Pid>, core: usize) -> rustix::io::Result<()> {
     sched_setaffinity(thread, &only)
 }
 
-/// Puts a thread before all ordinary ones, and says whether the user may. `None` is the caller. Threads of this rank never
-/// interrupt each other, and those that they start are ordinary.
-#[expect(unsafe_code, reason = "no library sets another process's policy safely")]
-pub(crate) fn put_first(thread: Option<Pid>) -> bool {
-    if crate::knob("X_RT", 1) == 0 {
-        return false;
-    }
-    let (policy, least) = (libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 1 });
-    // SAFETY: the call only reads `least`, which outlives it.
-    unsafe { libc::sched_setscheduler(Pid::as_raw(thread), policy, &least) == 0 }
-}
-
-/// Whether workers and their relays will go before all else on their cores. Others can then use what time they leave.
-pub fn may_go_first() -> bool {
-    std::thread::spawn(|| put_first(None)).join().expect("asking doesn't panic")
-}
-
 pub(crate) struct Usher<'a> {
     shared: &'a Common,
     seated: foldhash::HashMap<NodeId, Guest>,
@@ -146,16 +128,13 @@ impl<'a> Usher<'a> {
     fn seat(&self, relay: NodeId, worker: u16) {
         let (guest, core) = (self.seated[&relay], self.shared.settings.cores[usize::from(worker)]);
         let moved = guest.is_asleep().is_some() && pin(Some(guest.pid), core).is_ok();
-        if moved {
-            put_first(Some(guest.pid));
-        }
         self.shared.node(relay).seat.set_worker(moved.then_some(worker));
     }
 
     fn look(&mut self, since: Duration) -> Vec<Bench> {
         let mut benches = Vec::new();
         for (worker, (desk, earlier_ns)) in (0..).zip(self.shared.desks.iter().zip(&mut self.spare_ns)) {
-            let spare_ns = desk.traffic.lock().idle_ns();
+            let spare_ns = desk.traffic.lock().spare_ns;
             let spare = (spare_ns - std::mem::replace(earlier_ns, spare_ns)) as f64 / since.as_nanos() as f64;
             benches.push(Bench { worker, spare, relays: Vec::new() });
         }

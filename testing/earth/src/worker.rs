@@ -17,10 +17,14 @@ use std::time::Duration;
 
 use alibi_net::clock;
 use alibi_net::seam::Frame;
-use alibi_net::udp::{self, Inbox};
+use alibi_net::udp::{self, Inbox, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, SendFlags, recv, sendto};
 use rustix::time::{ClockId, clock_gettime};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
+    thread_native_id,
+};
 
 use crate::held::{Buffers, Held, Parcel};
 use crate::links::{Links, lands};
@@ -35,8 +39,6 @@ const NAP: Duration = Duration::from_micros(30);
 /// The most datagrams read, or delivered, before the worker turns to the other job.
 const BATCH: usize = 32;
 const LARGEST_DATAGRAM: usize = 1 << 16;
-/// An idle worker must report too, or the usher would take its core for a full one.
-const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 const REPORT_EVERY_NS: u64 = 4_000_000;
 /// In a turn of the loop that is shorter than this, no relay ran.
 const EMPTY_TURN_NS: u64 = 5_000;
@@ -58,7 +60,6 @@ pub struct Traffic {
     pub cpu_ns: u64,
     /// The part of that in which a polling worker and its relays had nothing to do.
     pub spare_ns: u64,
-    asleep_ns: u64,
 }
 
 pub(crate) struct Worker {
@@ -66,6 +67,7 @@ pub(crate) struct Worker {
     index: u16,
     socket: UdpSocket,
     datagram: Vec<u8>,
+    waker: Waker,
     trunk: Option<(Trunk, Inbox)>,
     links: Links,
     /// What it alone is to deliver or to send to another host, from all workers. Filling it wakes nobody.
@@ -78,13 +80,19 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn open(shared: Arc<Common>, index: u16, tray: Receiver<Parcel>, trunk: Option<Trunk>) -> io::Result<Self> {
-        let settings = &shared.settings;
+    pub fn open(
+        shared: Arc<Common>,
+        index: u16,
+        tray: Receiver<Parcel>,
+        trunk: Option<Trunk>,
+    ) -> io::Result<(Self, Waker)> {
+        let (settings, waker) = (&shared.settings, Waker::new()?);
         let address = SocketAddrV4::new(*settings.address.ip(), settings.address.port() + index);
-        Ok(Self {
+        let worker = Self {
             index,
             socket: udp::open(address.into(), false)?,
             datagram: vec![0; LARGEST_DATAGRAM],
+            waker: waker.clone(),
             trunk: trunk.map(|trunk| (trunk, Inbox::default())),
             links: Links::new(settings.seed ^ (settings.host as u64) << 32 ^ u64::from(index) << 48),
             tray,
@@ -94,49 +102,40 @@ impl Worker {
             reported_ns: 0,
             reported_cpu_ns: 0,
             shared,
-        })
+        };
+        Ok((worker, waker))
     }
 
     pub fn run(self) {
+        match self.shared.settings.cores.get(usize::from(self.index)) {
+            Some(&core) => self.run_polling(core),
+            None => self.run_sleeping(),
+        }
+    }
+
+    fn run_polling(mut self, core: usize) {
+        usher::pin(None, core).expect("the core is one of this process's");
+        let mut began_ns = clock::raw_ns();
+        while !self.shared.stopping.load(Ordering::SeqCst) {
+            let moved = self.turn() || self.help();
+            std::thread::yield_now();
+            let ended_ns = clock::raw_ns();
+            if !moved && ended_ns - began_ns < EMPTY_TURN_NS {
+                self.traffic.spare_ns += ended_ns - began_ns;
+            }
+            began_ns = ended_ns;
+        }
+    }
+
+    fn run_sleeping(mut self) {
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
         // A real network doesn't wait for a CPU. Without the privilege the worker runs as any thread does, and its
         // lateness shows in the report.
-        usher::put_first(None);
-        match self.shared.settings.cores.get(usize::from(self.index)) {
-            Some(&core) => self.run_beside_relays(core),
-            None => self.run_anywhere(),
-        }
-    }
-
-    fn run_beside_relays(mut self, core: usize) {
-        usher::pin(None, core).expect("the core is one of this process's");
-        let (lead, least, deaf) =
-            (crate::knob("X_LEAD", 8) * 1000, crate::knob("X_LEAST", 6) * 1000, crate::knob("X_DEAF", 150) * 1000);
-        while !self.shared.stopping.load(Ordering::SeqCst) {
-            let began_ns = clock::raw_ns();
-            if self.turn() || self.help() {
-                std::thread::yield_now();
-                continue;
-            }
-            let (now_ns, wake_ns) = (clock::raw_ns(), self.next_due_ns().saturating_sub(lead));
-            if wake_ns > now_ns + least && lead < 1_000_000 {
-                self.sleep(wake_ns, wake_ns > now_ns + deaf);
-            } else {
-                std::thread::yield_now();
-                self.traffic.spare_ns += Some(clock::raw_ns() - began_ns).filter(|&ns| ns < EMPTY_TURN_NS).unwrap_or(0);
-            }
-        }
-    }
-
-    fn run_anywhere(mut self) {
+        let ahead_of_all = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+        let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, ahead_of_all);
         while !self.shared.stopping.load(Ordering::SeqCst) {
             self.turn();
-            let due_ns = self.next_due_ns();
-            match Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())) {
-                Duration::ZERO => {}
-                soon if soon < NAP => std::thread::sleep(NAP),
-                _ => self.sleep(due_ns, true),
-            }
+            self.wait();
         }
     }
 
@@ -186,11 +185,8 @@ impl Worker {
         }
     }
 
-    /// Returns whether it held anything.
-    fn empty_tray(&mut self) -> bool {
-        let mut held_any = false;
+    fn empty_tray(&mut self) {
         while let Ok(parcel) = self.tray.try_recv() {
-            held_any = true;
             match &mut self.trunk {
                 Some((trunk, _)) if parcel.host != self.shared.settings.host => {
                     trunk.push(&self.shared, &parcel);
@@ -199,7 +195,6 @@ impl Worker {
                 _ => self.held.push(parcel.due_ns, parcel.datagram),
             }
         }
-        held_any
     }
 
     /// Returns how many packets were due.
@@ -270,47 +265,35 @@ impl Worker {
         desk.traffic.lock().add(std::mem::take(&mut self.traffic));
     }
 
-    /// `u64::MAX` if nothing waits.
-    fn next_due_ns(&self) -> u64 {
-        let bundle_ns = self.trunk.as_ref().and_then(|(trunk, _)| trunk.next_due_ns());
-        [self.rack().next_due_ns(), self.held.next_due_ns(), bundle_ns].into_iter().flatten().fold(u64::MAX, u64::min)
-    }
-
-    /// It may end sooner: when the tray needs the worker, or when a packet comes if it `listens`.
-    fn sleep(&mut self, until_ns: u64, listens: bool) {
-        let index = usize::from(self.index);
-        self.shared.trays[index].close_until(until_ns);
-        if !self.empty_tray() {
-            let (bell, trunk) = (&self.shared.trays[index].bell, self.trunk.as_ref());
-            let inbound = trunk.map_or(self.socket.as_fd(), |(trunk, _)| trunk.inbound.as_fd());
-            let mut sources = [bell.as_fd(), self.socket.as_fd(), inbound]
-                .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
-            let (heard, began_ns) = (if listens { 2 + usize::from(trunk.is_some()) } else { 1 }, clock::raw_ns());
-            let wait = Duration::from_nanos(until_ns.saturating_sub(began_ns)).min(LONGEST_SLEEP);
-            // The kernel lets a poll run over by a thousandth of its length.
-            let _interrupted = poll(&mut sources[..heard], Timespec::try_from(wait - wait / 1_000).ok().as_ref());
-            if !sources[0].revents().is_empty() {
-                bell.reset();
+    fn wait(&self) {
+        let trunk = self.trunk.as_ref().map(|(trunk, _)| trunk);
+        let due_ns = [self.rack().next_due_ns(), self.held.next_due_ns(), trunk.and_then(Trunk::next_due_ns)]
+            .into_iter()
+            .flatten()
+            .min();
+        let until_due = due_ns.map(|due_ns| Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())));
+        match until_due {
+            Some(Duration::ZERO) => {}
+            Some(soon) if soon < NAP => std::thread::sleep(NAP),
+            _ => {
+                let inbound = trunk.map_or(self.socket.as_fd(), |trunk| trunk.inbound.as_fd());
+                let mut sources = [self.waker.as_fd(), self.socket.as_fd(), inbound]
+                    .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
+                // The kernel lets a poll run over by a thousandth of its length.
+                let timeout = until_due.and_then(|wait| Timespec::try_from(wait - wait / 1_000).ok());
+                let _interrupted = poll(&mut sources[..2 + usize::from(trunk.is_some())], timeout.as_ref());
             }
-            self.traffic.asleep_ns += clock::raw_ns() - began_ns;
         }
-        self.shared.trays[index].open();
     }
 }
 
 impl Traffic {
-    /// The time in which a worker and its relays had nothing to do.
-    pub(crate) fn idle_ns(&self) -> u64 {
-        self.spare_ns + self.asleep_ns
-    }
-
     pub(crate) fn add(&mut self, more: Self) {
         self.delivered += more.delivered;
         self.payload += more.payload;
         self.dropped += more.dropped;
         self.late_ns += more.late_ns;
         self.lateness = self.lateness.and(more.lateness);
-        self.asleep_ns += more.asleep_ns;
         self.cpu_ns += more.cpu_ns;
         self.spare_ns += more.spare_ns;
         self.over_a_millisecond_late += more.over_a_millisecond_late;

@@ -20,7 +20,7 @@ const ROUND_TRIPS_A_WORKER: f64 = 800.0;
 /// its ends, which go by when packets arrived.
 const WORKERS_SHARE: f64 = 9.0 / 16.0;
 /// With fewer cores than this, none can be given to polling.
-const FEWEST_CORES: usize = 4;
+const FEWEST_CORES: usize = 5;
 /// Of the cores without a worker, one in this many is left to replicas, planners and the judge.
 const KEPT_BACK_PART: usize = 6;
 /// Enough to take a core at once on waking, and little enough to leave others a tenth of a full one.
@@ -44,21 +44,14 @@ impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
         let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
-        let workers = alibi_earth::knob("X_W", workers as u64) as usize;
         if workers <= 1 || cores() < FEWEST_CORES {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
         let cores = take_last(&mut allowed, workers);
-        let lends = alibi_earth::knob("X_LEND", 1);
-        if lends == 0 {
-            sched_setaffinity(None, &allowed)?;
-        }
-        let kept_back = if lends == 0 { allowed.count() as usize / KEPT_BACK_PART } else { 0 };
+        sched_setaffinity(None, &allowed)?;
+        let kept_back = allowed.count() as usize / KEPT_BACK_PART;
         take_last(&mut allowed, kept_back);
-        if lends == 2 {
-            cores.iter().for_each(|&core| allowed.set(core));
-        }
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
         // next. A sandbox may forbid this, which only costs time.
         let _forbidden = personality::set(Persona::ADDR_NO_RANDOMIZE);
