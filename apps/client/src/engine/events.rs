@@ -7,7 +7,7 @@ use alibi_onion::LinkId;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::Welcome;
-use alibi_protocol::{Contacts, Dismissal, Down, Up};
+use alibi_protocol::{Contacts, Dismissal, Down};
 use alibi_prover::Calendar;
 use alibi_records::receipts::NotSaved;
 
@@ -16,7 +16,7 @@ use crate::Event;
 use crate::platform::store::Slot;
 use crate::routing::chooser::Ending as Left;
 use crate::routing::circuit::Role;
-use crate::routing::progress::Activity;
+use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::turn::{Turn, micros};
 
@@ -39,6 +39,7 @@ impl Core {
             WireEvent::Ready { welcome } => {
                 let Welcome { record, date_s, services } = Welcome::decode(&welcome);
                 circuit.calendar = Calendar::new(date_s, &circuit.wire);
+                self.session.iter_mut().for_each(|session| session.welcomed(id, date_s));
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);
@@ -144,7 +145,7 @@ impl Core {
             Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
                 self.take_contacts(contacts, turn)
             }
-            Down::Contacts(_) if self.dialer.stale => self.circuits[id].say(&Up::VouchedContacts, turn.now),
+            Down::Contacts(_) if self.dialer.stale => _ = self.dialer.unvouched_since.get_or_insert(turn.now),
             Down::VouchedContacts(sent) => {
                 sent.check(|head| turn.shared.heads.verify(head))
                     .into_iter()
@@ -191,6 +192,10 @@ impl Core {
         if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, ending);
         }
+        let is_false_start = self.progress.head_start == HeadStart::Taken(id) && circuit.calendar.is_none();
+        if is_false_start {
+            self.dialer.resume();
+        }
         if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);
             if matches!(*ending, Ending::Hop { hop, .. } if hop == far_end)
@@ -199,6 +204,12 @@ impl Core {
                 self.renewal.is_doubted = true;
             }
             let left = match *ending {
+                // Her bureau has changed since she last sent, or she has no network. Her relays are not to blame.
+                Ending::Endpoint { .. } if is_false_start => Left::Closed,
+                Ending::Hop { hop, .. } if is_false_start && hop == far_end => Left::Closed,
+                Ending::Hop { hop: 0, cause: Cause::Silent } if is_false_start && self.control().is_none() => {
+                    Left::Closed
+                }
                 Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
                 Ending::Hop { cause: Cause::StaleKey, .. } => Left::Outdated,
                 Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },
@@ -221,6 +232,7 @@ impl Core {
 
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        self.pass_by_handshake(turn);
         standby::mind(&mut self.circuits, turn);
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
         let standby =
