@@ -81,10 +81,15 @@ pub(crate) fn true_ns() -> u64 {
     read(ClockId::MonotonicRaw)
 }
 
+/// The CPU time that this thread has used.
+pub fn thread_cpu() -> Duration {
+    Duration::from_nanos(read(ClockId::ThreadCPUTime))
+}
+
 /// Does some work on this thread, and says how much CPU time it took.
 pub fn cost_of<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let before_ns = read(ClockId::ThreadCPUTime);
-    (work(), Duration::from_nanos(read(ClockId::ThreadCPUTime) - before_ns))
+    let before = thread_cpu();
+    (work(), thread_cpu() - before)
 }
 
 /// How long to wait for a deadline. Stamps are ordered by the raw clock, so a slewed clock has no say.

@@ -25,11 +25,33 @@ const CELLS_A_THREAD: usize = 128;
 const MOST_THREADS: usize = 4;
 /// Below this many packets a second, a large batch shows only that the relay was held up.
 const BUSY_PER_S: u32 = 50_000;
+/// A thread is full if it runs for this share of this time.
+const FULL: f32 = 0.95;
+const GAUGED: Duration = Duration::from_secs(1);
 /// The threads end when they have not been needed for this long.
 const IDLE: Duration = Duration::from_secs(10);
 
 /// A datagram, and the address at which it arrived.
 pub type Arrival<'a> = (Incoming<'a>, Option<IpAddr>);
+
+/// Finds the rate that fills the relay's own thread. Sharing costs a fifth more CPU, so it is kept for rates above that.
+#[derive(Default)]
+pub struct Gauge {
+    /// A moment, and the thread's CPU time then.
+    read: Option<(Stamp, Duration)>,
+    full_per_s: Option<u32>,
+}
+
+impl Gauge {
+    pub fn is_full(&mut self, now: Stamp, per_s: u32, cpu: impl FnOnce() -> Duration) -> bool {
+        if self.full_per_s.is_none() && self.read.is_none_or(|(then, _)| now >= then + GAUGED) {
+            let cpu = cpu();
+            let was_full = |(then, before): (Stamp, Duration)| cpu - before > now.at_most_since(then).mul_f32(FULL);
+            self.full_per_s = self.read.replace((now, cpu)).is_some_and(was_full).then_some(per_s);
+        }
+        self.full_per_s.is_some_and(|full_per_s| per_s >= full_per_s)
+    }
+}
 
 pub struct Crew {
     /// `None` if the relay has one core, or can start no thread.
@@ -268,6 +290,17 @@ mod tests {
         let [(alone, undealt), (together, dealt)] = [1, 3].map(echo_and_close);
         assert_eq!((alone, undealt), (together, 0));
         assert!(dealt >= 6 * usize::from(CIRCUITS) * usize::from(TRIPS), "{dealt}");
+    }
+
+    #[test]
+    fn only_a_rate_that_has_filled_the_thread_is_shared() {
+        let mut gauge = Gauge::default();
+        let seconds =
+            [(0, 200_000, 0), (1, 200_000, 900), (2, 220_000, 1_890), (3, 400_000, 2_500), (4, 200_000, 3_000)];
+        let is_full = seconds.map(|(second, per_s, cpu_ms)| {
+            gauge.is_full(Stamp::default() + Duration::from_secs(second), per_s, || Duration::from_millis(cpu_ms))
+        });
+        assert_eq!(is_full, [false, false, true, true, false]);
     }
 
     #[test]

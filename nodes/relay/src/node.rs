@@ -15,7 +15,7 @@ use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
-use crate::crew::{Arrival, Crew};
+use crate::crew::{Arrival, Crew, Gauge};
 use crate::door::Door;
 use crate::month::Month;
 use crate::neighbourhood::Neighbourhood;
@@ -34,6 +34,7 @@ pub struct Node<H> {
     socket: Socket,
     door: Option<Door>,
     carrier: Carrier<H>,
+    gauge: Gauge,
     crew: Option<Crew>,
     month: Option<Month>,
     home: Home,
@@ -80,6 +81,7 @@ impl<H: Hook> Node<H> {
             socket,
             door,
             carrier,
+            gauge: Gauge::default(),
             crew: None,
             month,
             home: home.clone(),
@@ -140,7 +142,9 @@ impl<H: Hook> Node<H> {
             if now >= self.next_report || self.is_resting() {
                 self.report(now);
                 self.take_handed_out();
-                self.crew.take_if(|crew| crew.is_idle(now));
+                if self.crew.take_if(|crew| crew.is_idle(now)).is_some() {
+                    self.gauge = Gauge::default();
+                }
                 // The roster says what is a landmark, whatever its own options do.
                 if self.survey.is_some() && self.carrier.registrar.standing() == Some(Standing::Unchecked) {
                     self.start_survey()?;
@@ -182,7 +186,9 @@ impl<H: Hook> Node<H> {
     fn receive_all(&mut self, now: Stamp, inbox: &mut Inbox) {
         let datagrams = inbox.datagrams();
         // The month's count is written down before anything leaves, and other threads send at once.
-        let is_shared = Crew::is_wanted(&mut self.carrier, datagrams.len()) && self.month.is_none();
+        let is_shared = Crew::is_wanted(&mut self.carrier, datagrams.len())
+            && self.month.is_none()
+            && self.gauge.is_full(now, self.carrier.uplink.packets_per_s, clock::thread_cpu);
         let mut arrivals = datagrams
             .filter(|datagram| !is_caller(datagram.peer))
             .map(|Datagram { peer, local, tag, bytes, .. }| (Incoming { from: peer, bytes, tag }, local))

@@ -42,7 +42,7 @@ impl Relay {
         (0..count).map(lot).collect()
     }
 
-    /// Puts a cell in its circuit's lot. Any other datagram comes back, for [`Self::receive`] once the lots are back too.
+    /// Puts a built circuit's cell in its lot. Any other datagram comes back, for [`Self::receive`] once the lots are back too.
     pub fn deal<'a, T>(&mut self, lots: &mut [Lot<'a, T>], packet: Incoming<'a>, note: T) -> Option<Incoming<'a>> {
         let Some((id, direction)) = self.addressee(packet.bytes).filter(|_| packet.bytes.len() == CELL_BYTES) else {
             return Some(packet);
@@ -51,8 +51,12 @@ impl Relay {
         let place = match lot.places.entry(id) {
             Entry::Occupied(place) => *place.get(),
             Entry::Vacant(place) => {
-                let Some(circuit) = self.circuits.remove(&id) else { return Some(packet) };
-                lot.circuits.push((id, circuit, Fate::Lives));
+                match self.circuits.entry(id) {
+                    Entry::Occupied(it) if !it.get().awaits_created() => {
+                        lot.circuits.push((id, it.remove(), Fate::Lives))
+                    }
+                    _ => return Some(packet),
+                }
                 *place.insert(lot.circuits.len() - 1)
             }
         };

@@ -170,7 +170,8 @@ impl Relay {
                 }
             }
             (Kind::Early, Ok(cell)) => {
-                if !self.visit(now, id, host, |circuit, cx| circuit.early(cx.host, cell)) {
+                let known = self.visit(now, id, host, |circuit, cx| circuit.early(cx.host, cell));
+                if !known {
                     self.overtakers.hold(cell);
                 }
             }
