@@ -146,3 +146,16 @@ leader. But nearly every heap held the 8 MiB of slack that it was allowed, and e
 
 My first guess was that unsaved bytes, passing from one pool thread to the next, made the slack. A thread for the machine changed nothing, and was dropped. These runs lasted nine minutes, at twice a shard's usual
 load. A single reading also swings by about 20 MiB between saves.
+
+## Why 25 times etcd was not reached
+
+All three replicas at full speed, with 2.9 claims a signature, in the development profile. The leader has 72% of the samples.
+
+| Signatures | The C library: copying and allocating | Kernel | Look-ups | Encoding | SHA-256 | Calls and Raft | Geometry |
+|---|---|---|---|---|---|---|---|
+| 29% | 13% | 13% | 12% | 9% | 6% | 7% | 2% |
+
+Going from 15 times to 25 must remove 40%. Outside the signatures no function has over 6%, so nothing was changed. Longer runs would do it: in a release build without link-time optimisation,
+six claims a signature saved 95,080 for each CPU-second, against 60,411 at 2.9. That is 1.57 times, in one run each, and clients would pay for it by waiting longer for receipts.
+
+The benchmark had stopped working when stages began to end at an exit, since it changed a circuit's exit and kept its times. It now changes the entry.
