@@ -11,11 +11,11 @@ A polling worker is charged its whole core, less what its relays use. Thirteen w
 | One packet at scale 1 | µs |
 |---|---|
 | The Earth, less its spare time | 17 to 19 |
-| All relays, for each packet delivered to anybody | 20 to 22 |
+| All relays, with the landmarks' surveys, for each packet delivered to anybody | 20 to 22 |
 | [A C program's hop](polling-lanes.md#what-a-hop-must-cost), both sides, on another machine | 18 to 24 |
 
 So a hop is within about twice its floor. A profile of a sleeping worker was 80% kernel: about 25% switching tasks, and 15% releasing the locks under which it wakes a process or sets a timer. The largest look-up, of a link, was 2%.
-At 40 µs a hop, 18 cores carry 450,000 packets a second at the very most. That is 13.5 for each of 33,300 offers. Only fewer packets make room.
+The workers' 18 cores carried 350,000 packets a second with five to spare, so they would be full at about 480,000. That is 14 for each of 33,300 offers.
 
 ## What was tried
 

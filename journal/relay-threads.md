@@ -25,3 +25,7 @@ The benchmark's endpoint has one thread, and is the likely limit. So what a shar
 
 A saturated relay's profile, in the development profile, is 31% AES-GCM, 28% kernel, 9% fetching circuits from memory, and 4% copying. Going from four times Tor to five must remove a fifth of the whole,
 which is half of all that is neither cipher nor kernel. No single cost there is that large.
+
+## A sleeping relay
+
+Under `strace` it makes one receive and one send for each cell, with its TCP port open and no caller. For its first five seconds it also polls and looks for callers at each wake, since its doorbell starts as rung.
