@@ -283,7 +283,10 @@ async fn an_attempt_at_an_item_outlasts_an_old_disk_and_the_replacement_of_every
     assert!(stranger.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], A_WHILE).await.is_err());
     rig.servers[3] = None;
     rig.writer().note(attempts.into(), PATIENCE).await.unwrap();
-    fs::remove_file(rig.home(0).data().join("attempts-07")).unwrap();
+    let files = fs::read_dir(rig.home(0).data()).unwrap().map(Result::unwrap);
+    let noted = Vec::from_iter(files.filter(|file| file.file_name().to_string_lossy().starts_with("attempts-")));
+    assert!(!noted.is_empty());
+    noted.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
     rig.servers[1] = None;
     rig.start(3).await;
     are_remembered(&rig).await;
