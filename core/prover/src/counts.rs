@@ -268,6 +268,7 @@ impl Counts {
             return;
         }
         // A reply earns nothing against what was counted at or after its own moment. Under `echo` its verdict comes later.
+        // Those round trips stay whole, so the count is never below what it would be had the verdict come at once.
         let is_since = |at: Stamp| replied.at_least_since(at).as_micros() == 0;
         let since = count.rose.into_iter().filter(|&at| is_since(at)).count();
         count.rounded_up |= since > 0;
@@ -321,5 +322,69 @@ mod tests {
         }
         assert!(packing.has_faded() && stopped > 20);
         assert!(packing.circuits.len() < 10 && plain.circuits.len() > 30);
+    }
+
+    const RELAYS: [PublicKey; 1] = [PublicKey([0; 32])];
+
+    fn at(ms: u64) -> Stamp {
+        Stamp::default() + Duration::from_millis(ms)
+    }
+
+    fn miss(counts: &mut Counts, relays: &[PublicKey], cells: u32, now: Stamp) {
+        let counted = counts.unproved(relays, Reason::TimedOut, cells, now);
+        counts.ended(relays, counted, cells, now);
+    }
+
+    /// A session that has just stopped two circuits.
+    fn fading() -> Counts {
+        let mut counts = Counts::new(None, None);
+        (0..8).for_each(|trip| miss(&mut counts, &[PublicKey([1 + trip / 4; 32])], 2, at(1)));
+        counts
+    }
+
+    #[test]
+    fn late_verdicts_earn_credit_only_against_what_was_counted_before_their_replies() {
+        let mut counts = fading();
+        miss(&mut counts, &RELAYS, 2, at(10));
+        for detoured in 1..=4 {
+            miss(&mut counts, &RELAYS, 2, at(30 + detoured));
+            (0..100).for_each(|_| counts.proved(&RELAYS, 2, at(20)));
+            assert_eq!(counts.has_stopped(&RELAYS), detoured == 4);
+        }
+    }
+
+    #[test]
+    fn a_relay_that_delays_verdicts_never_lowers_a_count() {
+        let (mut random, mut outlasted) = (StdRng::seed_from_u64(902), 0);
+        for _ in 0..2000 {
+            let (diverted, longest_ms) = (random.random_range(0.02..0.3), random.random_range(1..120));
+            let (mut parts, mut largest, mut by_rule, mut verdicts) = (0_u64, 1_u32, Vec::new(), Vec::new());
+            for ms in 0..300 {
+                let (cells, is_proved) = (random.random_range(2..5), !random.random_bool(diverted));
+                if !is_proved {
+                    (parts, largest) = (parts + WHOLE, largest.max(cells));
+                } else if parts <= 3 * WHOLE {
+                    parts -= parts.min(CREDIT * u64::from(largest.min(cells)) / u64::from(largest));
+                }
+                by_rule.push(parts);
+                verdicts.push((ms + u64::from(is_proved) * random.random_range(0..longest_ms), ms, cells, is_proved));
+            }
+            verdicts.sort_by_key(|&(known_ms, .., is_proved)| (known_ms, is_proved));
+            let mut counts = fading();
+            for (known_ms, ms, cells, is_proved) in verdicts {
+                if is_proved {
+                    counts.proved(&RELAYS, cells, at(10 + ms));
+                } else {
+                    miss(&mut counts, &RELAYS, cells, at(10 + ms));
+                }
+                if counts.has_stopped(&RELAYS) {
+                    break;
+                }
+                let parts = counts.circuits.get(&name(&RELAYS)).map_or(0, |count| count.parts);
+                assert!(parts >= by_rule[known_ms.min(299) as usize]);
+            }
+            outlasted += u32::from(counts.unproved > fading().unproved + 4);
+        }
+        assert!(outlasted > 500, "{outlasted}");
     }
 }
