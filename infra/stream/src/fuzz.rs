@@ -10,7 +10,7 @@ use crate::{PIECE_BYTES, WIDEST_WINDOW_BYTES, far, near};
 /// Before each exchange, the service reads what it can and sends so many bytes.
 pub fn hostile_client(exchanges: impl Iterator<Item = (u16, Exchange)>) {
     let held = Arc::<AtomicUsize>::default();
-    let mut state = far::state::State::new(held.clone());
+    let mut state = far::state::State::new(far::share::Share::of(held.clone()));
     for (produced, exchange) in exchanges {
         state.wrote(state.unwritten().len());
         if state.has_room() && produced > 0 {

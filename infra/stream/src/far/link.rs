@@ -1,8 +1,6 @@
 //! One stream's connection to its service.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use alibi_protocol::service::{Exchange, Failure, Slice, Token};
@@ -14,6 +12,7 @@ use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Bell;
+use super::share::Share;
 use super::state::State;
 use crate::owner::is_acknowledged;
 use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
@@ -38,10 +37,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(all_held: Arc<AtomicUsize>, bell: Bell) -> Self {
+    pub fn new(share: Share, bell: Bell) -> Self {
         Self {
             token: Token(rand::random()),
-            state: watch::Sender::new(State::new(all_held)),
+            state: watch::Sender::new(State::new(share)),
             connected: SetOnce::new(),
             ends: SetOnce::new(),
             closed: SetOnce::new(),

@@ -1,6 +1,7 @@
 //! An endpoint's streams. All its threads share them, since a client's next circuit may arrive on any.
 
 mod link;
+pub(crate) mod share;
 pub(crate) mod state;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use alibi_protocol::service::{Exchange, Failure, Slice, Token};
 use foldhash::{HashMap, HashSet};
 use link::Link;
 use parking_lot::Mutex;
+use share::Share;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
@@ -32,6 +34,8 @@ pub struct Streams {
 #[derive(Default)]
 struct Table {
     links: HashMap<PublicKey, HashMap<u64, Arc<Link>>>,
+    /// Of the same clients.
+    shares: HashMap<PublicKey, Share>,
     count: usize,
     /// The latest streams to be closed. They only spare a service an empty connection, when an `Open` comes late.
     closed: HashSet<(PublicKey, u64)>,
@@ -58,8 +62,11 @@ impl Streams {
                 Ok(link) => link,
                 Err(gone) if table.closed.contains(&(client, id)) => return Err(gone),
                 Err(_) => {
-                    let link = Arc::new(Link::new(self.held_bytes.clone(), bell));
+                    let share =
+                        table.shares.get(&client).cloned().unwrap_or_else(|| Share::of(self.held_bytes.clone()));
+                    let link = Arc::new(Link::new(share.clone(), bell));
                     table.insert(client, id, link.clone())?;
+                    table.shares.insert(client, share);
                     let (table, tended) = (self.table.clone(), link.clone());
                     self.runtime.spawn(async move {
                         tended.tend(connect).await;
@@ -122,6 +129,7 @@ impl Table {
         links.remove(&id);
         if links.is_empty() {
             self.links.remove(client);
+            self.shares.remove(client);
         }
         self.count -= 1;
     }

@@ -2,17 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_protocol::service::{Exchange, Failure, Slice, Standing};
 
+use crate::far::share::Share;
 use crate::queue::Queue;
 use crate::reassembly::Reassembly;
 use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES, WIDEST_WINDOW_BYTES, WINDOW_BYTES};
 
-/// Once an endpoint's streams hold this much, each gets only the least window.
-const AMPLE_BYTES: usize = 256 << 20;
 /// A lost exchange holds up all that follow it for about this many RTTs.
 const RTTS_HELD: u64 = 4;
 const PIECE: u64 = PIECE_BYTES as u64;
@@ -40,15 +37,15 @@ pub struct State {
     taken: bool,
     /// The standing in the latest reply.
     told: Standing,
-    /// The bytes that all streams hold, and this one's part of them.
-    all_held: Arc<AtomicUsize>,
+    share: Share,
+    /// This stream's part of that share.
     held: usize,
 }
 
 impl State {
-    pub fn new(all_held: Arc<AtomicUsize>) -> Self {
+    pub fn new(share: Share) -> Self {
         let mut state = Self::default();
-        (state.all_held, state.told.limit) = (all_held, LEAST_WINDOW_BYTES);
+        (state.share, state.told.limit) = (share, LEAST_WINDOW_BYTES);
         state
     }
 
@@ -150,7 +147,7 @@ impl State {
 
     fn window(&self) -> u64 {
         let by_path = (RTTS_HELD * self.in_flight).clamp(WINDOW_BYTES, WIDEST_WINDOW_BYTES);
-        if self.all_held.load(Relaxed) < AMPLE_BYTES { by_path } else { LEAST_WINDOW_BYTES }
+        if self.share.is_ample() { by_path } else { LEAST_WINDOW_BYTES }
     }
 
     pub fn has_room(&self) -> bool {
@@ -202,7 +199,7 @@ impl State {
     }
 
     fn hold(&mut self, bytes: usize) {
-        self.all_held.fetch_add(bytes.wrapping_sub(self.held), Relaxed);
+        self.share.change(self.held, bytes);
         self.held = bytes;
     }
 }
@@ -215,7 +212,12 @@ impl Drop for State {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
     use super::*;
+    use crate::far::MAX_STREAMS_OF_A_CLIENT;
+    use crate::far::share::AMPLE_BYTES;
 
     fn exchange(number: u64, floor: u64) -> Exchange {
         Exchange {
@@ -237,7 +239,7 @@ mod tests {
 
     #[test]
     fn repeats_and_stragglers_take_no_new_bytes() {
-        let mut state = State::new(Arc::default());
+        let mut state = State::new(Share::default());
         state.produce(b"one".to_vec());
         assert_eq!(ask(&mut state, 0, 0), b"one");
         state.produce(b"two".to_vec());
@@ -251,7 +253,7 @@ mod tests {
 
     #[test]
     fn impossible_exchanges_are_refused() {
-        let mut state = State::new(Arc::default());
+        let mut state = State::new(Share::default());
         let bad = [
             exchange(MAX_EXCHANGES, 0),
             exchange(0, 1),
@@ -270,10 +272,35 @@ mod tests {
     #[test]
     fn windows_narrow_while_other_streams_hold_too_much() {
         let all_held = Arc::new(AtomicUsize::new(AMPLE_BYTES - 1));
-        let (state, mut hog) = (State::new(all_held.clone()), State::new(all_held));
+        let (state, mut hog) = (State::new(Share::of(all_held.clone())), State::new(Share::of(all_held)));
         hog.produce(b"x".to_vec());
         assert_eq!(state.standing().limit, LEAST_WINDOW_BYTES);
         drop(hog);
         assert_eq!(state.standing().limit, WINDOW_BYTES);
+    }
+
+    /// Claims the widest window and fills it both ways, while neither she nor the service reads.
+    fn glutted(share: Share) -> State {
+        let mut state = State::new(share);
+        let piece =
+            |index| Exchange { offset: index * PIECE, bytes: vec![0; PIECE_BYTES], ..exchange(MAX_EXCHANGES - 1, 0) };
+        let refusal = (0..).find_map(|index| state.hear(piece(index)).err());
+        assert!(matches!(refusal, Some(Failure::Busy)), "{refusal:?}");
+        while state.has_room() {
+            state.produce(vec![0; PIECE_BYTES]);
+        }
+        state
+    }
+
+    #[test]
+    fn a_client_who_fills_all_her_streams_leaves_another_a_wide_window() {
+        let all_held = Arc::<AtomicUsize>::default();
+        let hog = Share::of(all_held.clone());
+        let streams = Vec::from_iter((0..MAX_STREAMS_OF_A_CLIENT).map(|_| glutted(hog.clone())));
+        assert_eq!(streams[0].held as u64, 2 * WIDEST_WINDOW_BYTES);
+        assert!(glutted(Share::of(all_held)).held as u64 > WIDEST_WINDOW_BYTES / 2);
+        assert_eq!(State::new(hog.clone()).standing().limit, LEAST_WINDOW_BYTES);
+        drop(streams);
+        assert_eq!(State::new(hog).standing().limit, WINDOW_BYTES);
     }
 }
