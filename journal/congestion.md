@@ -53,6 +53,15 @@ Below about 2 Mbit/s with 15 ms of slack, most cells still need a question of th
 A search under `echo` sometimes crawled. The wrong guess was that jitter let cues go stale, and more frequent questions changed nothing. One piece had fallen behind for good, so no train left faster than the rate.
 
 A lossy link stopped four circuits a second. A verdict comes one cue after its reply, and any loss in between took away the reply's whole credit. It now keeps what the rule gives it.
+That is safe because the `k` round trips counted since the reply stay whole. The rule would leave the larger of the count less the credit,
+and what those `k` have come to by themselves, which is at most `k`. A seeded test holds the client's count against the rule's, with verdicts delayed at random.
+
+## What wider windows broke
+
+- A client chooses her own window, so four streams filled both ways reached an endpoint's 256 MB, and everybody's window fell to 64 KB.
+  With 2 MB windows it took 64, which one client may also open. Now she leaves free three times what she holds, so whoever holds most is narrowed first.
+- The test of resuming allowed 1.3 MB to be sent again, and failed with 1.6 MB. A break loses whatever waits in the endpoint's window, so no small limit on bytes is true.
+  A limit of all that was held, about 11 MB, passed, but would have missed going back by hundreds of pieces. The test now reads the inbox's answers, and allows no piece to be taken twice.
 
 ## What was not replaced
 

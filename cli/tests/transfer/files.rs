@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use crate::common::{Network, Ran, echo_service, eventually, own_ip};
+use crate::tap::{Levels, Tap};
 use crate::{REPORTER, Running, agrees_with_the_log, noise};
 
 pub const PIECE_BYTES: usize = 32_640;
@@ -16,8 +17,12 @@ pub struct Bureau {
 impl Bureau {
     pub fn start() -> Self {
         let inbox_address = format!("{}:7800", own_ip());
-        let services =
-            format!("services.inbox.address = \"{inbox_address}\"\nservices.echo.address = \"{}\"", echo_service());
+        Self::behind(&inbox_address.clone(), inbox_address)
+    }
+
+    /// Its endpoints look for the inbox at `listed`.
+    fn behind(listed: &str, inbox_address: String) -> Self {
+        let services = format!("services.inbox.address = \"{listed}\"\nservices.echo.address = \"{}\"", echo_service());
         let mut bureau = Self { network: Network::with_services(&services), inbox_address };
         bureau.start_inbox();
         eventually("the inbox listens", || bureau.network.log_of("inbox").find("inbox started").ok_or(()));
@@ -107,13 +112,14 @@ fn a_folder_arrives_as_an_archive_that_tar_unpacks_and_standard_input_as_it_is()
 
 #[test]
 fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
-    let (mut bureau, bytes) = (Bureau::start(), noise(3, 40_000_000));
+    let [tapped, inbox] = [7801, 7800].map(|port| format!("{}:{port}", own_ip()));
+    let tap = Tap::start(&tapped, inbox.clone());
+    let (mut bureau, bytes) = (Bureau::behind(&tapped, inbox), noise(3, 40_000_000));
     fs::write(bureau.network.path("film"), &bytes).unwrap();
 
     let sending = bureau.send("film", "leak");
     bureau.await_pieces(20);
     bureau.send("film", "leak").wait().fails(1, "another command is sending this file");
-    bureau.await_pieces(300);
     let interrupted = sending.interrupt();
     assert!(!interrupted.out.contains("not yet saved"), "{interrupted:?}");
     interrupted.fails(1, "the same command resumes it");
@@ -122,7 +128,6 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     sending.says("Resuming");
     bureau.await_pieces(20);
     drop(sending);
-    let lacking = bytes.len() - bureau.held().unwrap() * PIECE_BYTES;
 
     let sending = bureau.send("film", "leak");
     sending.says("Resuming");
@@ -136,11 +141,8 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
     let ran = sending.wait();
     assert!(bureau.stored(&ran) == bytes);
 
-    // Receipts would be no measure, since one cell that is lost early makes a hundred more. To begin again at any of
-    // the three breaks would cost all that was held. A break itself costs only what waited for the inbox's disk.
-    let proved_mb = ran.out.rsplit_once(" Proved and saved (").unwrap().1.split_once(" MB)").unwrap().0;
-    let repeated = proved_mb.parse::<f64>().unwrap() * 1e6 - lacking as f64;
-    assert!(repeated < (bytes.len() - lacking) as f64, "it did not resume: {repeated} bytes were sent again");
+    // The bytes that she sent would be no measure, since a break loses whatever waits in the endpoint's window.
+    assert_eq!(tap.levels(), Levels { highest: bytes.len().div_ceil(PIECE_BYTES) as u64, fallen: 0 });
     assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
     assert!(
         ran.out.contains("Earlier attempts: 2,") && ran.out.contains("cut off before it gave its count"),
