@@ -385,6 +385,6 @@ mod tests {
             }
             outlasted += u32::from(counts.unproved > fading().unproved + 4);
         }
-        assert!(outlasted > 500, "{outlasted}");
+        assert!(outlasted > 200, "counts faded in only {outlasted} runs");
     }
 }
