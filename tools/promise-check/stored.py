@@ -5,6 +5,7 @@ import argparse
 import itertools
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -42,6 +43,10 @@ class Attempt:
             return self.told.get("stored_as")
         return str(self.told.get("reply") or "").partition("Stored as ")[2].strip() or None
 
+    def sent_in(self) -> list[str]:
+        """The client names a session before its first payload leaves, so even one that is killed has done so."""
+        return re.findall(r"the first payload of session (\w+) is leaving", self.err)
+
 
 def content(story: str, is_file: bool) -> bytes:
     draw = random.Random(story)
@@ -49,7 +54,8 @@ def content(story: str, is_file: bool) -> bytes:
 
 
 def attempt(network: Network, home: str, story: str, is_file: bool, patience_s: float) -> Attempt:
-    words = ["send-file", f"{story}.txt"] if is_file else ["send", content(story, is_file).decode()]
+    send_file = ["send-file", f"{story}.txt", "--log-level", "debug"]
+    words = send_file if is_file else ["send", content(story, is_file).decode()]
     command = [str(network.program), *words, "--json", "--home", home, "--story", story]
     began, pipe = time.monotonic(), subprocess.PIPE
     with subprocess.Popen(command, cwd=network.folder, stdout=pipe, stderr=pipe, text=True) as process:
@@ -121,6 +127,26 @@ class StoreFaults(Faults):
         await_true("all is well after the loss of one store", self.is_well)
 
 
+def check_tries(network: Network, tries: list[Attempt], logged: set[str], findings: Findings) -> None:
+    """The last of a file's tries has exited 0, and the `logged` sessions have receipts.
+
+    The opening of a try that sent nothing can reach the log at any later time. An audit may fail for that alone.
+    """
+    sent, last = {session for it in tries for session in it.sent_in()}, tries[-1]
+    subject = f"{last.story}: {sent} {last.told}"
+    findings.require(sent == logged, "exit 0 means that just the sessions which sent have receipts", subject)
+    findings.require(last.told["earlier"]["sessions"] >= len(sent) - 1, "exit 0 counts every try that sent", subject)
+    if len(tries) > 1:
+        audit = network.run("audit", "--home", "editor", "--story", last.story, "--json")
+        faults = json.loads(audit.stdout).get("report", {}).get("faults", {})
+        idle = {it.split()[1] for it in faults.get("unclosed", {}).get("examples", [])} - sent
+        idle_tries = sum(not it.sent_in() for it in tries)
+        is_excused = faults.keys() == {"unclosed"} and faults["unclosed"]["count"] == len(idle) <= idle_tries
+        findings.require(audit.returncode == 0 or is_excused, "exit 0 means that all that was sent passes", subject)
+        findings.counts["files that exited 0 on a later try"] += 1
+        findings.counts["unclosed sessions beside them, which had sent nothing"] += len(idle)
+
+
 def check_attempts(network: Network, attempts: list[Attempt], findings: Findings) -> None:
     receipts = export(network, "receipts.jsonl", findings) or []
     verdicts = check_receipts(receipts, findings)
@@ -135,13 +161,13 @@ def check_attempts(network: Network, attempts: list[Attempt], findings: Findings
             findings.counts["times that an item was called stored"] += 1
         if it.told.get("saved") and not it.is_file:
             findings.require(verdicts.get(it.told["receipt"]) == it.told["verdict"], "P3: it is in the log", subject)
+        own = [receipt for receipt in receipts if receipt["story"] == it.story]
         if it.code == 0:
-            own = {receipt["verdict"] for receipt in receipts if receipt["story"] == it.story}
-            findings.require(path and own == {"proved"}, "exit 0 means stored, and every attempt Proved", subject)
-        if it.code == 0 and sum(other.story == it.story for other in attempts) > 1:
-            audit = network.run("audit", "--home", "editor", "--story", it.story)
-            findings.require(audit.returncode == 0, "exit 0 means that the story's audit passes", subject)
-            findings.counts["files that exited 0 on a later try"] += 1
+            is_proved = {receipt["verdict"] for receipt in own} == {"proved"}
+            findings.require(path and is_proved, "exit 0 means stored, and every attempt Proved", subject)
+        if it.code == 0 and it.is_file:
+            tries = [other for other in attempts if other.story == it.story]
+            check_tries(network, tries, {receipt["session"] for receipt in own}, findings)
 
 
 def check_a_fire(network: Network, faults: StoreFaults, findings: Findings) -> None:

@@ -27,6 +27,9 @@ impl Core {
         }
         let session = self.session.as_mut().expect("a clearance has a session");
         let owed = proving.gate.passed(&proving.course, session);
+        if owed.id().seq == 0 {
+            tracing::debug!("the first payload of session {} is leaving", owed.id().session);
+        }
         self.streams.leaving(&flight.attempt.offer.request, circuit.endpoint, at);
         let sent = Event::Sent {
             tag: flight.attempt.offer.tag,
