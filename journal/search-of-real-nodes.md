@@ -50,3 +50,14 @@ A run goes about five times as fast as real time on one core, in the test profil
 
 Five more runs failed. Three were traced to the simulated operator, as above, and two had the same symptoms as the first of those. No run showed a bug of the product.
 That is a small search, on four cores. A bug that needs a rarer order than the broken rules did could remain.
+
+## Its first bug: replicas that refilled each other for ever
+
+Seed 720005 rewound a whole shard three times, and left two of four witnesses with heads of a fork that no disk had. No round could succeed, so nothing false was confirmed.
+But the shard never said that it needed a restore. In five minutes its replicas set their disks aside over 60 times, each time keeping a whole copy.
+
+A replica judged its disk by the first three answers, and those seldom came from both witnesses. So each learnt of the fork at another time, emptied itself, and was refilled from the same fork.
+A replica now asks every witness as soon as one answer is against its disk. The rule is the same, and so is the evidence that it needs.
+
+The same seed then runs alike up to that first wider reading. Each replica sets its disk aside once, and the operator's restore brings the shard back.
+Remembering each witness's last answer would have needed no further call, but an old answer could then help to condemn a sound disk.

@@ -54,10 +54,9 @@ impl Member {
 
     async fn heed(self: &Arc<Self>, asked: Instant, reading: Reading) {
         self.note_register(&reading);
-        let (held, member) = (reading.groups().remove(&self.register.group()), self.clone());
+        let held = reading.groups().remove(&self.register.group());
         // Not while a command keeps the machine locked, since that must not keep a survey waiting.
-        let judged = tokio::task::spawn_blocking(move || member.judge_disk(&reading));
-        let _ = tokio::time::timeout(READ_TIMEOUT, judged).await;
+        let _ = tokio::time::timeout(READ_TIMEOUT, self.judge_disk(reading)).await;
         self.roll.see(Some(Sighting { asked, held: held.clone() }));
         let (Some(held), Ok(raft)) = (held, self.raft()) else { return };
         let is_behind = || held.committed().map(raft::log_id_of) > self.wal.suffix().last();
@@ -86,18 +85,29 @@ impl Member {
     }
 
     /// A disk has parted if so many witnesses hold what it lacks that it can never have a quorum again.
-    fn judge_disk(&self, reading: &Reading) {
-        let (filling, epoch) = (self.roll.fillings(), self.roll.epoch_of_disk());
-        let held = reading.answers.iter().filter_map(|answer| answer.held(self.register.group()));
-        let values = held.filter(|held| Some(held.epoch) == epoch).map(|held| &held.now);
-        let against = values.filter(|now| now.iter().any(|value| self.has_parted_from(value))).count();
-        let has_parted = against > reading.set.members.len() - reading.set.quorum();
+    async fn judge_disk(self: &Arc<Self>, Reading { set, answers, .. }: Reading) {
+        let (filling, spare) = (self.roll.fillings(), set.members.len() - set.quorum());
+        let mut against = self.count_against(answers).await;
         // The next quorum may lack one of those witnesses, so only a reading with nothing against the disk clears it.
         if against == 0 {
             self.roll.set_parted(filling, false);
-        } else if has_parted && self.roll.set_parted(filling, true) {
+        } else if against <= spare {
+            // The slowest are seldom in a quorum. Replicas that learnt of them in turn would refill each other for ever.
+            against = self.count_against(self.register.read_each(&set, READ_TIMEOUT / 2).await).await;
+        }
+        if against > spare && self.roll.set_parted(filling, true) {
             tracing::error!("this replica's disk lacks what the witnesses hold, and has something else in its place");
         }
+    }
+
+    async fn count_against(self: &Arc<Self>, answers: Vec<Answer>) -> usize {
+        let (member, epoch) = (self.clone(), self.roll.epoch_of_disk());
+        let count = move || {
+            let held = answers.iter().filter_map(|answer| answer.held(member.register.group()));
+            let values = held.filter(|held| Some(held.epoch) == epoch).map(|held| &held.now);
+            values.filter(|now| now.iter().any(|value| member.has_parted_from(value))).count()
+        };
+        tokio::task::spawn_blocking(count).await.unwrap_or(0)
     }
 
     /// A value names an entry of the term that committed it, so every log that is as far on holds that entry.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_records::receipts::Attempt;
-use alibi_records::witness::{GroupName, Held, Reading, Register};
+use alibi_records::witness::{Answer, GroupName, Held, Reading, Register, WitnessSet};
 
 use crate::calls::{Outcome, Pass, Swap, Turn, Write, Written};
 use crate::client::{counted, merged};
@@ -40,6 +40,12 @@ impl Writer {
 
     pub async fn read(&self, timeout: Duration) -> Result<Reading, Error> {
         self.witnesses.read(self.group, timeout).await
+    }
+
+    /// The answers of all that serve in this set, and not only of the quickest quorum.
+    pub async fn read_each(&self, set: &WitnessSet, timeout: Duration) -> Vec<Answer> {
+        let answers = self.witnesses.each(timeout).await.into_iter().filter_map(|(_, answer)| answer.ok());
+        answers.filter(|answer| answer.standing.set == *set && answer.standing.serves()).collect()
     }
 
     /// Has a quorum hold all the barred replicas that are `known`, and returns what it holds then.

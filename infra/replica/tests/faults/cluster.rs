@@ -159,6 +159,10 @@ impl Cluster {
         self.witnesses.iter().for_each(|(listen, _)| self.links.cut_link(self.listens[host], *listen));
     }
 
+    pub fn put_witness_far_away(&self, witness: usize) {
+        self.links.lengthen(self.witnesses[witness].0, Duration::from_millis(150));
+    }
+
     fn witnesses(&self) -> Witnesses {
         Witnesses::new(&self.node, &Network::read(&self.path("network.toml")).unwrap()).unwrap()
     }

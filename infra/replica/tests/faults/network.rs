@@ -17,6 +17,8 @@ type Flight = (Instant, Arc<UdpSocket>, SocketAddr, Vec<u8>);
 #[derive(Clone)]
 pub struct Links {
     one_way: Duration,
+    /// What is added on the way to these real addresses.
+    further: Arc<Mutex<HashMap<SocketAddr, Duration>>>,
     lost: Arc<Mutex<Lost>>,
 }
 
@@ -33,7 +35,11 @@ struct Lost {
 
 impl Links {
     pub fn new(one_way: Duration) -> Self {
-        Self { one_way, lost: Arc::default() }
+        Self { one_way, further: Arc::default(), lost: Arc::default() }
+    }
+
+    pub fn lengthen(&self, to: SocketAddr, by: Duration) {
+        self.further.lock().insert(to, by);
     }
 
     /// With `one_way`, the node can still send.
@@ -93,7 +99,7 @@ impl Links {
         let lost = self.lost.lock();
         let is_lost =
             lost.from.contains(&from) || lost.to.contains(&to) || lost.between.contains(&(from.port(), to.port()));
-        (!is_lost).then(|| Instant::now() + self.one_way)
+        (!is_lost).then(|| Instant::now() + self.one_way + self.further.lock().get(&to).copied().unwrap_or_default())
     }
 }
 

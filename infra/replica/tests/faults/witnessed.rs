@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use alibi_replica::{AdminError, Group, GroupError, Phase, Unavailable, examine, restore};
+use alibi_replica::{AdminError, Group, GroupError, Phase, Status, Unavailable, examine, restore};
+use futures_util::future::select_all;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, PATIENCE};
@@ -243,4 +244,35 @@ async fn a_value_of_an_abandoned_fork_that_reached_one_witness_is_replaced() {
     cluster.start_witness(3).await;
     cluster.await_at_witness(3, |held| held.now.iter().all(|value| value.committed > stale)).await;
     history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_can_have_no_round_says_so_although_a_witness_against_it_is_in_no_quorum() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    let images = cluster.witness_images();
+    (0..3).for_each(|host| cluster.back_up(host));
+    cluster.stop_witness(0);
+    History::witnessed().fill(&cluster.group(), 3, 1).await;
+    (0..3).for_each(|host| cluster.kill(host));
+    let (fork, its_end) = (cluster.witness_images(), cluster.register().await.committed().unwrap());
+    cluster.roll_back_witnesses(&images).await;
+    (0..3).for_each(|host| cluster.start_on(host, "copy"));
+    loop {
+        history.fill(&cluster.group(), 10, 1).await;
+        history.check(&cluster, 0..3).await;
+        (0..3).for_each(|host| cluster.kill(host));
+        if cluster.register().await.committed().is_some_and(|end| end > its_end && end.index > its_end.index) {
+            break;
+        }
+        (0..3).for_each(|host| cluster.start(host));
+    }
+
+    for witness in [2, 3] {
+        cluster.roll_back_witness(witness, &fork[witness]).await;
+    }
+    cluster.put_witness_far_away(3);
+    (0..3).for_each(|host| cluster.start(host));
+    let needs_a_restore = |status: &Status| matches!(status.phase, Phase::Divided | Phase::Behind);
+    select_all((0..3).map(|host| Box::pin(cluster.wait_for(host, "in need of a restore", needs_a_restore)))).await;
 }
