@@ -59,7 +59,8 @@ def check_receipts(receipts: Iterable[Json], findings: Findings) -> dict[str, st
         findings.require(0 <= snapshot["age_ms"] <= LEASE_MS, "P5: the lease was live", key)
         generous = receipt["margin_ppm"] >= LEAST_MARGIN_PPM and receipt["speed_m_per_s"] >= LEAST_SPEED_M_PER_S
         findings.require(generous, "P2: the margin and speed are at least the least", key)
-        findings.require(len({hop["relay"] for hop in receipt["circuit"]}) == 3, "P2: it names three relays", key)
+        relays = [hop["relay"] for hop in receipt["circuit"]]
+        findings.require(3 <= len(set(relays)) == len(relays) <= 6, "P2: it names three to six different relays", key)
         if receipt["regions"]["never"]:
             times = receipt.get("stage_rtt_us") or [receipt["rtt_us"]]
             limits = receipt.get("max_stage_rtt_us") or [receipt["max_rtt_us"]]

@@ -117,12 +117,12 @@ def main() -> int:
     for trip in read_lines(options.run / "history.jsonl"):
         if trip["outcome"] != "refused":
             legs = [countries_of(leg) for leg in trip["legs"]]
-            twice = trip["never_twice"] and legs[0] & legs[3]
+            twice = trip["never_twice"] and legs[0] & legs[-1]
             detoured = bool(twice or any(leg.intersection(trip["never"]) for leg in legs))
             findings.counts["round trips that broke their policy"] += detoured
             if trip["id"] in proved:
                 findings.counts["Proved round trips"] += 1
-                findings.require(all(trip["legs"]), "a Proved round trip has four known legs", trip["id"])
+                findings.require(all(trip["legs"]), "a Proved round trip has only known legs", trip["id"])
                 findings.require(not detoured, "P1: a Proved round trip kept to its policy", trip["id"])
     findings.require(proved, "something was Proved", "")
     return findings.conclude()
