@@ -22,6 +22,7 @@ Place = tuple[float, float]
 """Longitude, then latitude."""
 EARTH = pyproj.Geod(ellps="WGS84")
 STEP_M, MOST_VERTICES = 10_000, 1_500
+HER_TRAVEL_M = 10_000
 OUTLINES: dict[str, Any] = {}
 
 
@@ -64,39 +65,31 @@ def excess(a: Place, b: Place, code: str) -> float:
     return 0 if code in crossed(a, b) else float((to_vertices(a, code) + to_vertices(b, code)).min()) - metres(a, b)
 
 
-@functools.cache
-def gaps(place: Place) -> dict[str, float]:
-    return {code: excess(place, place, code) / 2 for code in OUTLINES}
-
-
 def centre(disc: Json) -> Place:
     return disc["lon"], disc["lat"]
 
 
+def least_detour_m(near: Json | None, far: Json, code: str) -> float:
+    """The shortest pair that touches the country, in a stage from an anchor or else from the reporter."""
+    if near is None:
+        return float(excess(centre(far), centre(far), code) - 2 * far["radius_m"] - HER_TRAVEL_M)
+    span = centre(near), centre(far)
+    return float(2 * metres(*span) + excess(*span, code) - 2 * (near["radius_m"] + far["radius_m"]))
+
+
 def inequality_holds(receipt: Json) -> bool:
     metres_per_us = receipt["speed_m_per_s"] * (1 + receipt["margin_ppm"] / 1e6) / 1e6
-    ends = [receipt["client"], receipt["endpoint"]]
-    landmarks = [hop["landmark"] for hop in receipt["circuit"] if hop["landmark"]]
-    waypoints, times = [ends[0], *landmarks, ends[1]], receipt.get("stage_rtt_us") or [receipt["rtt_us"]]
-    steady = [at for at, landmark in enumerate(landmarks, 1) if landmark.get("steady") and len(times) > 1]
-    stages = [waypoints[first : last + 1] for first, last in itertools.pairwise([0, *steady, len(waypoints) - 1])]
+    anchors = [*(hop["landmark"] for hop in receipt["circuit"] if hop["landmark"]), receipt["endpoint"]]
+    stages, times = list(zip([None, *anchors], anchors, strict=False)), receipt["stage_rtt_us"]
     if len(stages) != len(times):
         return False
-    for time_us, stage in zip(times, stages, strict=True):
-        legs = list(itertools.pairwise(stage))
-        spans = [(centre(a), centre(b)) for a, b in legs]
-        blur = 2 * sum(end["radius_m"] for leg in legs for end in leg)
-        spare = time_us * metres_per_us + blur - 2 * sum(metres(*span) for span in spans)
-        forbidden = OUTLINES.keys() & receipt["regions"]["never"]
-        if any(excess(*span, code) <= spare for code in forbidden for span in spans):
-            return False
-    if not receipt["regions"]["never_twice"]:
-        return True
-    near, far = (
-        {code for code, gap in gaps(centre(end)).items() if gap <= receipt[leg] * metres_per_us / 2 + end["radius_m"]}
-        for end, leg in zip(ends, ["entry_rtt_us", "exit_rtt_us"], strict=True)
-    )
-    return not near & far
+
+    def excludes(stage: int, code: str) -> bool:
+        return bool(times[stage] * metres_per_us < least_detour_m(*stages[stage], code))
+
+    never, never_twice = OUTLINES.keys() & receipt["regions"]["never"], receipt["regions"]["never_twice"]
+    once = all(excludes(stage, code) for stage in range(len(stages)) for code in never)
+    return once and (not never_twice or all(excludes(0, code) or excludes(-1, code) for code in OUTLINES))
 
 
 def countries_of(leg: list[list[list[float]]]) -> set[str]:
