@@ -84,7 +84,12 @@ The backlog stays. Taking out the allowance was not tried. [Its own entry](storm
 
 ## What is left
 
-- **The route matters more than the pace.** Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
+- Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
+  The guess that more slack would cure this was wrong. Under `echo`, at 50 Mbit/s with 0.5% loss, TCP sent 30 MB in 5.3 s. A file took 10.3 and 12.4 s when it began with about 10 ms of slack, and 9.6 and 11.7 s with 29 ms.
+  Those are single runs of a dev build on a busy machine, each of about 15,400 round trips of two cells. The early forecasts suggest a slow start.
+  A trial planner that preferred slack gave the wide routes only to a reporter who had sent nothing yet, since a command draws first from the plan that the last one kept.
+- On a mobile link with 1% loss, a stall every 2 s and 13 ms of slack, a file went at about 0.1 MB/s with 16% Unproved, and within 90 s had stopped every circuit on offer.
+  A count fades by a tenth for each Proved round trip, so no circuit lasts where more than one in eleven is Unproved.
 - A stall stops a circuit whenever four round trips are in flight, so a small network can still run out of sets of relays.
 - A policer passes trains, so the search overshoots it until the first losses are known. That costs about one window.
   Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A smaller one gave 7% to 26%, since each new try at the policer cost 3% to 5%.
