@@ -53,10 +53,19 @@ Below about 2 Mbit/s with 15 ms of slack, most cells still need a question of th
 A search under `echo` sometimes crawled. The wrong guess was that jitter let cues go stale, and more frequent questions changed nothing. One piece had fallen behind for good, so no train left faster than the rate.
 
 A lossy link stopped four circuits a second. A verdict comes one cue after its reply, and any loss in between took away the reply's whole credit. It now keeps what the rule gives it.
+That is safe because the `k` round trips counted since the reply stay whole. The rule would leave the larger of the count less the credit,
+and what those `k` have come to by themselves, which is at most `k`. A seeded test holds the client's count against the rule's, with verdicts delayed at random.
+
+## What wider windows broke
+
+- A client chooses her own window, so four streams filled both ways reached an endpoint's 256 MB, and everybody's window fell to 64 KB.
+  With 2 MB windows it took 64, which one client may also open. Now she leaves free three times what she holds, so whoever holds most is narrowed first.
+- The test of resuming allowed 1.3 MB to be sent again, and failed with 1.6 MB. A break loses whatever waits in the endpoint's window, so no small limit on bytes is true.
+  A limit of all that was held, about 11 MB, passed, but would have missed going back by hundreds of pieces. The test now reads the inbox's answers, and allows no piece to be taken twice.
 
 ## What was not replaced
 
-The aim was to replace the allowance and the backlog too. They govern a few messages a second among thousands of clients, where the pace is never the limit.
+The aim was to replace the allowance and the backlog too. They govern a few messages a second among thousands of clients.
 These are the story's shares in `surge` at scale 0.2, thinned to the story and 200 other clients, in the simulator:
 
 | | Seed 14 | Seed 15 |
@@ -67,12 +76,25 @@ These are the story's shares in `surge` at scale 0.2, thinned to the story and 2
 | With single cells exempt from the pace | 62.7% | 63.4% |
 | Without the backlog | 58.9% | 62.4% |
 
-So the backlog stays. Taking out the allowance was not tried. [Its own entry](storms.md) says what each of its rules is worth.
+The last build has 65.9% and 69.3%. Unthinned, it has 62.2% and 66.6%, against 62.3% and 64.4%, with a newer planner too.
+
+At first others' queues could cut a client that sent only messages to 23 cells a second, and `deaths` held offers for over a second at p99. Now only bulk takes the rate below its start, which gave 17 ms on one seed.
+
+The backlog stays. Taking out the allowance was not tried. [Its own entry](storms.md) says what each of its rules is worth.
 
 ## What is left
 
-- **The route matters more than the pace.** Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
+- Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
+  The guess that more slack would cure this was wrong. Under `echo`, at 50 Mbit/s with 0.5% loss, TCP sent 30 MB in 5.3 s. A file took 10.3 and 12.4 s when it began with about 10 ms of slack, and 9.6 and 11.7 s with 29 ms.
+  Those are single runs of a dev build on a busy machine, each of about 15,400 round trips of two cells. The early forecasts suggest a slow start.
+  A trial planner that preferred slack gave the wide routes only to a reporter who had sent nothing yet, since a command draws first from the plan that the last one kept.
+- On a mobile link with 1% loss, a stall every 2 s and 13 ms of slack, a file went at about 0.1 MB/s with 16% Unproved, and within 90 s had stopped every circuit on offer.
+  A count fades by a tenth for each Proved round trip, so no circuit lasts where more than one in eleven is Unproved.
 - A stall stops a circuit whenever four round trips are in flight, so a small network can still run out of sets of relays.
 - A policer passes trains, so the search overshoots it until the first losses are known. That costs about one window.
-  Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A search now has a smaller one.
+  Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A smaller one gave 7% to 26%, since each new try at the policer cost 3% to 5%.
+  Waiting 30 s and not 8 for that try, and rising more gently, gave 3% to 9% in four runs.
+- Under `echo` at 0.6 Mbit/s, with 15 ms of slack, a real upload had 18% of TCP's goodput with 25% Unproved, and the download did not finish.
+- Other real runs under `own` were worse than [the table](../docs/performance.md#bulk-beside-tcp): 48% and 53% at 25 Mbit/s with 2% loss, and 63% and 67% at 150 Mbit/s.
+- A first forecast said 45 s where 27 s remained. Only that one was checked on real processes.
 - Two senders on one bottleneck were not measured.

@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_planner::Report;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
-use alibi_protocol::{Dismissal, Down, notice_wait};
+use alibi_protocol::{Dismissal, Down};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -60,6 +60,8 @@ pub struct Reception {
     circuit_key: [u8; 32],
     circuits: Endpoint<Caller>,
     services: ServiceList,
+    /// While it is ailing, when it next tells its clients so.
+    ailing: Option<Stamp>,
     /// The wall clock, for welcomes.
     date: Duration,
     /// The anchors root under which every circuit was last checked.
@@ -71,7 +73,6 @@ pub struct Reception {
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
     look_at: Stamp,
-    last_request: Option<(Handle, Stamp)>,
 }
 
 impl Reception {
@@ -84,6 +85,7 @@ impl Reception {
             circuit_key,
             circuits,
             services: ServiceList::default(),
+            ailing: None,
             date: Duration::ZERO,
             checked_under: Hash::ZERO,
             senders,
@@ -92,7 +94,6 @@ impl Reception {
             running,
             retries,
             look_at,
-            last_request: None,
         }
     }
 
@@ -123,6 +124,20 @@ impl Reception {
         Self { services, ..self }
     }
 
+    /// Takes word of whether the instance is [ailing](Down::Ailing). Call it often.
+    pub fn ail(&mut self, is_ailing: bool, now: Stamp) {
+        const TELL_EVERY: Duration = Duration::from_secs(3);
+        const RIDE_WAIT: Duration = Duration::from_millis(500);
+        self.ailing = is_ailing.then(|| self.ailing.unwrap_or(now));
+        if self.ailing.is_some_and(|due| due <= now) {
+            self.ailing = Some(now + TELL_EVERY);
+            let senders = self.circuits.circuits().filter(|(_, caller)| caller.sender.is_some());
+            for circuit in Vec::from_iter(senders.map(|(circuit, _)| circuit)) {
+                self.tell(circuit, &Down::Ailing, now + RIDE_WAIT);
+            }
+        }
+    }
+
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
         if self.peers.vigil.receive(arrived, packet.bytes) {
@@ -138,7 +153,12 @@ impl Reception {
                         self.peers.pulse.lock().opened(hello.link);
                     }
                     let record = data.sender.as_ref().map_or(0, |sender| sender.record);
-                    let welcome = Welcome { record, date_s: self.date.as_secs(), services: self.services.clone() };
+                    let welcome = Welcome {
+                        record,
+                        date_s: self.date.as_secs(),
+                        is_ailing: self.ailing.is_some(),
+                        services: self.services.clone(),
+                    };
                     Decision::Accept { data, welcome: welcome.encode() }
                 }
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
@@ -196,7 +216,8 @@ impl Reception {
     }
 
     pub fn answer(&mut self, waiting: Waiting, answer: &Down) {
-        self.tell(waiting.circuit, answer, waiting.due);
+        let due = if matches!(answer, Down::NotSaved(..)) { Stamp::default() } else { waiting.due };
+        self.tell(waiting.circuit, answer, due);
     }
 
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
@@ -252,7 +273,6 @@ impl Reception {
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        self.last_request = Some((asker.0, now));
         let caller = self.circuits.data(asker.0)?;
         let (client, request) = (caller.key, Request::decode(request));
         if let (Some((_, Some(id))), Some(sender)) = (&request, caller.sender.clone()) {
@@ -286,10 +306,6 @@ impl Reception {
                 None
             }
             Answer::Later(question, within, _errand) => {
-                let within = match &question {
-                    Question::Save { run, .. } if self.last_request == Some((circuit, now)) => notice_wait(run),
-                    _ => within,
-                };
                 Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))
             }
             Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),

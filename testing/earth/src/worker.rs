@@ -31,7 +31,7 @@ use crate::links::{Links, lands};
 use crate::rack::Rack;
 use crate::tag::Mark;
 use crate::trunk::Trunk;
-use crate::{Common, usher};
+use crate::{Common, Lateness, usher};
 
 /// When a packet is due this soon, a worker that sleeps does so for exactly this long without listening. It thus works
 /// in batches when it is busy, and no sender pays for waking it.
@@ -55,6 +55,7 @@ pub struct Traffic {
     /// Lost, cut off, or turned away by a full queue.
     pub dropped: u64,
     pub late_ns: u64,
+    pub lateness: Lateness,
     pub over_a_millisecond_late: u64,
     pub cpu_ns: u64,
     /// The part of that in which a polling worker and its relays had nothing to do.
@@ -242,6 +243,7 @@ impl Worker {
         self.traffic.delivered += 1;
         self.traffic.payload += u64::from(cell.is_some());
         self.traffic.late_ns += late_ns;
+        self.traffic.lateness.count(late_ns);
         self.traffic.over_a_millisecond_late += u64::from(late_ns > VERY_LATE_NS);
         // A cell and its copy may be with two workers, of which one is late. The page stays locked while one is handed
         // to an end, so the logbook has the order in which the end really gets them.
@@ -291,6 +293,7 @@ impl Traffic {
         self.payload += more.payload;
         self.dropped += more.dropped;
         self.late_ns += more.late_ns;
+        self.lateness = self.lateness.and(more.lateness);
         self.cpu_ns += more.cpu_ns;
         self.spare_ns += more.spare_ns;
         self.over_a_millisecond_late += more.over_a_millisecond_late;

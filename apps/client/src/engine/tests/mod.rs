@@ -81,21 +81,33 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 
 #[test]
 fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
-    let once = [(false, 0.1, 27.0, 1.0), (false, 1.0, 18.0, 2.0), (false, 20.0, 8.5, 20.0)];
-    let twice = [(true, 0.1, 45.0, 1.0), (true, 1.0, 29.0, 2.0), (true, 20.0, 20.0, 20.0)];
+    let once = [(false, 0.1, 27.0, 1.0), (false, 1.0, 10.5, 2.0), (false, 20.0, 8.5, 20.0)];
+    let twice = [(true, 0.1, 45.0, 1.0), (true, 1.0, 10.5, 2.0), (true, 20.0, 20.0, 20.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
         sim.load((1000.0 / rate) as u64, rate);
-        sim.run_s(3);
+        sim.run_s(5);
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(2_300)), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(if rate > 10.0 { 2_300 } else { 4_800 })), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");
         assert!(packets < most_packets && run >= least_run);
+    }
+}
+
+#[test]
+fn nothing_lingers_once_she_closes() {
+    for seed in 0..10 {
+        let mut sim = working_with(seed, |_| {});
+        sim.load(20, 1.0);
+        sim.core.close();
+        sim.run(3 * RTT + Duration::from_millis(20));
+        assert!(sim.history().values().all(|trip| trip.saved.is_some()));
+        assert_eq!(sim.events.last().unwrap().1, Event::Closed);
     }
 }
 
