@@ -115,6 +115,7 @@ fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_u
     bureaus.insert("former".into(), policy);
     fs::write(list, posted.to_string()).unwrap();
     let told = room.succeed("replies --home ana");
+    assert_eq!(told["bureaus_asked"][0], "former");
     assert_eq!(told["replies"][0]["reply"]["message"], "thanks", "the reply was not looked for");
 }
 

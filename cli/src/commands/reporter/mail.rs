@@ -159,6 +159,8 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     }
     asked.json.note(json!({ "replies": shown, "unproved_trips": collected.tallies.iter().map(|it| it.unproved.trips).sum::<u64>() }));
     collected.tallies.iter().for_each(|tally| eprintln!("{}", running::in_words(tally)));
+    asked.json.note(json!({ "bureaus_asked": collected.asked }));
+    eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
     let Some(last) = collected.troubles.pop() else {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;

@@ -51,6 +51,8 @@ pub struct Collected {
     /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
     pub tallies: Vec<Tally>,
     /// Why there may be more.
+    /// The bureaus that were asked. A home that was put back may not know of others.
+    pub asked: Vec<String>,
     pub troubles: Vec<anyhow::Error>,
 }
 
@@ -113,6 +115,7 @@ impl<'a> Mailbox<'a> {
         let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
         for profile in profiles {
             let bureau = profile.bureaus.to_string();
+            collected.asked.push(bureau.clone());
             match self.collect_by(profile, &mut collected, host).await {
                 Err(why) if is_gone(&why) && posted.bureaus.contains_key(&bureau) => {}
                 outcome => {
