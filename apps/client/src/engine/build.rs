@@ -53,7 +53,12 @@ impl Core {
         Standpoint {
             holds: proving.map(|proving| proving.choice.relays),
             cut_off,
-            purpose: self.profile.purpose,
+            purpose: match self.profile.purpose {
+                Purpose::Send if self.profile.item.is_some() || self.streams.of_programs().is_some() => {
+                    Purpose::SendMuch
+                }
+                purpose => purpose,
+            },
             echo: self.profile.timing == Timing::Echo,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
             jitter_us: self.traffic.own_link.slack.deviation_us(),

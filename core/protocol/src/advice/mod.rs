@@ -14,6 +14,8 @@ pub use self::refusal::{Cause, Refusal};
 
 /// Slack at which about one round trip in a hundred fails.
 pub const GOOD_US: i32 = 2_000;
+/// Slack that leaves a file or a stream room for the queue by which it finds its pace.
+pub const BULK_US: i32 = 30_000;
 /// With less slack than this, most round trips fail, and a refusal serves the reporter better.
 pub const LEAST_US: i32 = 0;
 
@@ -83,6 +85,8 @@ pub enum Purpose {
     Forecast(LastMile),
     /// Nothing proves, and she wants quick circuits with no relay in her regions. They need meet no limit.
     SendAnyway,
+    /// She sends a file or a stream, whose own queue uses up slack. So more of that is worth a landmark.
+    SendMuch,
 }
 
 impl Request {

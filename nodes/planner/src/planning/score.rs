@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use crate::map::{Node, TICK_US, ticks};
-use alibi_protocol::advice::{FEWEST_HOPS, LEAST_US};
+use alibi_protocol::advice::{BULK_US, FEWEST_HOPS, LEAST_US};
 
 /// Slack is weighed against the jitter of a whole circuit on quiet links, with no landmark.
 const USUAL_JITTER_US: f32 = 566.0;
@@ -24,7 +24,7 @@ const LONG_RISK: (f32, f32) = (0.019, 0.004);
 const LEVELS_US: [i32; 14] =
     [16_000, 10_000, 6_000, 4_400, 3_500, 3_000, 2_400, 1_900, 1_500, 1_200, 900, 650, 400, LEAST_US];
 
-/// No grade asks for more.
+/// No message needs more.
 pub(super) const MOST_SLACK: i32 = LEVELS_US[0] / TICK_US;
 /// Circuits prove even when hosts are busy.
 pub(super) const ROOMY_SLACK: i32 = 6_000 / TICK_US;
@@ -99,6 +99,14 @@ pub(super) static GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| {
     grades.sort_by(|a, b| a.risk.total_cmp(&b.risk));
     grades
 });
+
+/// What a file or a stream tries before those: three relays with the most slack, and only then the fewest landmarks.
+pub(super) fn bulk_grades() -> impl Iterator<Item = Grade> {
+    [BULK_US, 3 * BULK_US / 4, LEVELS_US[0], LEVELS_US[1]].into_iter().flat_map(|level_us| {
+        let (slack, short) = (level_us / TICK_US, Class::ALL.into_iter().filter(|class| class.relays() == FEWEST_HOPS));
+        short.map(move |class| Grade { class, slack, risk: risk(slack.min(MOST_SLACK)) })
+    })
+}
 
 /// The share of round trips that would be late with this weighed slack.
 pub(super) fn risk(slack: i32) -> f32 {

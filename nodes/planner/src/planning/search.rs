@@ -10,7 +10,7 @@ use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
 use super::scene::{Predicted, Scene};
-use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
+use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage, bulk_grades};
 use crate::map::{NEVER, Node};
 
 const WANTED_ROUTES: usize = 5;
@@ -62,7 +62,7 @@ impl<'s, 'a> Search<'s, 'a> {
 
     /// One start for each way in which circuits that begin with this stage could meet the policy.
     fn starts_by(&self, graph: &Graph<'a>, class: Class, first: Stage<'a>) -> Vec<Start<'a>> {
-        let (setting, slack) = (self.scene.setting, first.weighed_slack().min(MOST_SLACK));
+        let (setting, slack) = (self.scene.setting, first.weighed_slack().min(self.scene.setting.most_slack()));
         let wanted = Reach { anchor: first.to, beats: graph.least_slack() - 1, slack };
         let start = |first: Stage<'a>, tails, most_last, reach: Reach<'a>| Start {
             first,
@@ -157,7 +157,12 @@ impl<'s, 'a> Search<'s, 'a> {
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| setting.may_enter(guard) && setting.allows(guard));
         let (mut routes, mut best_risk) = (Vec::new(), f32::INFINITY);
-        for grade in GRADES.iter().filter(|grade| grade.slack >= least && setting.classes().contains(&grade.class)) {
+        let first = Vec::from_iter(bulk_grades().take_while(|_| setting.is_bulk()));
+        for grade in first
+            .iter()
+            .chain(&*GRADES)
+            .filter(|grade| grade.slack >= least && setting.classes().contains(&grade.class))
+        {
             let settled = routes.len() >= wanted(&routes) && guards.is_empty();
             let roomy = routes.iter().filter(|route| route.weighed_slack >= SAFE_SLACK).count();
             if settled || roomy >= ENOUGH_ROUTES.0 && grade.risk > best_risk + ENOUGH_ROUTES.1 {

@@ -2,15 +2,15 @@
 
 use std::cell::OnceCell;
 
-use alibi_protocol::advice::{Cause, LastMile, Purpose, Request};
+use alibi_protocol::advice::{BULK_US, Cause, LastMile, Purpose, Request};
 use foldhash::HashSet;
 
 use super::Planning;
 use super::bounds::{Bounds, countries_touched, disc};
 use super::scene::First;
-use super::score::{Class, Deviations, Stage};
+use super::score::{Class, Deviations, MOST_SLACK, Stage};
 use super::whereabouts::Whereabouts;
-use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
@@ -82,6 +82,15 @@ impl<'a> Setting<'a> {
 
     pub fn is_twice(&self) -> bool {
         self.request.goal.policy.never_twice && self.request.purpose != Purpose::SendAnyway
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.request.purpose == Purpose::SendMuch
+    }
+
+    /// None of this request's grades asks for more.
+    pub fn most_slack(&self) -> i32 {
+        if self.is_bulk() { BULK_US / TICK_US } else { MOST_SLACK }
     }
 
     /// The classes that could meet the policy. A lone anchor's country is in both the first stage and the last, so

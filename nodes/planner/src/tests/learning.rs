@@ -3,7 +3,7 @@ use rand::Rng;
 
 use super::*;
 use crate::Report;
-use alibi_protocol::advice::{Cause, Feedback, Hops, Outcome, Ping, Refusal};
+use alibi_protocol::advice::{Cause, Feedback, Hops, Outcome, Ping, Purpose, Refusal};
 
 fn refusal(answer: Answer) -> Refusal {
     match answer {
@@ -207,6 +207,18 @@ fn a_landmark_keeps_a_slow_link_from_using_up_her_first_stages_room() {
         matches!(network.answer(&Request::new(goal(MADRID, &["MA"], false))), Answer::Plan(_))
     };
     assert_eq!((proves(landmark), proves(unsteady_landmark)), (true, false));
+}
+
+#[test]
+fn a_file_takes_a_landmark_for_slack_that_a_message_does_without() {
+    let [message, file] = [Purpose::Send, Purpose::SendMuch].map(|purpose| {
+        let mut network = Iberia::new(|_, _| {});
+        network.map.list(&landmark(200, MADRID));
+        let request = Request { purpose, ..Request::new(goal(MADRID, &["IR"], false)) };
+        let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };
+        (plan.relays.iter().any(Entry::is_anchor), plan.routes[0].slack_us >= 22_500)
+    });
+    assert_eq!((message, file), ((false, false), (true, true)));
 }
 
 #[test]

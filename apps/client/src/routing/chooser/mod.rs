@@ -14,7 +14,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Hops, Outcome, Refusal, RelayId, Request, Route};
+use alibi_protocol::advice::{
+    Answer, BULK_US, Cause, Feedback, GOOD_US, Goal, Hops, Outcome, Purpose, Refusal, RelayId, Request, Route,
+};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
@@ -445,8 +447,11 @@ impl Chooser {
             let shared = |others: &[RelayId]| relays.iter().filter(|id| others.contains(id)).count();
             let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
             let doubt = plan.hops(route).map(|hops| self.suspects.doubt(&hops, &held_places)).unwrap_or_default();
-            let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
-            (doubt.is_likely_dead, tightness, doubt.entry, reluctance, relatedness)
+            let relatedness = (shared(held), doubt.shared_sites, shared(last));
+            // Room for a file is worth no fresh entry.
+            let wanted_us = if standpoint.purpose == Purpose::SendMuch { BULK_US as u32 } else { 0 };
+            let lack = wanted_us.saturating_sub(route.slack_us).div_ceil(BULK_US as u32 / SLACK_RANKS);
+            (doubt.is_likely_dead, tightness, doubt.entry, reluctance, doubt.any_hop, lack, relatedness)
         };
         let best = usable.iter().map(rank).min()?;
         // A new plan is quicker than a try at a route that is likely to be dead.
