@@ -67,3 +67,8 @@ A floor for those would refuse reporters who now prove most of what they send, s
 At scale 0.1, seeds 42 and 43 prove 22.4% and 28.1%, where 0.6.0 proves 22.3% and 26.8%. `fenwater` at scale 0.3, seed 41, rose from 78.6% to 80.4%.
 
 On real processes, 150 clients who need long circuits ran among hostile relays, hijacks and paused landmarks. They proved 3,295 round trips on four relays, 1,898 on five and 677 on six. None of the 77 that were detoured was Proved.
+
+## Roomier routes for files, not kept
+
+Commit a4b44004 has a file take the routes with the most slack. At first it seemed to do nothing, because the client reuses the plan of its last message.
+With 29 ms of slack in place of 11, an upload over Wi-Fi took 9.6 to 11.7 s, against 18 s on an earlier build and an aim of 7.5. Those are single runs on a busy machine, and what holds the rest back is not known.
