@@ -60,6 +60,20 @@ fn restore_log(network: &mut Network) {
     await_service(network);
 }
 
+fn blank_witness(network: &mut Network) {
+    network.kill(WITNESS);
+    let witness = Home::new(network.home_of(WITNESS));
+    fs::remove_dir_all(witness.data()).and_then(|()| alibi_witness::create(&witness)).unwrap();
+    network.start_node(WITNESS);
+    await_service(network);
+}
+
+/// Waits until the only shard has given its attempts to a set of several witnesses.
+fn await_handover(network: &Network) {
+    let has_said = |name: &String| network.log_of(name).contains("the witnesses have all of this shard's attempts");
+    eventually("the shard has handed over", || network.names().into_iter().find(has_said).ok_or(()));
+}
+
 fn add_shard(network: &mut Network) {
     let addresses = [7110, 7111, 7112].map(|port| network.address(port));
     fs::write(network.path("more.toml"), format!("log_shards = [{addresses:?}]")).unwrap();
@@ -108,6 +122,7 @@ fn a_shard_that_is_down_leaves_the_count_open_only_for_a_file_with_an_attempt_in
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     network.grow_witnesses();
+    await_handover(network);
     write_files(network, &["note", "new"]);
     network.join("bo");
     is_a_first_attempt(send(network, REPORTER, "note", &[]));
@@ -133,12 +148,26 @@ fn a_lone_witness_that_starts_blank_hides_no_attempt() {
     copy_home(network, REPORTER, "old");
     send(network, REPORTER, "note", &[]);
 
-    network.kill(WITNESS);
-    let witness = Home::new(network.home_of(WITNESS));
-    fs::remove_dir_all(witness.data()).and_then(|()| alibi_witness::create(&witness)).unwrap();
-    network.start_node(WITNESS);
-    await_service(network);
+    blank_witness(network);
     assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
+}
+
+#[test]
+fn witnesses_that_join_a_blank_one_hide_no_attempt_even_once_the_log_has_lost_it() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    write_files(network, &["note", "other"]);
+    ["old", "older"].iter().for_each(|home| copy_home(network, REPORTER, home));
+    network.run(&["admin", "backup", "backup"]).ok();
+    ["note", "other"].iter().for_each(|file| drop(send(network, REPORTER, file, &[])));
+
+    blank_witness(network);
+    network.grow_witnesses();
+    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
+
+    await_handover(network);
+    restore_log(network);
+    assert_eq!(has_a_gap(send(network, "older", "other", &[]))["lost"], 1);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::attempts::{Census, FindAttempts, Finder, Vouch};
+use crate::attempts::{Census, FindAttempts, Finder, Vouch, hand_over};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
@@ -126,7 +126,8 @@ impl Server {
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         let writer = Writer::new(witnesses.clone(), group, &signing_key);
-        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer);
+        let intake =
+            Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
@@ -137,7 +138,8 @@ impl Server {
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
-        let census = Census { node: node.clone(), directory: directory.clone(), witnesses: witnesses.clone() };
+        tasks.spawn(hand_over(log.clone(), witnesses.clone(), writer));
+        let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
         // The set is public, and signed.
         node.serve(with_role(&directory, is_reader), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));

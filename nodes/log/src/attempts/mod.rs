@@ -7,11 +7,12 @@
 //! of the witnesses note it. So every attempt that sent a byte is named, whatever becomes of her home, the directory or any
 //! shard. An attempt that the log has lost is then seen to be lost, and an item with no other attempt needs no shard at all.
 //!
-//! Witnesses that were founded anew lack the earlier attempts, and a lone one may. Every shard must then answer, and name
-//! those that it has. Her home names those that it has in any case.
+//! The witnesses name every attempt only if they were several from the start, or once each shard has made its [`handover`].
+//! Otherwise every shard must answer, and name those that it has. Her home names those that it has in any case.
 
 mod census;
 mod evidence;
+mod handover;
 mod trace;
 mod vouching;
 
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub use self::census::Census;
+pub use self::handover::hand_over;
 pub use self::trace::Trace;
 pub use self::vouching::Vouch;
 use crate::reading::Reading;

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use alibi_records::receipts::{ItemMark, Session, SessionId};
+use alibi_records::receipts::{Attempt, ItemMark, Session, SessionId};
 use alibi_replica::Files;
 
 const FILE: &str = "items";
@@ -26,10 +26,20 @@ pub fn reads(files: &Files) -> Vec<u64> {
 
 /// The item's sessions in one read, each with the first leaf of a segment.
 pub fn find(files: &Files, mark: ItemMark, offset: u64) -> io::Result<Vec<(u64, SessionId)>> {
+    rows(files, offset, |(of, session), segment| (of == mark).then_some((segment, session)))
+}
+
+/// Every attempt in one read.
+pub fn attempts(files: &Files, offset: u64) -> io::Result<Vec<Attempt>> {
+    rows(files, offset, |attempt, _| Some(attempt))
+}
+
+fn rows<T>(files: &Files, offset: u64, take: impl Fn(Attempt, u64) -> Option<T>) -> io::Result<Vec<T>> {
     let bytes = files.read(FILE, offset, READ_BYTES.min(files.len(FILE).saturating_sub(offset)) as usize)?;
-    let place = |row: &[u8; ROW_BYTES]| {
-        let (session, segment) = row.strip_prefix(&mark.0)?.split_first_chunk()?;
-        Some((u64::from_le_bytes(*segment.first_chunk()?), SessionId(*session)))
+    let parse = |row: &[u8; ROW_BYTES]| {
+        let (mark, rest) = row.split_first_chunk()?;
+        let (session, segment) = rest.split_first_chunk()?;
+        take((ItemMark(*mark), SessionId(*session)), u64::from_le_bytes(*segment.first_chunk()?))
     };
-    Ok(bytes.as_chunks().0.iter().filter_map(place).collect())
+    Ok(bytes.as_chunks().0.iter().filter_map(parse).collect())
 }

@@ -91,7 +91,7 @@ struct Waiting {
 
 impl Submitter {
     pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
-        let census = Census { node: node.clone(), directory: directory.clone(), witnesses };
+        let census = Census::new(node.clone(), directory.clone(), witnesses);
         let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone())));
         Self {
             instance,
