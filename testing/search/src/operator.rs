@@ -10,17 +10,22 @@ use alibi_base::Home;
 use alibi_operator::{Folder, Layout, Restore, Session};
 use alibi_replica::{Phase, Status};
 use alibi_rpc::Node;
+use anyhow::Context;
 use futures_util::future::join_all;
 use rand::prelude::*;
 use rand::{random_range, rng};
 
 use crate::hosts::{Host, Hosts, OPERATOR_FOLDER, Role};
+use crate::record::promise;
 
 pub const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 /// The auditor's name and home.
 pub const EDITOR: &str = "editor";
 const ASK_TIME: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(20);
+/// The folder that she restores from.
+const COPY: &str = "copy";
+const MOST_DRAWS: usize = 1000;
 
 pub struct Operator {
     pub hosts: Hosts,
@@ -121,19 +126,23 @@ impl Operator {
 
     /// Restores a group's homes from some image of one member's disk, which is often its latest. No host gets its home yet.
     pub async fn restore(&self, role: Role) -> anyhow::Result<()> {
-        loop {
-            let host = self.hosts.members(role).choose(&mut rng()).expect("a group has members").clone();
-            let age = if rand::random() { 0 } else { random_range(0..=host.images.borrow().len()) };
-            host.take_image();
-            host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new("copy"))?;
-            if alibi_replica::examine(&Home::new("copy").data()).is_ok() {
-                tracing::info!(?role, %host.ip, age, "the operator restores");
-                break;
-            }
-        }
-        let asked = Restore { source: "copy".into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
+        let (ip, age) = (0..MOST_DRAWS).find_map(|_| self.draw_copy(role)).context("every disk is empty")?;
+        tracing::info!(?role, %ip, age, "the operator restores");
+        let unread = alibi_replica::examine(&Home::new(COPY).data()).err();
+        promise!(unread.is_none(), "the disk of {ip}, {age} images ago, cannot be restored from: {unread:?}");
+        let asked = Restore { source: COPY.into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
         self.must_reopen.update(|must| must || role == Role::Directory);
         session().restore(&asked, |told| tracing::info!(told)).await.map(drop)
+    }
+
+    /// Writes an image to [`COPY`], and returns its host and age. `None` if that disk has no save.
+    fn draw_copy(&self, role: Role) -> Option<(Ipv4Addr, usize)> {
+        let host = self.hosts.members(role).choose(&mut rng()).expect("a group has members").clone();
+        let age = if rand::random() { 0 } else { random_range(0..=host.images.borrow().len()) };
+        host.take_image();
+        let written = host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new(COPY));
+        written.expect("a disk can be written");
+        Home::new(COPY).data().join("manifest").exists().then_some((host.ip, age))
     }
 
     pub async fn reopen(&self) -> anyhow::Result<()> {
