@@ -22,7 +22,7 @@ const SHARD_TIME: Duration = Duration::from_secs(15);
 #[derive(Clone)]
 pub struct Census {
     node: Node,
-    directory: Follower,
+    pub(super) directory: Follower,
     witnesses: Witnesses,
     /// It stays so, since a shard that is added later never meets a lone witness.
     is_handed_over: Arc<AtomicBool>,
