@@ -10,7 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -21,6 +21,11 @@ const MOST_CONNECTIONS: usize = 32;
 /// How often histograms are drained, whether or not anyone asks for them.
 const UPKEEP_EVERY: Duration = Duration::from_secs(5);
 const RETRY_WAIT: Duration = Duration::from_millis(100);
+/// The bounds of histograms. Unlike quantiles, their buckets can be added up across nodes.
+const WAITS_S: [f64; 16] =
+    [1e-4, 2.5e-4, 5e-4, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+/// Coarse, since slack follows from where a reporter is and what she forbids.
+const SLACKS_S: [f64; 9] = [-0.01, -0.002, 0.0, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05];
 
 /// Records this process's metrics, and serves them from a thread of its own.
 pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
@@ -28,7 +33,10 @@ pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
     let listener = runtime.block_on(TcpListener::bind(address))?;
     // A relay listens on every address, often at this very port. Binding first still finds a port that is in use.
     rustix::net::sockopt::set_socket_reuseport(&listener, true)?;
-    let metrics = PrometheusBuilder::new().install_recorder()?;
+    let metrics = PrometheusBuilder::new()
+        .set_buckets(&WAITS_S)?
+        .set_buckets_for_metric(Matcher::Suffix("_slack_seconds".into()), &SLACKS_S)?
+        .install_recorder()?;
     std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(accept(listener, metrics)))?;
     Ok(())
 }

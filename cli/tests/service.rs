@@ -63,7 +63,7 @@ fn a_unit_lets_its_node_listen_where_it_must_and_see_its_own_folder() {
     );
     let unit = |name: &str| fs::read_to_string(root.join(format!("units/alibi-{name}.service"))).unwrap();
     assert!(unit("relay-443").contains("\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n"));
-    assert!(unit("inbox").contains("/mail --listen 10.0.0.5:7800 --allow 10.0.0.6\n"));
+    assert!(unit("inbox").contains("/mail --listen 10.0.0.5:7800 --allow 10.0.0.6 --metrics 127.0.0.1:7790\n"));
     let is_temporary = root.starts_with("/tmp") || root.starts_with("/var/tmp");
     assert!(unit("inbox").contains(&format!("\nPrivateTmp={}\n", !is_temporary)));
 }
@@ -122,6 +122,6 @@ fn an_inboxs_unit_may_write_to_each_of_its_stores() {
     fs::write(root.join("stores.toml"), "folders = ['second']").unwrap();
     assert!(service(root, &["--inbox", "mail", "--stores", "stores.toml"]).status.success());
     let (unit, root) = (fs::read_to_string(root.join("units/alibi-inbox.service")).unwrap(), root.display());
-    assert!(unit.contains(&format!("/mail --stores {root}/stores.toml\n")));
+    assert!(unit.contains(&format!("/mail --stores {root}/stores.toml --metrics 127.0.0.1:7790\n")));
     assert!(unit.contains(&format!("ReadWritePaths={root}/mail\nReadWritePaths=-{root}/second\n")));
 }

@@ -5,7 +5,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{Write, stdout};
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -19,6 +19,8 @@ const PROGRAMS: [&str; 6] = ["directory", "log", "planner", "relay", "endpoint",
 const HIDDEN: [&str; 3] = ["/home", "/root", "/run/user"];
 /// It hides these too, unless the node's own folder is there.
 const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
+/// An inbox speaks TCP, so its metrics need a port of their own.
+const INBOX_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7790);
 
 #[derive(clap::Args)]
 pub struct Service {
@@ -149,10 +151,10 @@ impl Unit {
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
         Ok(Self {
             name: "inbox".into(),
-            arguments: format!("inbox --folder {folder}{list}{listen}{guests}"),
+            arguments: format!("inbox --folder {folder}{list}{listen}{guests} --metrics {INBOX_METRICS}"),
             stores: writable.collect::<Result<_, BadInput>>()?,
             folder,
-            metrics: None,
+            metrics: Some(INBOX_METRICS),
         })
     }
 }

@@ -63,7 +63,8 @@ impl Redemption {
 }
 
 /// Why an endpoint refuses or closes a circuit.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Dismissal {
     #[error("the endpoint does not know this key: it was revoked, or its invitation was used")]
     NotEnrolled,

@@ -213,7 +213,8 @@ impl ServiceList {
 }
 
 /// Why the endpoint brought no reply from the service.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Failure {
     #[error("the endpoint could not read the request")]
     Malformed,

@@ -126,6 +126,8 @@ impl Member {
             ] {
                 metrics::gauge!(name).set(value as f64);
             }
+            let group = self.register.group().to_string();
+            metrics::gauge!("alibi_replica_voters", "group" => group).set(status.voters.len() as f64);
             tokio::time::sleep(RECENTLY).await;
         }
     }

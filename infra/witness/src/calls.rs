@@ -59,7 +59,8 @@ pub(crate) struct Written {
     pub held: Option<Held>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Outcome {
     Done,
     /// The witness holds a value that the writer has not checked.

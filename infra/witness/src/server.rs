@@ -10,6 +10,7 @@ use alibi_records::Network;
 use alibi_records::receipts::SessionId;
 use alibi_records::witness::{Answer, Standing, WitnessSet};
 use alibi_rpc::{Call, Error, Node};
+use metrics::counter;
 use parking_lot::RwLock;
 use tokio::task::JoinSet;
 
@@ -22,6 +23,7 @@ use crate::{REREAD_EVERY, joining};
 
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
+const DISK_ERRORS: &str = "alibi_witness_disk_errors_total";
 
 /// A running witness. It stops when it is dropped.
 pub struct Server {
@@ -101,6 +103,7 @@ impl Server {
     }
 
     fn serve(node: Node, home: Home, witness: Witness) -> Self {
+        counter!(DISK_ERRORS).increment(0);
         let (witness, mut tasks) = (Arc::new(witness), JoinSet::new());
         let (reader, writer) = (witness.clone(), witness.clone());
         node.serve_or_refuse(|_| true, move |_, read| reader.clone().read(read));
@@ -129,6 +132,7 @@ impl Witness {
             (registers.standing.clone(), registers.read(question.only))
         });
         let (standing, groups) = read.await.map_err(unwritten)?;
+        counter!("alibi_witness_reads_total").increment(1);
         Ok(Answer::new(&self.identity, &question, standing, groups))
     }
 
@@ -140,7 +144,9 @@ impl Witness {
                 if standing.serves() { registers.write(caller, write, &self.network.read()) } else { Outcome::Denied };
             Written { standing, outcome, held: registers.read(Some(group)).pop().map(|(_, held)| held) }
         });
-        written.await.map_err(unwritten)
+        let written = written.await.map_err(unwritten)?;
+        counter!("alibi_witness_writes_total", "outcome" => <&str>::from(&written.outcome)).increment(1);
+        Ok(written)
     }
 
     /// The standing is read last, so whoever seals this witness after a write that counts will find that write.
@@ -188,5 +194,6 @@ impl Witness {
 
 fn unwritten(error: io::Error) -> Error {
     tracing::error!(%error, "cannot use its disk, and so gives no answer");
+    counter!(DISK_ERRORS).increment(1);
     Error::NotReady
 }

@@ -68,7 +68,9 @@ impl Store {
         let mut synced = self.synced.lock();
         if *synced < needed {
             let (registers, changes) = self.registers.lock().clone();
+            let began = std::time::Instant::now();
             files::write_durably(&self.path, &encode(&registers))?;
+            metrics::histogram!("alibi_witness_sync_seconds").record(began.elapsed());
             *synced = changes;
         }
         Ok(())

@@ -9,6 +9,7 @@ pub mod calls;
 mod checkup;
 pub mod desk;
 mod follower;
+mod gauges;
 mod head;
 mod history;
 mod inheriting;

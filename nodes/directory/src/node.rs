@@ -99,6 +99,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         found(&replica, founders).await;
         let own = replica.clone();
         node.ready_when(move || own.local(|_| ()).is_ok());
+        tokio::spawn(crate::gauges::keep_publishing(replica.clone()));
         tokio::spawn(inheriting::catch_up(replica.clone()));
         publish(&replica, &signing_key).await
     })

@@ -76,6 +76,9 @@ impl Ailments {
             sleep(LOOK_EVERY).await;
             losses.look(node.packets());
             note(&self.lossy, losses.exceed(LOSSY), "it loses packets");
+            for (cause, has) in [("inbox_down", &self.inbox_down), ("lossy", &self.lossy)] {
+                metrics::gauge!("alibi_endpoint_ailing", "cause" => cause).set(u8::from(has.load(Relaxed)));
+            }
             if losses.exceed(DOUBTFUL) && has_others(&backend) {
                 // Once its reporters have left, its own calls are too few to show whether it has mended.
                 for replica in backend.replicas.read().iter().map(DirectoryReplica::peer) {

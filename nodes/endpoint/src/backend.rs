@@ -1,6 +1,7 @@
 //! What an endpoint's threads share: its links to the rest of the cooperative.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
@@ -12,6 +13,7 @@ use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
+use metrics::{Histogram, gauge};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{Question, Senders, Summary, lease, read_patience};
@@ -23,6 +25,7 @@ pub struct Backend {
     pub started: Stamp,
     pub directory: Follower,
     pub log: Submitter,
+    pub saving_time: Histogram,
     pub planners: Planners,
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
@@ -39,6 +42,15 @@ pub struct Backend {
 impl Backend {
     pub fn is_replica(&self, key: &PublicKey) -> bool {
         self.replicas.read().iter().any(|replica| replica.key == *key)
+    }
+
+    /// Updates the metrics of the instance as a whole.
+    pub fn publish_standing(&self) {
+        let read = self.directory.last_read().map_or(self.started, |read| read.begun);
+        let is_steady = self.directory.view().anchors.get(&self.key).is_some_and(|own| own.is_steady());
+        let now = clock::now();
+        gauge!("alibi_endpoint_directory_age_seconds").set(now.at_most_since(read));
+        gauge!("alibi_endpoint_carries_payload").set(u8::from(is_steady && self.confirmation.is_confirmed(now)));
     }
 
     /// `None` if the client gets no answer, and must ask again.
@@ -64,8 +76,10 @@ impl Backend {
             Question::Attempts(question, known) => Down::Attempts(self.log.attempts(question, &known).await?),
             Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
             Question::Save { context, run, haste } => {
-                let id = run.id();
-                self.log.submit_with(haste, context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
+                let (id, began) = (run.id(), Instant::now());
+                let saved = self.log.submit_with(haste, context, run).await;
+                self.saving_time.record(began.elapsed());
+                saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
     }

@@ -38,6 +38,10 @@ impl<T> Errands<T> {
         self.running.push(errand.boxed_local());
     }
 
+    pub fn count(&self) -> usize {
+        self.running.len()
+    }
+
     /// Runs the errands that can go on, until one finishes.
     pub fn finished(&mut self) -> Option<T> {
         match self.running.poll_next_unpin(&mut Context::from_waker(&self.waker)) {

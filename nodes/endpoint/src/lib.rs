@@ -24,6 +24,7 @@ mod services;
 mod shares;
 mod stored;
 mod summary;
+mod tally;
 mod worker;
 
 pub use config::{Config, Protocol, Service};

@@ -62,6 +62,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             circuit_key: keys.circuit_key(),
             started,
             log: Submitter::new(node.clone(), directory.clone(), Witnesses::new(&node, &network)?.following(home)),
+            saving_time: metrics::histogram!("alibi_endpoint_saving_seconds"),
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
@@ -86,7 +87,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
             let ailments = ailments.clone();
-            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &socket, &services, index == 0));
+            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &socket, &services, index));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
         workers.join_next().await.context("no thread carries circuits")???;

@@ -22,6 +22,7 @@ use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
 use crate::shares::Shares;
+use crate::tally::Tally;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
@@ -73,6 +74,7 @@ pub struct Reception {
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
     look_at: Stamp,
+    tally: Tally,
 }
 
 impl Reception {
@@ -94,6 +96,7 @@ impl Reception {
             running,
             retries,
             look_at,
+            tally: Tally::default(),
         }
     }
 
@@ -147,7 +150,9 @@ impl Reception {
             let (read, view) = (directory.read_begun(), directory.view());
             let caller = Caller::admit(&hello, &self.key, &view, &self.senders);
             let within_share = |it: Caller| self.shares.open(it.key).then_some(it).ok_or(Dismissal::OverShare);
-            match caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share) {
+            let caller = caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share);
+            self.tally.setups.count(caller.as_ref().err().map(Into::into));
+            match caller {
                 Ok(data) => {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
@@ -167,6 +172,15 @@ impl Reception {
         let is_taken = self.circuits.receive(arrived, packet, decide);
         self.keep_to_shares();
         is_taken
+    }
+
+    /// What it has done since the last call.
+    pub(crate) fn take_tally(&mut self) -> Tally {
+        let (mut tally, rejected) = (std::mem::take(&mut self.tally), self.circuits.take_rejected());
+        tally.setups.fail("busy", rejected.busy);
+        tally.setups.fail("stale_key", rejected.stale_key);
+        (tally.circuits, tally.buffered_bytes) = (self.circuits.circuit_count(), self.circuits.buffered_bytes());
+        tally
     }
 
     fn keep_to_shares(&mut self) {
@@ -209,6 +223,7 @@ impl Reception {
 
     /// If the circuit is gone or full, the reply is lost like a packet.
     pub fn reply(&mut self, asker @ (circuit, trip): Asker, reply: &Reply) {
+        self.tally.requests.count(if let Reply::Failed(why) = reply { Some(why.into()) } else { None });
         let reply = codec::encode(reply);
         self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
         let _lost = self.circuits.reply(circuit, trip, reply);
@@ -222,6 +237,7 @@ impl Reception {
 
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
+        self.tally.told(message);
         let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
         let in_need = match message {
             Down::Lease(lease) => Duration::from_millis(lease.read_age_ms.into()) > leases::OLD_READ,

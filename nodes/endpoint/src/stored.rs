@@ -21,6 +21,7 @@ use alibi_rpc::Node;
 use alibi_stream::end_cleanly;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
+use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -35,6 +36,8 @@ const CALL_GAP: Duration = Duration::from_secs(120);
 /// A pause is at least this many times as long as the call before it.
 const CALL_REST: u32 = 10;
 const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+const LOST_ITEMS: &str = "alibi_endpoint_lost_items";
+const STORE_FAULTS: &str = "alibi_endpoint_store_faults";
 
 pub struct Stored {
     roll: Roll,
@@ -61,6 +64,7 @@ impl Stored {
     /// Calls the roll now and then, whether or not anybody asks.
     pub fn start(home: &Home, services: &BTreeMap<String, Service>, marker: Marker) -> Arc<Self> {
         let stored = Self::new(&home.data(), services, Arc::new(marker));
+        [LOST_ITEMS, STORE_FAULTS].into_iter().for_each(|name| gauge!(name).set(0));
         let caller = stored.clone();
         tokio::spawn(async move {
             let mut took = Duration::ZERO;
@@ -144,10 +148,12 @@ impl Stored {
                 if !missing.is_empty() {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
                 }
+                gauge!(LOST_ITEMS).set(missing.len() as f64);
                 StoresFound { missing: missing.len() as u64, faults: unwhole.iter().map(describe).collect() }
             }
             Err(error) => unknown(error),
         };
+        gauge!(STORE_FAULTS).set(found.faults.len() as f64);
         *self.last.lock() = Some((found.clone(), began.elapsed()));
         found
     }

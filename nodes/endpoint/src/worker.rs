@@ -47,6 +47,8 @@ struct Worker {
     framed: BTreeMap<String, Framed<Asker>>,
     circuits: Reception,
     arrivals: Arrivals,
+    /// The longest that a datagram has lain in the socket since the last tick.
+    longest_wait: Option<Duration>,
     outbox: Outbox,
     errands: Errands<Done>,
     /// Streams that have something to fetch, each with its circuit.
@@ -62,8 +64,9 @@ pub fn run(
     keys: NodeKeys,
     socket: &Socket,
     services: &BTreeMap<String, Service>,
-    is_first: bool,
+    thread: usize,
 ) -> io::Result<()> {
+    let is_first = thread == 0;
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let (bells, rung) = mpsc::unbounded_channel();
     let mut worker = Worker {
@@ -75,6 +78,7 @@ pub fn run(
         backend,
         ailments,
         arrivals: Arrivals::new()?,
+        longest_wait: None,
         outbox: Outbox::default(),
         errands: Errands::new()?,
         rung,
@@ -95,13 +99,15 @@ pub fn run(
         let now = clock::now();
         worker.read_services(&ready[2..], now);
         worker.act(now);
-        if now >= next_tick {
+        let is_tick = now >= next_tick;
+        if is_tick {
             next_tick = now + TICK;
             worker.circuits.ail(worker.ailments.any(), now);
             is_first.then(|| worker.register());
         }
         worker.transmit(socket);
         worker.write_services();
+        is_tick.then(|| worker.publish_metrics(thread));
     }
     Ok(())
 }
@@ -144,6 +150,7 @@ impl Worker {
                 continue;
             }
             let arrived = reading.arrival(&datagram);
+            self.longest_wait = self.longest_wait.max(Some(now.at_least_since(arrived)));
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
             if !self.circuits.receive(arrived, packet, &backend.directory) {
                 self.outbox.decline(&datagram);
@@ -218,6 +225,13 @@ impl Worker {
         let (services, bells) = (self.services.clone(), self.bells.clone());
         let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;
         self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
+    }
+
+    fn publish_metrics(&mut self, thread: usize) {
+        let mut tally = self.circuits.take_tally();
+        (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count());
+        tally.publish(thread);
+        (thread == 0).then(|| self.backend.publish_standing());
     }
 
     fn follow(&self, mut updates: broadcast::Receiver<Update>) {

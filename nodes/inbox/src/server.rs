@@ -78,9 +78,12 @@ pub fn serve(
             let place = room.clone().acquire_owned().await.expect("it is never closed");
             let (store, crowd, roll_calls) = (store.clone(), crowd.clone(), roll_calls.clone());
             tokio::spawn(async move {
+                let open = metrics::gauge!("alibi_inbox_connections");
+                open.increment(1);
                 if let Err(error) = converse(connection, store, &crowd, &roll_calls).await {
                     tracing::warn!(%error, "a request was not stored");
                 }
+                open.decrement(1);
                 drop(place);
             });
         }

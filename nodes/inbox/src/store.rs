@@ -17,6 +17,7 @@ use alibi_protocol::upload::{Answer, Ask, UploadId};
 pub const FORMAT: &str = "1";
 /// Only an inbox's own folder has this.
 pub const FORMAT_FILE: &str = "format";
+const FAILURES: &str = "alibi_inbox_failures_total";
 
 /// Where an inbox keeps a file, at each of its stages.
 #[derive(Clone)]
@@ -69,6 +70,7 @@ impl Store {
         for (number, store) in (1..).zip(stores.labels()) {
             tracing::info!(number, store, "using a store");
         }
+        metrics::counter!(FAILURES).increment(0);
         let open = || {
             let folder = std::path::absolute(folder)?;
             make_folder(&folder)?;
@@ -112,7 +114,7 @@ impl Store {
     /// Returns the reply. It blocks until the message is in a majority of the stores.
     pub(crate) fn keep_message(&self, body: Vec<u8>) -> io::Result<String> {
         let name = Name::for_message();
-        self.stores.keep_bytes(&name, body)?;
+        self.stores.keep_bytes(&name, body).inspect_err(|_| metrics::counter!(FAILURES).increment(1))?;
         tracing::info!(%name, "stored a message");
         Ok(format!("{INBOX_STORED}{name}\n"))
     }
@@ -126,6 +128,7 @@ impl Store {
 /// Tells the sender only the kind of failure, since the whole error may show the bureau's paths.
 pub fn refusal(error: io::Error) -> Answer {
     tracing::warn!(%error, "cannot store a file");
+    metrics::counter!(FAILURES).increment(1);
     Answer::Refused(format!("its disk failed ({})", error.kind()))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
@@ -36,6 +36,8 @@ pub const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
 /// The opening then comes again, and is answered by a later round.
 const WITNESS_TIME: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The metric of slack takes a batch's first run, and then one in so many.
+const SLACK_ONE_IN: usize = 64;
 
 type Answers = Vec<Result<Saved, NotSaved>>;
 
@@ -160,6 +162,10 @@ impl Intake {
         }
     }
 
+    pub fn waiting_runs(&self) -> usize {
+        MOST_WAITING - self.room.available_permits()
+    }
+
     pub fn not_saved(&self) -> BTreeMap<NotSaved, u64> {
         self.not_saved.lock().clone()
     }
@@ -173,6 +179,13 @@ async fn forget_idle_circuits(worker: Weak<Worker>) {
     }
 }
 
+/// Records how much time a sample of round trips had to spare, each in its tightest stage.
+fn record_slack<'a>(runs: impl Iterator<Item = &'a Judged>) {
+    let slack = metrics::histogram!("alibi_log_slack_seconds");
+    let spare = |it: &Judged| it.circuit.terms()?.tightest(it.run.claims().first()?.measured.as_ref().ok()?);
+    runs.step_by(SLACK_ONE_IN).filter_map(spare).for_each(|(_, spare_us)| slack.record(spare_us as f64 / 1e6));
+}
+
 impl Worker {
     async fn handle(self: Arc<Self>, batch: Vec<Waiting>) {
         let (mut all, mut callers) = (Submit::default(), Vec::new());
@@ -181,7 +194,9 @@ impl Worker {
             all.contexts.extend(call.contexts);
             all.runs.extend(call.runs);
         }
+        let began = Instant::now();
         let mut answers = self.save(all).await.map(Vec::into_iter);
+        metrics::histogram!("alibi_log_batch_seconds").record(began.elapsed());
         for (count, answer, _room) in callers {
             let own = answers.as_mut().map(|answers| answers.take(count).collect());
             let _ = answer.send(own.map_err(|why| why.clone()));
@@ -225,6 +240,7 @@ impl Worker {
     /// Puts the runs that passed into a command, with the contexts and snapshots that the open segment lacks.
     fn prepare(&self, day: Day, checked: Checked) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
         let Checked { runs: judged, snapshots: mut known } = checked;
+        record_slack(judged.iter().flatten());
         let (mut attached, mut bytes) = (HashSet::default(), 0);
         let fits = |context: &&Context| {
             bytes += with_encoding(context, <[u8]>::len);

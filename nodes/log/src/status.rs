@@ -50,7 +50,8 @@ impl Status {
     pub(crate) fn publish(&self) {
         let Totals { runs, proved, unproved, closed_sessions, retries } = &self.totals;
         counter!("alibi_receipts_total", "verdict" => "proved", "reason" => "").absolute(*proved);
-        for (reason, count) in unproved {
+        for reason in Reason::ALL {
+            let count = unproved.get(reason).unwrap_or(&0);
             counter!("alibi_receipts_total", "verdict" => "unproved", "reason" => reason.name()).absolute(*count);
         }
         counter!("alibi_log_runs_total").absolute(*runs);

@@ -73,7 +73,11 @@ impl Desk {
                 drop(reply.send(cost_of(|| desk.plan(&request, lot))));
             }
         });
-        replied.await.ok()
+        replied.await.ok().inspect(|_| metrics::histogram!("alibi_planner_answer_seconds").record(asked.elapsed()))
+    }
+
+    pub fn waiting_requests(&self) -> usize {
+        MOST_WAITING_REQUESTS - self.waiting.available_permits()
     }
 
     fn plan(&self, request: &Request, lot: Lot) -> Answer {

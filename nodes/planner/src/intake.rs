@@ -15,6 +15,7 @@ use crate::desk::{Desk, MOST_WAITING_NEWS, NEWS_EVERY};
 
 /// News outlasts an election in the directory. Any older would mislead.
 const KEPT_FOR: Duration = Duration::from_secs(10);
+const TOO_FAST: &str = "alibi_planner_too_fast_total";
 
 #[derive(Clone)]
 pub(crate) struct Intake(mpsc::Sender<(Instant, PublicKey, News)>);
@@ -22,6 +23,8 @@ pub(crate) struct Intake(mpsc::Sender<(Instant, PublicKey, News)>);
 impl Intake {
     /// Call this inside a tokio runtime.
     pub fn start(desk: Arc<Desk>, directory: Follower) -> Self {
+        // Prometheus sees no rise in a counter that first appears at 1.
+        metrics::counter!(TOO_FAST).increment(0);
         let (intake, mut arriving) = mpsc::channel::<(Instant, PublicKey, News)>(MOST_WAITING_NEWS);
         tokio::spawn(async move {
             let mut waiting = Vec::new();
@@ -59,8 +62,10 @@ fn apply(desk: &Desk, batch: Vec<News>) {
             surveys.iter().for_each(|(surveyor, timings)| map.surveyed(surveyor, timings));
             for report in feedback {
                 map.heard(report);
+                let outcome: &str = report.feedback.outcome.into();
+                metrics::counter!("alibi_planner_circuits_total", "outcome" => outcome).increment(1);
                 if let Some(alarm) = map.alarm(&report.feedback) {
-                    metrics::counter!("alibi_planner_too_fast_total").increment(1);
+                    metrics::counter!(TOO_FAST).increment(1);
                     tracing::error!("{alarm}");
                 }
             }

@@ -128,6 +128,8 @@ impl Planner {
     }
 
     fn tick(&self, directory: &Follower) {
+        metrics::gauge!("alibi_planner_waiting_requests").set(self.0.waiting_requests() as f64);
+        metrics::gauge!("alibi_planner_cut_off").set(u8::from(!directory.is_fresher_than(CUT_OFF_AFTER)));
         let silent = self.0.change(Map::tick).into_iter();
         let findings: Vec<Finding> = silent
             .map(|entry| Finding { key: entry.key, circuit_key: entry.circuit_key, fault: Fault::Silent })

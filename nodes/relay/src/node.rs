@@ -271,6 +271,10 @@ impl<H: Hook> Node<H> {
         let (obstacle, totals) = (status.obstacle(), status.totals);
         metrics::gauge!("alibi_relay_usable").set(u8::from(obstacle.is_none()));
         metrics::gauge!("alibi_relay_circuits").set(status.circuits);
+        metrics::gauge!("alibi_relay_connections").set(status.connections);
+        metrics::gauge!("alibi_relay_capacity_packets_per_second").set(status.offered_per_s);
+        metrics::counter!("alibi_relay_packets_over_rate_total").absolute(totals.packets_over_rate);
+        metrics::counter!("alibi_relay_circuits_admitted_total").absolute(totals.circuits_admitted);
         metrics::counter!("alibi_relay_circuits_refused_total").absolute(totals.circuits_refused);
         metrics::counter!("alibi_relay_packets_sent_total").absolute(totals.packets_sent);
         metrics::counter!("alibi_relay_bytes_total").absolute(totals.bytes);

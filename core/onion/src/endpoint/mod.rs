@@ -82,6 +82,15 @@ pub enum Event<T> {
     },
 }
 
+/// Counts of creates that came to no hello.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Rejected {
+    /// For lack of room or time.
+    pub busy: u64,
+    /// Their handshake failed.
+    pub stale_key: u64,
+}
+
 /// A table of circuits, each with the caller's own `T`. It answers probes and challenges by itself.
 ///
 /// Drive it so: [`receive`](Self::receive) a batch; drain [`next_event`](Self::next_event);
@@ -101,6 +110,7 @@ pub struct Endpoint<T> {
     loose: Loose,
     overtakers: Overtakers,
     events: VecDeque<Event<T>>,
+    rejected: Rejected,
     in_place: bool,
     /// The first time that it was given.
     started: Option<Stamp>,
@@ -138,6 +148,7 @@ impl<T> Endpoint<T> {
             loose: Loose::default(),
             overtakers: Overtakers::default(),
             events: VecDeque::new(),
+            rejected: Rejected::default(),
             in_place: true,
             started: None,
             has_slept: false,
@@ -214,7 +225,7 @@ impl<T> Endpoint<T> {
             return self.entries.get_mut(handle)?.circuit.greet(create.check, &mut self.loose.sink());
         }
         let mut opened = (self.gate.open(now, create, self.entries.len() < self.limits.circuits))
-            .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut self.loose.sink()))
+            .map_err(|cause| self.reject(now, create, cause))
             .ok()?;
         let payload = std::mem::take(&mut opened.payload);
         let orders: EndpointOrders<'_> = get(&payload)?;
@@ -241,6 +252,16 @@ impl<T> Endpoint<T> {
             self.cell(now, handle, Kind::Early, &mut cell, 0);
         }
         Some(())
+    }
+
+    fn reject(&mut self, now: Stamp, create: &Create<'_>, cause: Cause) {
+        *(if cause == Cause::Busy { &mut self.rejected.busy } else { &mut self.rejected.stale_key }) += 1;
+        self.gate.reject(now, create.from, create.id, cause, &mut self.loose.sink());
+    }
+
+    /// Those since the last call.
+    pub fn take_rejected(&mut self) -> Rejected {
+        std::mem::take(&mut self.rejected)
     }
 
     pub fn next_event(&mut self) -> Option<Event<T>> {

@@ -15,7 +15,8 @@ pub struct Refusal {
     pub in_the_way: Vec<Country>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Cause {
     BadPolicy(Reason),
     /// The directory does not list the endpoint just now.

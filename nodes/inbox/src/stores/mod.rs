@@ -162,14 +162,15 @@ impl Stores {
         name: &Name,
         put: impl Fn(usize, &Member, &Name) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<()> {
-        let name = name.clone();
-        self.by_majority(move |index, member| {
+        let (name, began) = (name.clone(), Instant::now());
+        let kept = self.by_majority(move |index, member| {
             member.arriving.lock().push(name.clone());
             let outcome = put(index, member, &name);
             let mut arriving = member.arriving.lock();
             arriving.iter().position(|other| *other == name).map(|place| arriving.swap_remove(place));
             outcome
-        })
+        });
+        kept.inspect(|()| metrics::histogram!("alibi_inbox_storing_seconds").record(began.elapsed()))
     }
 
     pub fn keep_bytes(&self, name: &Name, bytes: Vec<u8>) -> io::Result<()> {

@@ -67,6 +67,7 @@ impl Stores {
                     (Ok(_), false) => tracing::info!(store, "a store is back"),
                     _ => {}
                 }
+                metrics::gauge!("alibi_inbox_store_up", "store" => (index + 1).to_string()).set(u8::from(*answered));
                 if *answered {
                     let (stores, seen) = (self.clone(), survey.clone());
                     refill.start_if_due(move || (stores.refill(&seen, index), Instant::now()).1);
