@@ -3,6 +3,8 @@
 //! Nothing delays its packets, so every node and reporter must be in [`PLACE`], or replies would beat light.
 #![allow(dead_code, reason = "each test program uses a part")]
 
+pub mod gate;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -213,6 +215,13 @@ impl Network {
 
     pub fn signal(&self, name: &str, signal: rustix::process::Signal) {
         rustix::process::kill_process(rustix::process::Pid::from_child(&self.running[name]), signal).unwrap();
+    }
+
+    /// Stops a process for this long.
+    pub fn stall(&self, name: &str, time: Duration) {
+        self.signal(name, rustix::process::Signal::STOP);
+        thread::sleep(time);
+        self.signal(name, rustix::process::Signal::CONT);
     }
 
     pub fn kill(&mut self, name: &str) {

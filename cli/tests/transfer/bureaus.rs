@@ -2,9 +2,9 @@
 
 use std::fs;
 
+use crate::REPORTER;
 use crate::common::{Network, PLACE, echo_service, own_ip};
-use crate::files::{Bureau, PIECE_BYTES};
-use crate::{REPORTER, audit, noise};
+use crate::files::{Bureau, has_always_resumed};
 
 /// Adds an endpoint, which brings their number to `count`.
 pub fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
@@ -43,23 +43,24 @@ fn any_bureau_is_one_that_can_prove_and_has_the_service_and_she_is_told_which() 
 
 #[test]
 fn a_file_stays_with_the_bureau_that_it_began_at() {
-    let (mut bureau, bytes, address) = (Bureau::start(), noise(5, 30_000_000), format!("{}:7800", own_ip()));
+    let ((mut bureau, gate, bytes), address) = (Bureau::gated(), format!("{}:7800", own_ip()));
     let network = &mut bureau.network;
-    fs::write(network.path("film"), &bytes).unwrap();
     network.spawn("other-inbox", &["inbox", "--folder", "other", "--listen", &address]);
     network.run(&["settings", "--home", REPORTER, "--bureau", "any"]).ok();
 
     let sending = bureau.send("film", "leak");
-    bureau.await_pieces(20);
+    gate.pass(20);
     sending.interrupt().fails(1, "Sent to the bureau paris");
     add_endpoint(&mut bureau.network, "desk", 2, &format!("services.inbox.address = \"{address}\""));
     let sending = bureau.send("film", "leak");
-    bureau.await_pieces(20);
+    sending.says("Resuming");
+    gate.pass(20);
     bureau.network.kill("endpoint-7400");
     sending.says("Waiting: ");
     bureau.network.run(&["send", "--home", REPORTER, "a tip"]).fails(0, "Sent to the bureau desk");
 
     bureau.network.start_node("endpoint-7400");
+    gate.open();
     assert!(bureau.stored(&sending.wait()) == bytes);
     assert!(!bureau.network.path("other/partial").exists());
 }
@@ -67,9 +68,7 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
 /// The client's own tests say how soon.
 #[test]
 fn an_upload_goes_on_at_another_instance() {
-    // It must outlast an instance's restart, so that there is still an upload for the second kill.
-    let (mut bureau, bytes) = (Bureau::start(), noise(4, 160_000_000));
-    fs::write(bureau.network.path("film"), &bytes).unwrap();
+    let (mut bureau, gate, bytes) = Bureau::gated();
     let site = format!("name = \"paris\"\naddress = \"{}\"\nplace = \"{PLACE}\"", bureau.network.address(7401));
     fs::write(
         bureau.network.path("more.toml"),
@@ -77,23 +76,23 @@ fn an_upload_goes_on_at_another_instance() {
     )
     .unwrap();
     bureau.network.run(&["admin", "add", "more.toml"]).fails(2, "would not share an inbox");
-    let inbox = format!("services.inbox.address = \"{}\"", bureau.inbox_address);
+    let inbox = format!("services.inbox.address = \"{}\"", bureau.listed);
     add_endpoint(&mut bureau.network, "paris", 2, &inbox);
 
     let sending = bureau.send("film", "leak");
     // Whichever she began at, she loses it.
     for instance in ["endpoint-7400", "endpoint-7401"] {
-        bureau.await_pieces(20);
+        gate.pass(20);
         bureau.network.kill(instance);
-        bureau.await_pieces(20);
+        gate.pass(20);
         if instance == "endpoint-7400" {
             bureau.network.start_node(instance);
             bureau.network.await_status("2 endpoints");
         }
     }
+    gate.open();
     assert!(bureau.stored(&sending.wait()) == bytes);
-    let receipts = audit(&bureau.network, "leak").0.len();
-    assert!(receipts < bytes.len() / PIECE_BYTES + 612, "it did not resume: {receipts} receipts");
+    has_always_resumed(&gate);
 }
 
 /// The simulator's tests say how soon.

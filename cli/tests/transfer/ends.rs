@@ -214,15 +214,12 @@ fn a_connection_outlasts_a_silence_of_both_instances_but_not_the_death_of_its_ow
 
 #[test]
 fn an_upload_ends_as_soon_as_its_session_has_stopped() {
-    let Bureau { network, .. } = Bureau::start();
-    fs::File::create(network.path("film")).unwrap().set_len(200_000_000).unwrap();
+    let (Bureau { network, .. }, gate, _) = Bureau::gated();
     let sending = Running::start(&network, &["send-file", "film", "--home", REPORTER, "--stop-after", "1"]);
     sending.says("Forecast");
     eventually("it gives up", || {
-        network.signal(ENDPOINT, Signal::STOP);
-        thread::sleep(Duration::from_millis(500));
-        network.signal(ENDPOINT, Signal::CONT);
-        thread::sleep(Duration::from_millis(200));
+        gate.cut();
+        network.stall(ENDPOINT, Duration::from_millis(500));
         sending.said().find("not delivered yet").ok_or(())
     });
     sending.wait().fails(1, "stopped");

@@ -2,16 +2,22 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::time::Duration;
 
+use crate::common::gate::{Gate, Levels};
 use crate::common::{Network, Ran, echo_service, eventually, own_ip};
-use crate::tap::{Levels, Tap};
 use crate::{REPORTER, Running, agrees_with_the_log, noise};
 
-pub const PIECE_BYTES: usize = 32_640;
+const PIECE_BYTES: usize = 32_640;
+
+/// So much that its sender is seldom idle when a fault comes. No test counts on that.
+const FILM_BYTES: usize = 8_000_000;
 
 pub struct Bureau {
     pub network: Network,
-    pub inbox_address: String,
+    /// Where its endpoints look for the inbox.
+    pub listed: String,
+    inbox_address: String,
 }
 
 impl Bureau {
@@ -20,10 +26,18 @@ impl Bureau {
         Self::behind(&inbox_address.clone(), inbox_address)
     }
 
-    /// Its endpoints look for the inbox at `listed`.
+    /// One whose inbox is behind a gate, and the bytes of the file `film`.
+    pub fn gated() -> (Self, Gate, Vec<u8>) {
+        let [gated, inbox] = [7801, 7800].map(|port| format!("{}:{port}", own_ip()));
+        let gate = Gate::start(&gated, inbox.clone());
+        let (bureau, bytes) = (Self::behind(&gated, inbox), noise(3, FILM_BYTES));
+        fs::write(bureau.network.path("film"), &bytes).unwrap();
+        (bureau, gate, bytes)
+    }
+
     fn behind(listed: &str, inbox_address: String) -> Self {
         let services = format!("services.inbox.address = \"{listed}\"\nservices.echo.address = \"{}\"", echo_service());
-        let mut bureau = Self { network: Network::with_services(&services), inbox_address };
+        let mut bureau = Self { network: Network::with_services(&services), listed: listed.into(), inbox_address };
         bureau.start_inbox();
         eventually("the inbox listens", || bureau.network.log_of("inbox").find("inbox started").ok_or(()));
         bureau.network.join(REPORTER);
@@ -45,18 +59,33 @@ impl Bureau {
         fs::read(self.network.path("inbox").join(rest.split([',', '\n']).next().unwrap())).unwrap()
     }
 
-    /// The pieces that the inbox has of the one upload under way.
-    fn held(&self) -> Option<usize> {
-        let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
-        Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
+    /// Waits until the inbox has this many pieces of the one upload under way.
+    #[track_caller]
+    pub fn await_pieces(&self, wanted: usize) {
+        let held = || {
+            let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
+            Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
+        };
+        eventually("more pieces", || held().filter(|held| *held >= wanted).ok_or(wanted));
     }
 
-    /// Waits until it has this many more.
+    /// Stalls the endpoint of an upload that the gate holds, until that has left a piece's round trip Unproved.
     #[track_caller]
-    pub fn await_pieces(&self, more: usize) {
-        let wanted = self.held().unwrap_or(0) + more;
-        eventually("more pieces", || self.held().filter(|held| *held >= wanted).ok_or(wanted));
+    pub fn spoil_a_piece(&self, gate: &Gate) {
+        eventually("a key is withheld", || {
+            gate.cut();
+            self.network.stall("endpoint-7400", Duration::from_millis(300));
+            gate.sees_a_key_withheld().then_some(()).ok_or(())
+        });
     }
+}
+
+/// Checks that the inbox was never given a piece of `film` that it had taken.
+///
+/// The bytes that she sent would be no measure, since a break loses whatever waits in the endpoint's window.
+#[track_caller]
+pub fn has_always_resumed(gate: &Gate) {
+    assert_eq!(gate.levels(), Levels { highest: FILM_BYTES.div_ceil(PIECE_BYTES) as u64, fallen: 0 });
 }
 
 /// The number that stands before these words.
@@ -112,13 +141,10 @@ fn a_folder_arrives_as_an_archive_that_tar_unpacks_and_standard_input_as_it_is()
 
 #[test]
 fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
-    let [tapped, inbox] = [7801, 7800].map(|port| format!("{}:{port}", own_ip()));
-    let tap = Tap::start(&tapped, inbox.clone());
-    let (mut bureau, bytes) = (Bureau::behind(&tapped, inbox), noise(3, 40_000_000));
-    fs::write(bureau.network.path("film"), &bytes).unwrap();
+    let (mut bureau, gate, bytes) = Bureau::gated();
 
     let sending = bureau.send("film", "leak");
-    bureau.await_pieces(20);
+    gate.pass(20);
     bureau.send("film", "leak").wait().fails(1, "another command is sending this file");
     let interrupted = sending.interrupt();
     assert!(!interrupted.out.contains("not yet saved"), "{interrupted:?}");
@@ -126,23 +152,25 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
 
     let sending = bureau.send("film", "leak");
     sending.says("Resuming");
-    bureau.await_pieces(20);
+    gate.pass(20);
     drop(sending);
 
     let sending = bureau.send("film", "leak");
     sending.says("Resuming");
-    bureau.await_pieces(20);
+    gate.pass(20);
     bureau.network.kill("inbox");
     sending.says("Waiting: ");
     bureau.start_inbox();
-    bureau.await_pieces(20);
+    gate.pass(20);
+    bureau.spoil_a_piece(&gate);
+    gate.cut();
     bureau.network.kill("endpoint-7400");
     bureau.network.start_node("endpoint-7400");
+    gate.open();
     let ran = sending.wait();
     assert!(bureau.stored(&ran) == bytes);
 
-    // The bytes that she sent would be no measure, since a break loses whatever waits in the endpoint's window.
-    assert_eq!(tap.levels(), Levels { highest: bytes.len().div_ceil(PIECE_BYTES) as u64, fallen: 0 });
+    has_always_resumed(&gate);
     assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
     assert!(
         ran.out.contains("Earlier attempts: 2,") && ran.out.contains("cut off before it gave its count"),

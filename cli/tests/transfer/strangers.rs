@@ -34,8 +34,8 @@ fn the_proxy_serves_no_other_user_of_her_machine() {
 #[ignore = "needs root and nc"]
 fn the_inbox_serves_no_other_user_of_its_host() {
     let bureau = Bureau::start();
-    eventually("the inbox listens", || TcpStream::connect(&bureau.inbox_address));
-    let line = format!("echo not from a reporter | nc -N {}", bureau.inbox_address.replace(':', " "));
+    eventually("the inbox listens", || TcpStream::connect(&bureau.listed));
+    let line = format!("echo not from a reporter | nc -N {}", bureau.listed.replace(':', " "));
     assert_eq!(heard_by(NOBODY, &line), "");
     assert!(bureau.network.path("inbox/messages").read_dir().into_iter().flatten().next().is_none());
     assert!(heard_by(0, &line).starts_with("Stored as "));
