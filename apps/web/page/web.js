@@ -1,0 +1,82 @@
+// What both pages use: making elements, calling the program, and writing sizes and times.
+
+const STOPPED = "Alibi has stopped. Close this tab, and start Alibi again.";
+
+// Once the program has gone, any user of the machine may take its port. So the page then sends nothing more.
+const running = new AbortController();
+
+/**
+ * Makes an element. A string among its children is always text, and `false` or `null` is left out.
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tag
+ * @param {Partial<HTMLElementTagNameMap[K]>} properties
+ * @param {...(Node | string | false | null | undefined)} children
+ * @returns {HTMLElementTagNameMap[K]}
+ */
+export function el(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.flatMap((child) => child || []));
+  return element;
+}
+
+/**
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} kind
+ */
+export function byId(id, kind) {
+  const element = document.getElementById(id);
+  if (!(element instanceof kind)) throw new Error(`the page has no ${kind.name} called ${id}`);
+  return element;
+}
+
+/**
+ * Gets a route's JSON, or with a body posts to it. A `Blob` goes as it is, and anything else as JSON.
+ * A failure is thrown in the program's own words.
+ * @param {string} route Without a leading slash.
+ * @param {unknown} [body]
+ * @returns {Promise<any>}
+ */
+export async function call(route, body) {
+  /** @type {RequestInit} */
+  let request = {};
+  if (body instanceof Blob) request = { method: "POST", body };
+  else if (body !== undefined) request = { method: "POST", body: JSON.stringify(body), headers: { "content-type": "application/json" } };
+  const response = await fetch(route, { ...request, signal: running.signal });
+  const text = await response.text();
+  if (!response.ok) throw new Error(text || response.statusText);
+  return text ? JSON.parse(text) : null;
+}
+
+/**
+ * Calls `show` with the state of a `live` route, now and after each change. The page says so when the program stops.
+ * @param {string} route
+ * @param {(state: any) => void} show
+ */
+export function live(route, show) {
+  const socket = new WebSocket(new URL(route, location.href).href.replace("http", "ws"));
+  socket.onmessage = (message) => show(JSON.parse(message.data));
+  socket.onclose = () => {
+    running.abort(new Error(STOPPED));
+    document.body.replaceChildren(el("main", { className: "narrow" }, el("p", { id: "stopped", className: "card" }, STOPPED)));
+  };
+}
+
+/** @param {number} bytes */
+export function size(bytes) {
+  const power = [1e3, 1e6, 1e9].filter((step) => bytes >= step).length;
+  return power ? `${(bytes / 1000 ** power).toFixed(1)} ${["kB", "MB", "GB"][power - 1]}` : count(bytes, "byte");
+}
+
+/**
+ * @param {number} number
+ * @param {string} thing
+ */
+export function count(number, thing) {
+  return `${number.toLocaleString("en")} ${thing}${number === 1 ? "" : "s"}`;
+}
+
+/** @param {number} unixMillis */
+export function when(unixMillis) {
+  return new Date(unixMillis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
