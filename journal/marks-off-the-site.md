@@ -18,7 +18,7 @@ Only the last was built. The others lost on paper.
 | Any of these, written a moment after "stored" | The last items before a fire are the ones that it misses. |
 | A hash of the newest names, in the directory, before "stored" | Chosen. |
 
-Stores that are lost or go back lack their newest items, so 16,384 marks (128 kB) show any such loss, though not its whole size. The endpoint
+Stores that are lost or go back lack their newest items, so 16,384 marks (128 kB) show any such loss, though [not its whole size](sums-of-marks.md). The endpoint
 drops marks, and only those of items that it has just found. If the directory dropped the oldest by itself, a flood after a loss would hide it.
 
 The price is one commit of the directory before each "stored", side by side with the roll's sync. Items that come together share it. Across sites

@@ -122,10 +122,19 @@ impl Task {
             Self::Lost { home, accept } => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let lost = runtime.block_on(alibi_endpoint::lost_items(&own_home(home)?, accept))?;
-                lost.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
-                anyhow::ensure!(accept || lost.is_empty(), "{} items are lost", lost.len());
+                lost.names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
+                let found = match (lost.names.len(), lost.may_be_more) {
+                    (0, false) => None,
+                    (0, true) => Some("items may be lost, but their names went with the directory's disks".into()),
+                    (count, false) => Some(format!("{count} items are lost")),
+                    (count, true) => Some(format!("at least {count} items are lost, and this list may not be whole")),
+                };
                 let none = "Nothing is lost. What was removed from messages/ or files/ counts as taken by an editor.";
-                eprintln!("{}", if lost.is_empty() { none } else { "Their loss is accepted." });
+                match found {
+                    None => eprintln!("{none}"),
+                    Some(found) if accept => eprintln!("Their loss is accepted: {found}."),
+                    Some(found) => anyhow::bail!("{found}; `--accept` gives them up"),
+                }
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -145,6 +145,53 @@ fn a_restore_of_the_directory_hides_no_loss_of_a_bureaus_disks() {
 }
 
 #[test]
+fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_it_may_not_be() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    let network = &mut bureau.network;
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    // That is more than the witnesses keep marks of.
+    let names = [(); 18].map(|()| {
+        eventually("a message is stored", || {
+            let ran = network.run(&["send", "news", "--home", "ana"]);
+            let path = ran.out.split_once("Stored as ").and_then(|(_, rest)| rest.split([',', '\n']).next());
+            path.map(str::to_owned).ok_or(ran)
+        })
+    });
+    network.kill("endpoint-7400");
+    // A try that was not answered may have reached only the directory. This puts it on the roll.
+    eventually("the roll is called", || Some(bureau.lost(&[])).filter(|ran| ran.code == Some(0)).ok_or(()));
+    let network = &mut bureau.network;
+    let roll = network.home_of("endpoint-7400").join("data/stored");
+    fs::rename(&roll, network.path("roll")).unwrap();
+    for name in network.names().iter().filter(|name| name.starts_with("directory")) {
+        network.kill(name);
+        fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
+    network.kill("inbox");
+    lose(network, "inbox");
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    network.start_listed(&told);
+    bureau.start_inbox(&[]);
+    let lost = |bureau: &Bureau| {
+        eventually("a list", || Some(bureau.lost(&[])).filter(|ran| ran.err.contains("items are lost")).ok_or(()))
+    };
+    let part = lost(&bureau);
+    assert!(part.code == Some(1) && part.err.contains("may not be whole"), "{part:?}");
+    bureau.network.start_node("endpoint-7400");
+    bureau.await_problem("that it cannot name");
+
+    bureau.network.kill("endpoint-7400");
+    fs::rename(bureau.network.path("roll"), &roll).unwrap();
+    let whole = lost(&bureau);
+    assert!(names.iter().all(|name| whole.out.contains(name)) && !whole.err.contains("may not"), "{whole:?}");
+    fs::remove_file(&roll).unwrap();
+    let marked = lost(&bureau);
+    assert!(marked.out.lines().count() >= names.len() && !marked.err.contains("may not"), "{marked:?}");
+}
+
+#[test]
 fn an_older_releases_items_are_missed_if_lost_and_copied_to_new_stores() {
     let (mut bureau, old) = (Bureau::new(), "messages/2026-01-02T030405.678Z-0123456789abcdef.txt");
     fs::create_dir_all(bureau.network.path("inbox/messages")).unwrap();

@@ -14,7 +14,7 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
-use crate::marks::{Change, Mark, Warrant};
+use crate::marks::{Account, Change, Warrant};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Bookmark, FOLLOW_WAIT, Finding, Ledger, Order, View};
@@ -100,10 +100,10 @@ call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 pub struct GetDisowned;
 call!(GetDisowned, "directory.disowned", Disowned, 0);
 
-/// The marks of the items that an endpoint must account for, the newest last. `None` unless the warrant is an enrolled endpoint's.
+/// The marks of the items that an endpoint must account for. `None` unless the warrant is an enrolled endpoint's.
 #[derive(Serialize, Deserialize)]
 pub struct GetMarks(pub Warrant);
-call!(GetMarks, "directory.marks", Option<Vec<Mark>>, 256);
+call!(GetMarks, "directory.marks", Option<Account>, 256);
 
 /// The reply says whether the warrant is an enrolled endpoint's. If so, a majority has the change on disk.
 #[derive(Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
 use crate::key_changes;
-use crate::marks::Marks;
+use crate::marks::Newest;
 use crate::state::State;
 use crate::trail::Footprint;
 
@@ -24,7 +24,7 @@ pub(crate) struct Head {
     /// The ids of all [changes of keys](key_changes).
     key_changes: BTreeSet<u64>,
     joinings: Joinings,
-    marks: Marks,
+    marks: Newest,
     is_closed: bool,
 }
 
@@ -62,7 +62,7 @@ pub struct Legacy {
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
-    pub marks: Marks,
+    pub marks: Newest,
     /// Whether the operator had yet to confirm the members.
     pub is_closed: bool,
 }
@@ -94,7 +94,7 @@ mod tests {
 
     use super::*;
     use crate::Order;
-    use crate::marks::Change;
+    use crate::marks::{Change, Marks};
     use crate::state::Command;
     use crate::state::tests::blank;
 
@@ -159,8 +159,9 @@ mod tests {
             state.marks.change(&key, Change::Add((0..20).map(|byte| [byte; 8]).collect()), &state.view.roster);
             state.joinings.note(&key, &key);
             if number == 300 {
-                let (head, roster) = (Head::of(&state), &state.view.roster);
-                assert!(roster.members().all(|it| head.marks.of(&it.key, roster).unwrap().last() == Some(&[19; 8])));
+                let (mut marks, roster) = (Marks::default(), &state.view.roster);
+                marks.succeed(Some(Head::of(&state).marks), 1, roster);
+                assert!(roster.members().all(|it| marks.of(&it.key, roster).unwrap().marks.last() == Some(&[19; 8])));
             }
         }
         assert!(state.head().len() + 4096 < alibi_witness::MAX_HEAD);

@@ -8,12 +8,11 @@ use alibi_replica::{Group, Replica};
 use alibi_rpc::Node;
 
 use crate::calls::{ChangeMarks, GetMarks};
-use crate::marks::{Change, Mark, Warrant, bureau_of};
+use crate::marks::{Account, Change, Warrant, bureau_of};
 use crate::state::{Command, State};
 use crate::{Error, Follower};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-const MARKS_A_CALL: usize = 4096;
 
 /// Anyone may call, but only an enrolled endpoint's warrant costs the group a round.
 pub(crate) fn serve(node: &Node, replica: &Replica<State>) {
@@ -71,19 +70,14 @@ impl Marker {
         Self { directory: Box::new(directory), warrant: Warrant::new(endpoint, &caller) }
     }
 
-    /// The newest is last.
-    pub async fn read(&self) -> Result<Vec<Mark>, Error> {
+    pub async fn read(&self) -> Result<Account, Error> {
         let marks = (self.directory)().call_any(&GetMarks(self.warrant.clone()), TIMEOUT).await?;
         marks.ok_or(alibi_rpc::Error::Denied.into())
     }
 
-    pub async fn change(&self, change: fn(Vec<Mark>) -> Change, marks: &[Mark]) -> Result<(), Error> {
-        for some in marks.chunks(MARKS_A_CALL) {
-            if !(self.directory)().call(&ChangeMarks(self.warrant.clone(), change(some.to_vec())), TIMEOUT).await? {
-                return Err(alibi_rpc::Error::Denied.into());
-            }
-        }
-        Ok(())
+    pub async fn change(&self, change: Change) -> Result<(), Error> {
+        let is_made = (self.directory)().call(&ChangeMarks(self.warrant.clone(), change), TIMEOUT).await?;
+        is_made.then_some(()).ok_or(alibi_rpc::Error::Denied.into())
     }
 }
 
@@ -108,7 +102,7 @@ mod tests {
             state.apply(command).unwrap();
             let saved: Saved = alibi_base::codec::decode(&state.save()[1..]).unwrap();
             [old, new, other]
-                .map(|key| Some(Vec::from_iter(saved.marks.of(&key, &saved.view.roster)?.iter().map(|it| it[0]))))
+                .map(|key| Some(Vec::from_iter(saved.marks.of(&key, &saved.view.roster)?.marks.iter().map(|it| it[0]))))
         };
         let add = |key, byte| Command::ChangeMarks(key, Change::Add(vec![[byte; 8]]));
         let drop = |key, byte| Command::ChangeMarks(key, Change::Drop(vec![[byte; 8]]));

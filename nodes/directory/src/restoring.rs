@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
 use crate::listing::anchors_of;
-use crate::marks::Marks;
+use crate::marks::Newest;
 use crate::state::{Command, State};
 use crate::{Ledger, Legacy, View};
 
@@ -63,7 +63,7 @@ pub struct Succession {
     pub last_order: Option<u64>,
     pub key_changes: BTreeSet<u64>,
     pub joinings: Joinings,
-    pub marks: Marks,
+    pub marks: Newest,
     pub closes: bool,
 }
 

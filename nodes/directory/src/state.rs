@@ -221,6 +221,7 @@ impl Machine for State {
                 self.close();
                 self.count_on_from(start);
                 self.sound_from = self.leapt_to;
+                self.marks.succeed(None, self.leapt_to, &self.view.roster);
                 self.trail.extend(&start);
             }
             Command::GoneBack(_) => {}
@@ -320,7 +321,7 @@ impl State {
     }
 
     fn succeed(&mut self, Succession { start, reached, last_order, key_changes, joinings, marks, closes }: Succession) {
-        self.marks.absorb(marks);
+        self.marks.succeed(reached.map(|_| marks), start, &self.view.roster);
         let invitations = self.view.roster.members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
         used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));

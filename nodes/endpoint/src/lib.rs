@@ -32,5 +32,5 @@ pub use leases::{Directory, lease, read_patience};
 pub use node::run;
 pub use once::Senders;
 pub use reception::{Asker, Errand, Reception, Waiting};
-pub use stored::lost_items;
+pub use stored::{Lost, lost_items};
 pub use summary::Summary;

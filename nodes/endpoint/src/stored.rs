@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, codec};
-use alibi_directory::marks::Change;
 use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Condition, Roll};
@@ -45,8 +44,19 @@ pub struct Stored {
     last: Mutex<Option<(StoresFound, Duration)>>,
 }
 
+/// The items that were said to be stored through an endpoint, and are in no store.
+#[derive(Default)]
+pub struct Lost {
+    pub names: BTreeSet<Name>,
+    /// Whether others may be lost that it cannot name.
+    pub may_be_more: bool,
+}
+
+const UNNAMED: &str = "items may be lost that it cannot name; see `alibi inbox lost` at the bureau";
+
+#[derive(Default)]
 struct Called {
-    missing: BTreeSet<Name>,
+    lost: Lost,
     /// Each store that is not whole, after the words that name it.
     unwhole: Vec<(String, Condition)>,
 }
@@ -83,9 +93,12 @@ impl Stored {
 
     pub async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
         let (stored, marked) = (self.clone(), Vec::from_iter(names.iter().map(|name| self.off_site.add(name.mark()))));
-        let written = async { spawn_blocking(move || stored.roll.note(&names)).await? };
-        let noted = tokio::try_join!(written, try_join_all(marked)).map(drop);
-        noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
+        // In this order, the roll has no item that is not in the directory's sum.
+        let noted = async {
+            try_join_all(marked).await?;
+            spawn_blocking(move || stored.roll.note(&names)).await?
+        };
+        noted.await.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
     }
 
     /// Connects to an inbox for a stream, by way of a task that reads what passes. A stream can carry only a socket.
@@ -140,11 +153,12 @@ impl Stored {
     async fn find(self: Arc<Self>) -> StoresFound {
         let began = Instant::now();
         let found = match self.call().await {
-            Ok(Called { missing, unwhole }) => {
+            Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole }) => {
                 if !missing.is_empty() {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
                 }
-                StoresFound { missing: missing.len() as u64, faults: unwhole.iter().map(describe).collect() }
+                let faults = unwhole.iter().map(describe).chain(may_be_more.then(|| UNNAMED.into())).collect();
+                StoresFound { missing: missing.len() as u64, faults }
             }
             Err(error) => unknown(error),
         };
@@ -154,7 +168,7 @@ impl Stored {
 
     async fn call(self: &Arc<Self>) -> io::Result<Called> {
         if self.inboxes.is_empty() {
-            return Ok(Called { missing: BTreeSet::new(), unwhole: Vec::new() });
+            return Ok(Called::default());
         }
         let (held, stored) = (self.off_site.keeper.read().await?, self.clone());
         let read = move || {
@@ -162,7 +176,14 @@ impl Stored {
         };
         let (marks, mut names) = spawn_blocking(read).await??;
         let on_roll = BTreeSet::from_iter(marks.iter().copied());
-        names.extend(held.iter().copied().filter(|mark| !on_roll.contains(mark)).map(Name::of_mark));
+        let off_roll = held.marks.iter().copied().filter(|mark| !on_roll.contains(mark));
+        let off_roll = Vec::from_iter(off_roll.map(Name::of_mark));
+        names.extend(off_roll.iter().cloned());
+        if !off_roll.is_empty() {
+            // The roll can then give them back to a directory that is restored.
+            let stored = self.clone();
+            spawn_blocking(move || stored.roll.note(&off_roll)).await??;
+        }
         let call = async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, &names).await;
         let answers =
             timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await??;
@@ -176,17 +197,14 @@ impl Stored {
             let stores = (1..).zip(&answer.stores).filter(|(_, condition)| **condition != Condition::Whole);
             unwhole.extend(stores.map(|(number, condition)| (format!("store {number} of {service:?}"), *condition)));
         }
+        let is_cut = answers.iter().any(|answer| answer.missing.len() >= roll::MOST_LOST);
         let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
         let missing = missing.unwrap_or_default();
-        // The roll then reports these too, so no later restore of the directory ends the alarm.
-        let (stored, off_roll) =
-            (self.clone(), Vec::from_iter(missing.iter().filter(|it| !on_roll.contains(&it.mark())).cloned()));
-        if !off_roll.is_empty() {
-            spawn_blocking(move || stored.roll.note(&off_roll)).await??;
-        }
-        let unfound = missing.iter().map(Name::mark).collect();
-        self.off_site.tidy(&held, &marks, &unfound).await?;
-        Ok(Called { missing, unwhole })
+        let (unfound, rest) = (missing.iter().map(Name::mark).collect(), held.rest_in(&marks));
+        self.off_site.tidy(&held, rest.as_deref(), &unfound).await?;
+        // But for a gap, the directory lacks only old marks, and stores that have the newest items have not gone back.
+        let may_be_more = (rest.is_none() || is_cut) && (held.has_gap || !missing.is_empty());
+        Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole })
     }
 }
 
@@ -201,23 +219,24 @@ async fn pass_asks(mut sender: impl AsyncRead + Unpin, inbox: &mut (impl AsyncWr
     inbox.shutdown().await
 }
 
-/// The items that were said to be stored through an endpoint, and are in no store. The endpoint need not run.
+/// Calls an endpoint's roll. The endpoint need not run.
 ///
-/// With `accept` they leave its roll and the directory.
-pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<BTreeSet<Name>> {
+/// With `accept` the lost items leave its roll and the directory.
+pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<Lost> {
     let config = home.config::<Config>()?;
     let node = Node::caller(&Identity::generate(), config.listen)?;
     let marker = Marker::for_command(&home.identity()?, &node, &Network::of(home)?);
     let stored = Stored::new(&home.data(), &config.services, Arc::new(marker));
-    let Called { missing, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
+    let Called { lost, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
     for (store, condition) in unwhole {
-        ensure!(missing.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
+        ensure!(lost.names.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
     }
-    if accept {
-        stored.roll.accept_loss(&missing).context("cannot write to the endpoint's roll")?;
-        stored.off_site.keeper.change(Change::Drop, missing.iter().map(Name::mark).collect()).await?;
+    if accept && (lost.may_be_more || !lost.names.is_empty()) {
+        stored.roll.accept_loss(&lost.names).context("cannot write to the endpoint's roll")?;
+        let roll = Vec::from_iter(stored.roll.read()?.iter().map(Name::mark));
+        stored.off_site.accept(&Vec::from_iter(lost.names.iter().map(Name::mark)), &roll).await?;
     }
-    Ok(missing)
+    Ok(lost)
 }
 
 fn unknown(why: impl std::fmt::Display) -> StoresFound {

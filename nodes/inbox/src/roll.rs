@@ -32,7 +32,7 @@ const STORED: &str = "stored";
 const ACCEPTED: &str = "accepted-as-lost";
 const MAX_LINE_BYTES: u64 = 128;
 /// An answer names no more, and the next call finds the rest.
-const MOST_LOST: usize = 1 << 20;
+pub const MOST_LOST: usize = 1 << 20;
 const MAX_ANSWER_BYTES: u64 = 2 * MAX_LINE_BYTES * MOST_LOST as u64;
 
 pub struct Roll {
@@ -98,12 +98,14 @@ impl Roll {
         // A power loss can leave zeros in place of a line.
         for (number, line) in String::from_utf8_lossy(&bytes).split(['\n', '\0']).enumerate() {
             match line.split_once(' ').and_then(|(name, word)| Some((Name::at(name)?, word))) {
-                Some((name, STORED)) => names.insert(name, number),
-                Some((name, ACCEPTED)) => names.remove(&name),
+                // A name says more than its mark.
+                Some((name, STORED)) if name.bare_mark().is_some_and(|mark| names.contains_key(&mark)) => continue,
+                Some((name, STORED)) => names.insert(name.mark(), (name, number)),
+                Some((name, ACCEPTED)) => names.remove(&name.mark()),
                 _ => continue,
             };
         }
-        let mut names = Vec::from_iter(names);
+        let mut names = Vec::from_iter(names.into_values());
         names.sort_unstable_by_key(|(_, number)| *number);
         Ok(names.into_iter().map(|(name, _)| name).collect())
     }

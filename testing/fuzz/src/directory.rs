@@ -28,6 +28,7 @@ pub fn marks(input: &[u8]) -> bool {
         roster.insert(Member { key, name: "paris".into(), role });
     }
     marks.change(&OTHER, Change::Add(vec![[0; 8]]), &roster);
+    let before = marks.of(&OTHER, &roster).unwrap();
     for call in calls {
         let (Ok(ChangeMarks(warrant, _)) | Err(GetMarks(warrant))) = &call;
         let is_enrolled = |endpoint: &PublicKey| roster.is_node(endpoint);
@@ -37,7 +38,7 @@ pub fn marks(input: &[u8]) -> bool {
             assert_eq!(marks.of(&endpoint, &roster).is_some(), endpoint == SIGNER.public());
         }
     }
-    assert_eq!(marks.of(&OTHER, &roster), Some(vec![[0; 8]]));
+    assert_eq!(marks.of(&OTHER, &roster), Some(before));
     true
 }
 

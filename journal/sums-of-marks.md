@@ -1,0 +1,34 @@
+# Knowing that a list of lost items is whole
+
+## The problem
+
+The witnesses kept up to 16 [marks](marks-off-the-site.md) of each endpoint, in 20 kB of the directory's head. When a bureau lost its disks and the
+directory was restored, `alibi inbox lost` said "16 items are lost" of 18. Endpoints past about 300 had no room, and their loss went unreported.
+The root of both was that nothing recorded what a list left out.
+
+## Options
+
+Only the last was built. The others lost on paper.
+
+| Idea | What is wrong with it |
+|---|---|
+| A larger head | Each witnessed write carries it, and any size has a limit. |
+| Every mark at the witnesses | They would hold a second copy of the directory's largest table. |
+| One hash over all endpoints | It shows that something is missing, but not whose. Every restore would alarm every bureau. |
+| A count for each endpoint | A roll that goes back and grows again reaches the same count. |
+| A hash chain for each endpoint | The roll and the directory hear of items in different orders, and an accepted loss cannot be taken out. |
+| The sum of each endpoint's marks | Chosen. It takes 8 bytes and ignores order, so a backup, the witnesses and the roll can each give a part. |
+
+## The rule
+
+A list is whole only if it has the sum. A restore that cannot make up a sum leaves a gap, and `status` fails until the roll fills it or the operator accepts it.
+The alarm so no longer rests on the newest item being missing, which a reporter who sends that file again would undo.
+
+A head of fixed size cannot tell of any number of endpoints. It has the sums that changed last, and says when the newest of the others changed.
+A backup from after that has them. With an older one they are unknown, which is a gap that no roll fills. Witnesses that were lost leave the same.
+
+## The price
+
+- The roll is now written after the directory's commit, not beside it, so that it has no item outside the sum. That adds one sync to each "stored". It was not measured.
+- A bureau that loses only its roll, while the directory is restored, is alarmed although its stores are whole.
+- A file that is sent again after its mark was dropped counts twice. Lists then say that they may not be whole, and a restore can leave a gap, until the next acceptance.
