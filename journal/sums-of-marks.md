@@ -31,4 +31,10 @@ A backup from after that has them. With an older one they are unknown, which is 
 
 - The roll is now written after the directory's commit, not beside it, so that it has no item outside the sum. That adds one sync to each "stored". It was not measured.
 - A bureau that loses only its roll, while the directory is restored, is alarmed although its stores are whole.
-- A file that is sent again after its mark was dropped counts twice. Lists then say that they may not be whole, and a restore can leave a gap, until the next acceptance.
+- A file that is sent again makes the endpoint read its roll, so that it is not counted twice. Other items wait for that.
+
+## What failed
+
+The first build left it to roll calls to give the roll what only the directory had. `tools/promise-check/stored.py --seed 1` then found `status` failing for good
+after its third restore, with 980 items on the roll. The endpoint had been killed some 8 s before. The likely cause was a mark that was counted, never reached the roll,
+and had left the witnesses' 16 by the restore. The roll now catches up before the first item after a start or a failure, so such marks are always the newest.

@@ -23,11 +23,10 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
-use crate::off_site::{Keeper, OffSite};
+use crate::off_site::{Keeper, OffSite, catch_up};
 use crate::services::connect;
 
 const CALL_GAP: Duration = Duration::from_secs(120);
@@ -36,7 +35,7 @@ const CALL_REST: u32 = 10;
 const CALL_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Stored {
-    roll: Roll,
+    roll: Arc<Roll>,
     off_site: OffSite,
     /// The address of each inbox, by its service's name.
     inboxes: BTreeMap<String, String>,
@@ -65,7 +64,8 @@ impl Stored {
     pub fn new(data: &Path, services: &BTreeMap<String, Service>, keeper: Arc<dyn Keeper>) -> Arc<Self> {
         let inboxes = services.iter().filter(|(name, service)| service.is_inbox(name));
         let inboxes = inboxes.map(|(name, service)| (name.clone(), service.address.clone())).collect();
-        Arc::new(Self { roll: Roll::in_folder(data), off_site: OffSite::new(keeper), inboxes, last: Mutex::default() })
+        let roll = Arc::new(Roll::in_folder(data));
+        Arc::new(Self { off_site: OffSite::new(keeper, roll.clone()), roll, inboxes, last: Mutex::default() })
     }
 
     /// Calls the roll now and then, whether or not anybody asks.
@@ -92,13 +92,9 @@ impl Stored {
     }
 
     pub async fn note(self: &Arc<Self>, names: Vec<Name>) -> io::Result<()> {
-        let (stored, marked) = (self.clone(), Vec::from_iter(names.iter().map(|name| self.off_site.add(name.mark()))));
-        // In this order, the roll has no item that is not in the directory's sum.
-        let noted = async {
-            try_join_all(marked).await?;
-            spawn_blocking(move || stored.roll.note(&names)).await?
-        };
-        noted.await.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
+        let noted =
+            try_join_all(Vec::from_iter(names.into_iter().map(|name| self.off_site.note(name)))).await.map(drop);
+        noted.inspect_err(|error| tracing::warn!(%error, "cannot note a stored item, so its sender is not told"))
     }
 
     /// Connects to an inbox for a stream, by way of a task that reads what passes. A stream can carry only a socket.
@@ -170,20 +166,8 @@ impl Stored {
         if self.inboxes.is_empty() {
             return Ok(Called::default());
         }
-        let (held, stored) = (self.off_site.keeper.read().await?, self.clone());
-        let read = move || {
-            stored.roll.read().map(|names| (Vec::from_iter(names.iter().map(Name::mark)), BTreeSet::from_iter(names)))
-        };
-        let (marks, mut names) = spawn_blocking(read).await??;
-        let on_roll = BTreeSet::from_iter(marks.iter().copied());
-        let off_roll = held.marks.iter().copied().filter(|mark| !on_roll.contains(mark));
-        let off_roll = Vec::from_iter(off_roll.map(Name::of_mark));
-        names.extend(off_roll.iter().cloned());
-        if !off_roll.is_empty() {
-            // The roll can then give them back to a directory that is restored.
-            let stored = self.clone();
-            spawn_blocking(move || stored.roll.note(&off_roll)).await??;
-        }
+        let (held, names, marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
+        let names = BTreeSet::from_iter(names);
         let call = async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, &names).await;
         let answers =
             timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await??;
