@@ -38,3 +38,4 @@ A backup from after that has them. With an older one they are unknown, which is 
 The first build left it to roll calls to give the roll what only the directory had. `tools/promise-check/stored.py --seed 1` then found `status` failing for good
 after its third restore, with 980 items on the roll. The endpoint had been killed some 8 s before. The likely cause was a mark that was counted, never reached the roll,
 and had left the witnesses' 16 by the restore. The roll now catches up before the first item after a start or a failure, so such marks are always the newest.
+With that, the same seed kept every promise through 5 restores and 279 stored items.
