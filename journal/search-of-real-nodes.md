@@ -61,3 +61,13 @@ A replica now asks every witness as soon as one answer is against its disk. The 
 
 The same seed then runs alike up to that first wider reading. Each replica sets its disk aside once, and the operator's restore brings the shard back.
 Remembering each witness's last answer would have needed no further call, but an old answer could then help to condemn a sound disk.
+
+## An order beside a restore
+
+Seed 810057, on e25c7ff3, left the directory closed for five minutes. Orders were being given while the operator restored it. The restore said that it gave up an order, and each later command
+said that the directory was older than her folder, and must be restored again. Her folder still had a position from before the restore.
+So one command must have recorded its order there just after the restore had read the folder. That is inferred from the trace and the code. Nothing was lost in silence.
+
+In 30698bc8 the simulated operator follows that advice. It was taken out again, since no run has tried it: a change to the log had given the seed another schedule, which held without it.
+
+She also used to pass over every image that the product could not read, which would have hidden a fault of that reading. She now passes over only those with no save.

@@ -32,8 +32,6 @@ pub struct Operator {
     node: Node,
     /// Whether the directory may be closed, since a restore may have given up an order.
     must_reopen: Cell<bool>,
-    /// Whether the last restore of the directory said that it gave up an order.
-    gave_up_an_order: Cell<bool>,
 }
 
 /// A change of members. Hosts go by their numbers.
@@ -74,7 +72,7 @@ impl Operator {
         alibi_operator::init(&Layout::read(Path::new("layout.toml"))?, Path::new(OPERATOR_FOLDER))?;
         let (hosts, node) = (Hosts::default(), Node::caller(&Home::new(OPERATOR_FOLDER).identity()?, endpoint)?);
         hosts.hand_out();
-        Ok(Self { hosts, node, must_reopen: false.into(), gave_up_an_order: false.into() })
+        Ok(Self { hosts, node, must_reopen: false.into() })
     }
 
     /// What each of a group's members is doing. `None` for one that is silent, or leads or follows with no majority.
@@ -134,18 +132,7 @@ impl Operator {
         promise!(unread.is_none(), "the disk of {ip}, {age} images ago, cannot be restored from: {unread:?}");
         let asked = Restore { source: COPY.into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
         self.must_reopen.update(|must| must || role == Role::Directory);
-        self.gave_up_an_order.update(|did| did && role != Role::Directory);
-        let hear = |told: String| {
-            tracing::info!(told);
-            self.gave_up_an_order.update(|did| did || told.starts_with("Orders may be lost"));
-        };
-        session().restore(&asked, hear).await.map(drop)
-    }
-
-    /// A command that ran beside a restore may put an order in her folder just after the restore gave that order up.
-    /// The directory then stays closed, and she is told to restore it again.
-    pub fn must_restore_again(&self, why_closed: &anyhow::Error) -> bool {
-        self.gave_up_an_order.get() && why_closed.to_string().contains("older than your last command")
+        session().restore(&asked, |told| tracing::info!(told)).await.map(drop)
     }
 
     /// Writes an image to [`COPY`], and returns its host and age. `None` if that disk has no save.

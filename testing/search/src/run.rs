@@ -144,10 +144,6 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
                 && let Err(why) = operator.reopen().await
             {
                 ailing.push(format!("the directory may be closed: {why:#}"));
-                if may_restore && operator.must_restore_again(&why) {
-                    count("restores for an order that came late");
-                    restore(operator, role).await;
-                }
             }
             for (host, phase) in phases.iter().filter(|(_, it)| !matches!(it, Some(Phase::Leading | Phase::Following)))
             {
