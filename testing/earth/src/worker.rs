@@ -76,6 +76,7 @@ pub(crate) struct Worker {
     buffers: Buffers,
     traffic: Traffic,
     reported_ns: u64,
+    is_behind: bool,
     reported_cpu_ns: u64,
 }
 
@@ -100,6 +101,7 @@ impl Worker {
             buffers: Buffers::default(),
             traffic: Traffic::default(),
             reported_ns: 0,
+            is_behind: false,
             reported_cpu_ns: 0,
             shared,
         };
@@ -115,6 +117,36 @@ impl Worker {
 
     fn run_polling(mut self, core: usize) {
         usher::pin(None, core).expect("the core is one of this process's");
+        let (tick_ns, sleeps) = (crate::trial("TICK") * 1_000, crate::trial("SLEEP"));
+        rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
+        if sleeps == 2 {
+            let first = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+            let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, first);
+        }
+        if sleeps == 3 {
+            let _unprivileged = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+        }
+        while tick_ns > 0 && !self.shared.stopping.load(Ordering::SeqCst) {
+            let next_ns = (clock::raw_ns() + 1).next_multiple_of(tick_ns);
+            while self.turn() && self.is_behind {
+                std::thread::yield_now();
+            }
+            std::thread::yield_now();
+            let mut began_ns = clock::raw_ns();
+            if sleeps > 0 && began_ns < next_ns {
+                self.traffic.spare_ns += next_ns - began_ns;
+                std::thread::sleep(Duration::from_nanos(next_ns - began_ns));
+                continue;
+            }
+            while began_ns < next_ns {
+                std::thread::yield_now();
+                let ended_ns = clock::raw_ns();
+                if ended_ns - began_ns < EMPTY_TURN_NS {
+                    self.traffic.spare_ns += ended_ns - began_ns;
+                }
+                began_ns = ended_ns;
+            }
+        }
         let mut began_ns = clock::raw_ns();
         while !self.shared.stopping.load(Ordering::SeqCst) {
             let moved = self.turn() || self.help();
@@ -162,7 +194,9 @@ impl Worker {
             });
             received += 1;
         }
-        received + self.deliver() > 0
+        let delivered = self.deliver();
+        self.is_behind = received.max(delivered) >= BATCH;
+        received + delivered > 0
     }
 
     /// Sends the frames of the datagram in hand on their ways.

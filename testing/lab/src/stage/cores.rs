@@ -44,12 +44,18 @@ impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
         let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
-        if workers <= 1 || cores() < FEWEST_CORES {
+        let asked = alibi_earth::trial("WORKERS") as usize;
+        let workers = if asked > 0 { asked } else { workers };
+        if asked == 0 && (workers <= 1 || cores() < FEWEST_CORES) {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
         let cores = take_last(&mut allowed, workers);
-        sched_setaffinity(None, &allowed)?;
+        match alibi_earth::trial("LEND") {
+            0 => sched_setaffinity(None, &allowed)?,
+            1 => {}
+            _ => allowed = sched_getaffinity(None)?,
+        }
         let kept_back = allowed.count() as usize / KEPT_BACK_PART;
         take_last(&mut allowed, kept_back);
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
@@ -75,6 +81,18 @@ impl Seating {
             // The policy takes hold even if the priority is refused.
             let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
             let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
+        };
+        self.start(take_rank, start)
+    }
+
+    pub fn beside<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
+        let take_rank = || {
+            if alibi_earth::trial("BATCH") > 0 {
+                let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
+                let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
+                let nice = if alibi_earth::trial("BATCH") > 1 { -20 } else { 0 };
+                let _unprivileged = setpriority_process(Some(gettid()), nice);
+            }
         };
         self.start(take_rank, start)
     }

@@ -176,7 +176,7 @@ impl Stage {
         if !self.processes.is_running(id) {
             let mut command = self.node_command(id)?;
             let child = match member.part {
-                Part::Relay(_) => command.spawn().inspect(|relay| self.earth.seat(id, relay)),
+                Part::Relay(_) => self.seating.beside(|| command.spawn()).inspect(|relay| self.earth.seat(id, relay)),
                 Part::Endpoint(_) => self.seating.ahead(|| command.spawn()),
                 _ => self.seating.behind(|| command.spawn()),
             };
