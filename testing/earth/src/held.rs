@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use alibi_net::seam::Frame;
+use alibi_net::seam::{Frame, Kind};
 
 /// Buffers travel between workers with their packets, so one worker may be given more than it uses.
 const MOST_SPARE: usize = 256;
@@ -15,6 +15,7 @@ pub(crate) struct Parcel {
     pub due_ns: u64,
     /// The receiver's host.
     pub host: usize,
+    pub kind: Kind,
     /// Its frame and bytes, as they will be delivered.
     pub datagram: Vec<u8>,
 }

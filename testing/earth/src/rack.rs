@@ -56,7 +56,7 @@ mod tests {
     use super::*;
 
     fn parcel(due_ns: u64) -> Parcel {
-        Parcel { due_ns, host: 0, datagram: due_ns.to_be_bytes().into() }
+        Parcel { due_ns, host: 0, kind: alibi_net::seam::Kind::Packet, datagram: due_ns.to_be_bytes().into() }
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Trunk {
     }
 
     /// Queues a packet for its host.
-    pub fn push(&mut self, shared: &Common, &Parcel { due_ns, host, ref datagram }: &Parcel) {
+    pub fn push(&mut self, shared: &Common, &Parcel { due_ns, host, ref datagram, .. }: &Parcel) {
         let (frame, ..) = Frame::read(datagram).expect("a worker wrote it");
         let (now_ns, bundle) = (clock::raw_ns(), &mut self.bundles[host]);
         let page = Mark::read(frame.tag).payload().map(|cell| shared.logbook.page(cell.trip, now_ns));

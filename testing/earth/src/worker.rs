@@ -16,7 +16,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use alibi_net::clock;
-use alibi_net::seam::Frame;
+use alibi_net::seam::{Frame, Kind};
 use alibi_net::udp::{self, Inbox, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, SendFlags, recv, sendto};
@@ -73,10 +73,11 @@ pub(crate) struct Worker {
     /// What it alone is to deliver or to send to another host, from all workers. Filling it wakes nobody.
     tray: Receiver<Parcel>,
     held: Held,
+    /// The cooperative's calls. In life no relay's load could delay them, so they go first.
+    calls: Held,
     buffers: Buffers,
     traffic: Traffic,
     reported_ns: u64,
-    is_behind: bool,
     reported_cpu_ns: u64,
 }
 
@@ -98,10 +99,10 @@ impl Worker {
             links: Links::new(settings.seed ^ (settings.host as u64) << 32 ^ u64::from(index) << 48),
             tray,
             held: Held::default(),
+            calls: Held::default(),
             buffers: Buffers::default(),
             traffic: Traffic::default(),
             reported_ns: 0,
-            is_behind: false,
             reported_cpu_ns: 0,
             shared,
         };
@@ -117,36 +118,6 @@ impl Worker {
 
     fn run_polling(mut self, core: usize) {
         usher::pin(None, core).expect("the core is one of this process's");
-        let (tick_ns, sleeps) = (crate::trial("TICK") * 1_000, crate::trial("SLEEP"));
-        rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
-        if sleeps == 2 {
-            let first = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
-            let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, first);
-        }
-        if sleeps == 3 {
-            let _unprivileged = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
-        }
-        while tick_ns > 0 && !self.shared.stopping.load(Ordering::SeqCst) {
-            let next_ns = (clock::raw_ns() + 1).next_multiple_of(tick_ns);
-            while self.turn() && self.is_behind {
-                std::thread::yield_now();
-            }
-            std::thread::yield_now();
-            let mut began_ns = clock::raw_ns();
-            if sleeps > 0 && began_ns < next_ns {
-                self.traffic.spare_ns += next_ns - began_ns;
-                std::thread::sleep(Duration::from_nanos(next_ns - began_ns));
-                continue;
-            }
-            while began_ns < next_ns {
-                std::thread::yield_now();
-                let ended_ns = clock::raw_ns();
-                if ended_ns - began_ns < EMPTY_TURN_NS {
-                    self.traffic.spare_ns += ended_ns - began_ns;
-                }
-                began_ns = ended_ns;
-            }
-        }
         let mut began_ns = clock::raw_ns();
         while !self.shared.stopping.load(Ordering::SeqCst) {
             let moved = self.turn() || self.help();
@@ -190,13 +161,11 @@ impl Worker {
             let (shared, index) = (&*self.shared, self.index);
             trunk.unpack(shared, inbox, |due_ns, frame, bytes| {
                 let (host, datagram) = (shared.settings.host, self.buffers.wrap(frame, bytes));
-                shared.hand_over(&frame, Parcel { due_ns, host, datagram }, index);
+                shared.hand_over(&frame, Parcel { due_ns, host, kind: frame.kind, datagram }, index);
             });
             received += 1;
         }
-        let delivered = self.deliver();
-        self.is_behind = received.max(delivered) >= BATCH;
-        received + delivered > 0
+        received + self.deliver() > 0
     }
 
     /// Sends the frames of the datagram in hand on their ways.
@@ -213,8 +182,12 @@ impl Worker {
                 continue;
             };
             let frame = Frame { tag: passage.tag, ..frame };
-            let parcel =
-                Parcel { due_ns: passage.due_ns, host: passage.host, datagram: self.buffers.wrap(frame, bytes) };
+            let parcel = Parcel {
+                due_ns: passage.due_ns,
+                host: passage.host,
+                kind: frame.kind,
+                datagram: self.buffers.wrap(frame, bytes),
+            };
             shared.hand_over(&frame, parcel, self.index);
         }
     }
@@ -226,6 +199,7 @@ impl Worker {
                     trunk.push(&self.shared, &parcel);
                     self.buffers.recycle(parcel.datagram);
                 }
+                _ if parcel.kind == Kind::Quic => self.calls.push(parcel.due_ns, parcel.datagram),
                 _ => self.held.push(parcel.due_ns, parcel.datagram),
             }
         }
@@ -259,10 +233,10 @@ impl Worker {
         true
     }
 
-    /// Of all that wait for this worker, so that a full one starves neither its relays nor the ends.
+    /// A call, or else the first of all that wait for this worker, so that a full one starves neither its relays nor the ends.
     fn first_due(&mut self, now_ns: u64) -> Option<(u64, Vec<u8>)> {
         let by_ns = self.held.next_due_ns().map_or(now_ns, |due_ns| due_ns.min(now_ns));
-        self.rack().take(by_ns).or_else(|| self.held.pop(now_ns))
+        self.calls.pop(now_ns).or_else(|| self.rack().take(by_ns)).or_else(|| self.held.pop(now_ns))
     }
 
     fn rack(&self) -> &Rack {
@@ -301,10 +275,15 @@ impl Worker {
 
     fn wait(&self) {
         let trunk = self.trunk.as_ref().map(|(trunk, _)| trunk);
-        let due_ns = [self.rack().next_due_ns(), self.held.next_due_ns(), trunk.and_then(Trunk::next_due_ns)]
-            .into_iter()
-            .flatten()
-            .min();
+        let due_ns = [
+            self.rack().next_due_ns(),
+            self.held.next_due_ns(),
+            self.calls.next_due_ns(),
+            trunk.and_then(Trunk::next_due_ns),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         let until_due = due_ns.map(|due_ns| Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())));
         match until_due {
             Some(Duration::ZERO) => {}

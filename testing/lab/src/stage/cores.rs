@@ -19,6 +19,8 @@ const ROUND_TRIPS_A_WORKER: f64 = 800.0;
 /// The most of the cores that the workers take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at
 /// its ends, which go by when packets arrived.
 const WORKERS_SHARE: f64 = 9.0 / 16.0;
+/// So many endpoint instances take a core in being woken one by one, which is set aside before the workers' share.
+const INSTANCES_A_CORE: usize = 32;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
 /// Of the cores without a worker, one in this many is left to replicas, planners and the judge.
@@ -42,20 +44,14 @@ pub struct Seating {
 
 impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
-    pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
-        let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
-        let asked = alibi_earth::trial("WORKERS") as usize;
-        let workers = if asked > 0 { asked } else { workers };
-        if asked == 0 && (workers <= 1 || cores() < FEWEST_CORES) {
+    pub fn take(round_trips_per_s: f64, instances: usize) -> io::Result<Self> {
+        let workers = workers(cores(), round_trips_per_s, instances);
+        if workers <= 1 || cores() < FEWEST_CORES {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
         let cores = take_last(&mut allowed, workers);
-        match alibi_earth::trial("LEND") {
-            0 => sched_setaffinity(None, &allowed)?,
-            1 => {}
-            _ => allowed = sched_getaffinity(None)?,
-        }
+        sched_setaffinity(None, &allowed)?;
         let kept_back = allowed.count() as usize / KEPT_BACK_PART;
         take_last(&mut allowed, kept_back);
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
@@ -110,6 +106,12 @@ impl Seating {
     }
 }
 
+/// How many cores a host's load and endpoint instances leave to the Earth and the relays.
+fn workers(cores: usize, round_trips_per_s: f64, instances: usize) -> usize {
+    let shared = cores - (instances / INSTANCES_A_CORE).min(cores / 4);
+    (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(shared as f64 * WORKERS_SHARE) as usize
+}
+
 /// Takes the highest cores out of a set.
 fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
     let taken: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| set.is_set(core)).take(count).collect();
@@ -123,6 +125,12 @@ mod tests {
     use thread_priority::thread_schedule_policy;
 
     use super::*;
+
+    #[test]
+    fn many_endpoints_take_cores_from_the_earth_but_never_most_of_them() {
+        assert_eq!([30, 200, 5_000].map(|instances| workers(32, 33_000.0, instances)), [18, 14, 13]);
+        assert_eq!(workers(32, 2_000.0, 200), 3);
+    }
 
     #[test]
     fn replicas_have_the_same_claim_on_a_full_core_as_clients() {

@@ -1,10 +1,11 @@
 //! The TCP service behind each endpoint. Its reply follows from every byte of the request, so a client can check it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::num::NonZero;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,8 @@ use alibi_protocol::service::MAX_BODY_BYTES;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// The name under which endpoints list it.
@@ -22,6 +25,9 @@ const SIZED: u8 = 0xff;
 const HEADER_BYTES: usize = 12;
 /// Services share threads, since one busy thread is woken far less often than many quiet ones.
 const SERVICES_A_THREAD: usize = 8;
+/// Enough for all the round trips that one host can carry.
+const MOST_THREADS: usize = 3;
+const EVENTS_AT_ONCE: usize = 64;
 
 /// A request that differs for each `tag`. It is never shorter than the bytes that name the reply's length and the tag.
 pub fn request(tag: u64, request_bytes: u32, reply_bytes: u32) -> Vec<u8> {
@@ -89,7 +95,12 @@ impl Served {
 /// One thread's services, each with its service time.
 struct Server {
     listeners: Vec<(TcpListener, Duration)>,
-    connections: Vec<Connection>,
+    /// By key. A listener's key is its index, and connections take the numbers after those.
+    connections: foldhash::HashMap<u64, Connection>,
+    last_key: u64,
+    watched: OwnedFd,
+    /// When each connection's next reply is due, with its key.
+    alarms: BTreeSet<(Instant, u64)>,
     served: Arc<Served>,
 }
 
@@ -103,53 +114,84 @@ struct Connection {
     /// When each frame that is still held is due, and its length.
     held: VecDeque<(Instant, usize)>,
     due_bytes: usize,
+    awaits: EventFlags,
 }
 
 /// Serves the framed protocol at each address, for as long as this process lives. Each reply leaves that address's
 /// service time after its request came, however many are waiting.
 pub fn start(services: &[(SocketAddr, Duration)], served: &Arc<Served>) -> io::Result<()> {
-    let threads = services.len().div_ceil(SERVICES_A_THREAD);
+    let threads = services.len().div_ceil(SERVICES_A_THREAD).min(MOST_THREADS);
     let listen = |&(address, service_time): &(SocketAddr, Duration)| {
         let listener = TcpListener::bind(address)?;
         listener.set_nonblocking(true).map(|()| (listener, service_time))
     };
     for first in 0..threads {
         let listeners = services.iter().skip(first).step_by(threads).map(listen).collect::<io::Result<_>>()?;
-        let server = Server { listeners, connections: Vec::new(), served: served.clone() };
+        let server = Server::new(listeners, served.clone())?;
         std::thread::Builder::new().name("echo".into()).spawn(|| server.run())?;
     }
     Ok(())
 }
 
 impl Server {
+    fn new(listeners: Vec<(TcpListener, Duration)>, served: Arc<Served>) -> io::Result<Self> {
+        let watched = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        for (key, (listener, _)) in (0..).zip(&listeners) {
+            epoll::add(&watched, listener, EventData::new_u64(key), EventFlags::IN)?;
+        }
+        let (connections, alarms) = Default::default();
+        Ok(Self { last_key: listeners.len() as u64, listeners, connections, watched, alarms, served })
+    }
+
     fn run(mut self) {
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, mut events) = (vec![0; 1 << 16], Vec::with_capacity(EVENTS_AT_ONCE));
         loop {
-            let mut ready = self.wait().into_iter();
-            // A connection ends in an error whenever its endpoint is killed.
-            self.connections.retain_mut(|connection| {
-                let read = if ready.next() == Some(true) { connection.read(&mut buffer, &self.served) } else { Ok(()) };
-                read.and_then(|_| connection.write()).is_ok()
-            });
-            for ((listener, service_time), _) in self.listeners.iter().zip(ready).filter(|(_, ready)| *ready) {
-                self.connections.extend(Connection::accept(listener, *service_time));
+            self.wait(&mut events);
+            for epoll::Event { flags, data, .. } in events.drain(..) {
+                if let Some((listener, service_time)) = self.listeners.get(data.u64() as usize) {
+                    let _gone = Connection::accept(listener, *service_time).and_then(|it| self.add(it));
+                } else {
+                    self.serve(data.u64(), (flags != EventFlags::OUT).then_some(&mut buffer[..]));
+                }
+            }
+            let now = Instant::now();
+            while let Some(&(_, key)) = self.alarms.first().filter(|(due, _)| *due <= now) {
+                self.alarms.pop_first();
+                self.serve(key, None);
             }
         }
     }
 
-    /// Returns which connections, and then which listeners, can be read.
-    fn wait(&self) -> Vec<bool> {
-        let connections = self.connections.iter().map(|connection| {
-            let stuck = if connection.due_bytes > 0 { PollFlags::OUT } else { PollFlags::empty() };
-            PollFd::new(&connection.stream, PollFlags::IN | stuck)
-        });
-        let listeners = self.listeners.iter().map(|(listener, _)| PollFd::new(listener, PollFlags::IN));
-        let mut sources: Vec<_> = connections.chain(listeners).collect();
-        let due = self.connections.iter().filter_map(|connection| connection.held.front()).map(|(due, _)| *due).min();
-        let timeout = due.and_then(|due| Timespec::try_from(due.saturating_duration_since(Instant::now())).ok());
-        let _interrupted = poll(&mut sources, timeout.as_ref());
-        sources.iter().map(|source| !(source.revents() - PollFlags::OUT).is_empty()).collect()
+    /// It waits in `poll`, since epoll's own timeout is in whole milliseconds.
+    fn wait(&self, events: &mut Vec<epoll::Event>) {
+        let until_due = self.alarms.first().map(|(due, _)| due.saturating_duration_since(Instant::now()));
+        let timeout = until_due.and_then(|wait| Timespec::try_from(wait).ok());
+        if poll(&mut [PollFd::new(&self.watched, PollFlags::IN)], timeout.as_ref()) == Ok(1) {
+            let _interrupted = epoll::wait(&self.watched, spare_capacity(events), Some(&Timespec::default()));
+        }
+    }
+
+    fn add(&mut self, connection: Connection) -> io::Result<()> {
+        self.last_key += 1;
+        epoll::add(&self.watched, &connection.stream, EventData::new_u64(self.last_key), connection.awaits)?;
+        self.connections.insert(self.last_key, connection);
+        Ok(())
+    }
+
+    /// Reads from a connection if it is given a buffer, and writes what is due.
+    fn serve(&mut self, key: u64, buffer: Option<&mut [u8]>) {
+        let Some(connection) = self.connections.get_mut(&key) else { return };
+        let read = buffer.map_or(Ok(()), |buffer| connection.read(buffer, &self.served));
+        // A connection ends in an error whenever its endpoint is killed.
+        if read.and_then(|()| connection.write()).is_err() {
+            return drop(self.connections.remove(&key));
+        }
+        self.alarms.extend(connection.held.front().map(|&(due, _)| (due, key)));
+        let awaits = if connection.due_bytes > 0 { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+        if std::mem::replace(&mut connection.awaits, awaits) != awaits {
+            epoll::modify(&self.watched, &connection.stream, EventData::new_u64(key), awaits).expect("it is watched");
+        }
     }
 }
 
@@ -159,7 +201,7 @@ impl Connection {
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
         let (partial, unwritten, held) = Default::default();
-        Ok(Self { stream, service_time, partial, unwritten, held, due_bytes: 0 })
+        Ok(Self { stream, service_time, partial, unwritten, held, due_bytes: 0, awaits: EventFlags::IN })
     }
 
     fn read(&mut self, buffer: &mut [u8], served: &Served) -> io::Result<()> {
@@ -203,6 +245,25 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn more_replies_than_a_socket_holds_all_come_and_none_before_its_service_time() {
+        const REQUESTS: u64 = 400;
+        let ([_, high, middle, low], service_time) = (std::process::id().to_be_bytes(), Duration::from_millis(30));
+        let address = SocketAddr::from(([127, 128 | high, middle, low], crate::stage::addresses::SERVICE_PORT));
+        start(&[(address, service_time)], &Arc::default()).unwrap();
+        drop(TcpStream::connect(address).unwrap());
+
+        let frame = |id: u64, body: &[u8]| [&id.to_be_bytes()[..], &(body.len() as u32).to_be_bytes(), body].concat();
+        let (mut caller, began) = (TcpStream::connect(address).unwrap(), Instant::now());
+        (0..REQUESTS).for_each(|id| caller.write_all(&frame(id, &request(id, 0, u32::MAX))).unwrap());
+        for id in 0..REQUESTS {
+            let wanted = frame(id, &reply(&request(id, 0, u32::MAX)));
+            let mut got = vec![0; wanted.len()];
+            caller.read_exact(&mut got).unwrap();
+            assert!(got == wanted && began.elapsed() >= service_time);
+        }
+    }
 
     #[test]
     fn a_request_that_runs_again_is_noticed_however_short() {

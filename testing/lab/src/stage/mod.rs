@@ -84,7 +84,9 @@ impl Stage {
         let (host, hosts) = split.map_or((0, Vec::new()), |split| (split.host, split.hosts.clone()));
         let spread = split.map_or(Split::ALONE, Split::spread);
         let per_second = world.peak_rates().iter().sum::<f64>();
-        let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
+        let instances = world.endpoints.len() * world.settings.infrastructure.endpoint_instances;
+        let loaded_hosts = spread.hosts - spread.replica_hosts;
+        let seating = Seating::take(per_second / loaded_hosts as f64, instances / loaded_hosts)?;
         let cast = Cast::new(&world, secret, &block, spread)?;
         let links = Arc::new(LinkModel::new(&world, &cast).map_err(BadInput::new)?);
         let cores = seating.cores.clone();
