@@ -90,12 +90,14 @@ pub(crate) enum Kind {
     Beat,
     Warning,
     Early,
+    Way,
+    Sign,
 }
 
 pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
     use Kind::*;
     let (&first, rest) = datagram.split_first()?;
-    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer, Beat, Warning, Early]
+    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer, Beat, Warning, Early, Way, Sign]
         .get(usize::from(first.checked_sub(Create as u8)?))?;
     Some((kind, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
 }

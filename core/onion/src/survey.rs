@@ -4,6 +4,8 @@
 //! and no proof rests on it. Anchors challenge each other by a [`Bond`], which only the holder of a circuit key can answer.
 //! An answer is no longer than a challenge.
 
+pub mod sign;
+
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, codec};
 use aws_lc_rs::{constant_time, hmac};

@@ -1,16 +1,16 @@
 //! What a landmark tells a reporter who knows no volunteer or no bureau that is left: one of them in each datagram,
-//! with the snapshot's word for it.
+//! with the snapshot's word for it. A volunteer passes on the same *sign* for a bureau, from the directory.
 //!
 //! A question shows no key, and no answer is longer than its question.
 
 use std::sync::{Arc, RwLock};
 
 use alibi_base::{PublicKey, codec};
-use alibi_records::snapshot::{Anchors, Entry, ProvenAnchor, SignedHead};
+use alibi_records::snapshot::{Anchors, Entry, ProvenAnchor, SignedHead, VerifiedHead};
 use alibi_records::volunteers::{Inclusion, Volunteers};
 use serde::{Deserialize, Serialize};
 
-use crate::Contacts;
+use crate::{Bureau, Contacts};
 
 /// No cell, challenge or registration begins like these.
 const QUESTION_MARK: &[u8] = b"\xffalibi way?";
@@ -56,6 +56,19 @@ impl Signpost {
     }
 }
 
+/// The sign for one of a snapshot's instances, if it lists any. `salt` picks which.
+pub fn bureau_sign(head: SignedHead, anchors: &Anchors, salt: u64) -> Option<Vec<u8>> {
+    let instances = Vec::from_iter(anchors.entries().filter(|entry| entry.endpoint_name().is_some()));
+    let picked = instances[salt.checked_rem(instances.len() as u64)? as usize];
+    Some(codec::encode(&Sign::Bureau(anchors.prove(&picked.key)?.clone(), head)))
+}
+
+/// The instance that a sign names, after the number of the signed snapshot that lists it as one.
+pub fn read_bureau(sign: &[u8], verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Bureau)> {
+    let (number, entry) = check(sign, verify)?;
+    Some((number, Contacts::sample([&entry].into_iter(), 0).bureaus.pop()?))
+}
+
 /// Asks for the sign of this number.
 pub fn question(nonce: [u8; 8], number: u8) -> Vec<u8> {
     let mut question = [QUESTION_MARK, &nonce, &[number]].concat();
@@ -70,13 +83,19 @@ pub fn is_answer(datagram: &[u8], nonce: [u8; 8]) -> bool {
 
 /// The volunteer or instance that an answer names, if a snapshot that one of these keys signed lists it as such.
 pub fn read(datagram: &[u8], nonce: [u8; 8], snapshot_keys: &[PublicKey]) -> Option<Entry> {
-    match codec::decode(datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?).ok()? {
+    let sign = datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?;
+    check(sign, |head| head.verify(snapshot_keys).ok()).map(|(_, entry)| entry)
+}
+
+fn check(sign: &[u8], verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Entry)> {
+    match codec::decode(sign).ok()? {
         Sign::Volunteer(entry, proof) => {
-            let head = proof.head.verify(snapshot_keys).ok()?;
-            (!entry.is_anchor() && proof.covers(std::slice::from_ref(&entry), &head)).then_some(entry)
+            let head = verify(&proof.head)?;
+            (!entry.is_anchor() && proof.covers(std::slice::from_ref(&entry), &head)).then_some((head.number, entry))
         }
         Sign::Bureau(anchor, head) => {
-            head.verify(snapshot_keys).ok()?.check(&anchor).ok().filter(|it| it.endpoint_name().is_some()).cloned()
+            let head = verify(&head)?;
+            Some((head.number, head.check(&anchor).ok().filter(|it| it.endpoint_name().is_some())?.clone()))
         }
     }
 }
@@ -111,5 +130,14 @@ mod tests {
         assert_eq!(told(volunteer(3), signer.public()), std::slice::from_ref(&bureau));
         assert_eq!(told(volunteer(2), Identity::from_seed([2; 32]).public()), []);
         assert_eq!(signpost.answer(&question(nonce, 0)[..100]), None);
+
+        let sign = bureau_sign(head.sign(&signer), &anchors, 5).unwrap();
+        let read = |sign: &[u8]| read_bureau(sign, |head| head.verify(&[signer.public()]).ok());
+        let truth = read(&sign).filter(|(number, named)| (*number, named.peer) == (1, bureau.peer())).unwrap();
+        for (place, flipped) in (0..sign.len()).flat_map(|place| [1, 2, 0x40, 0x80, 0xff].map(|bits| (place, bits))) {
+            let mut changed = sign.clone();
+            changed[place] ^= flipped;
+            assert!(read(&changed).is_none_or(|named| named == truth) && read(&sign[..place]).is_none());
+        }
     }
 }

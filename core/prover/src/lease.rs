@@ -117,6 +117,11 @@ impl Leases {
         Self { newest, current: None, next: None, asks: Vec::new() }
     }
 
+    /// The newest number that she has used, or 0.
+    pub fn newest(&self) -> u64 {
+        self.newest
+    }
+
     pub fn snapshot(&self) -> Option<SnapshotId> {
         self.current.as_ref().map(|grant| grant.snapshot)
     }

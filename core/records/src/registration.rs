@@ -335,6 +335,10 @@ impl Registrar {
         untried.map(|registry| (*registry, ask.clone())).collect()
     }
 
+    pub fn registries(&self) -> &[SocketAddr] {
+        &self.registries
+    }
+
     /// Whether a datagram from this address belongs to [`Self::handle`].
     pub fn is_registry(&self, from: SocketAddr) -> bool {
         self.registries.contains(&from)

@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 use alibi_base::{Hash, Identity, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
+use alibi_onion::survey::sign;
+use alibi_protocol::signpost::bureau_sign;
 use alibi_records::inquiry::{Discretion, Inquiry, Reply};
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
@@ -171,6 +173,11 @@ pub fn start(
                         outbox.push(datagram.peer, datagram.local, 0, &reply.encode());
                     }
                 }
+                if let Some(question) = sign::Question::decode(datagram.bytes)
+                    && let Ok(Some(sign)) = registry.replica.local(|state| point(state, question, datagram.peer.ip()))
+                {
+                    outbox.push(datagram.peer, datagram.local, 0, &sign);
+                }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
                     outbox.push(datagram.peer, datagram.local, 0, &codec::encode(&answer));
@@ -180,6 +187,13 @@ pub fn start(
         }
     })?;
     Ok(reminder)
+}
+
+/// Names an instance, by chance, to a listed relay that a reporter has asked for one.
+fn point(state: &State, sign::Question { relay, nonce }: sign::Question, from: IpAddr) -> Option<Vec<u8>> {
+    let view = &state.view;
+    view.entries.get(&relay).filter(|entry| entry.address.ip() == from)?;
+    sign::Answer { nonce, sign: &bureau_sign(view.head?, &view.anchors, rand::random())? }.encode()
 }
 
 /// One that has been replaced, and has not heard so, must not keep a node from the present ones.

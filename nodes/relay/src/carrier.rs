@@ -14,6 +14,7 @@ use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
 use rand::CryptoRng;
 
+use crate::guide::Guide;
 use crate::held::{Create, Held};
 use crate::hook::{Controls, Hooked};
 use crate::neighbourhood::Neighbourhood;
@@ -31,6 +32,7 @@ pub struct Carrier<H> {
     /// The first time that it was given.
     started: Option<Stamp>,
     held: Held,
+    guide: Box<Guide>,
     pub hook: H,
 }
 
@@ -61,6 +63,7 @@ impl<H: Hook> Carrier<H> {
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             started: None,
             held: Held::default(),
+            guide: Guide::new(identity).into(),
             hook,
         }
     }
@@ -85,7 +88,11 @@ impl<H: Hook> Carrier<H> {
     pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
         self.see_time(now).then_some(())?;
         self.uplink.count(packet.from, packet.bytes);
-        if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
+        let is_cell = packet.bytes.len() == CELL_BYTES;
+        if !is_cell && self.guide.receive(packet.from, packet.bytes, self.registrar.registries(), &mut self.uplink) {
+            return None;
+        }
+        if !is_cell && self.registrar.is_registry(packet.from) {
             if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
                 return self.release_held(now);
             }

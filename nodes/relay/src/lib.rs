@@ -9,6 +9,7 @@ mod carrier;
 mod config;
 mod crew;
 mod door;
+mod guide;
 mod held;
 mod hook;
 mod ipv6;

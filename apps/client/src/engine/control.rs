@@ -87,7 +87,8 @@ impl Core {
         let policy = &self.profile.policy;
         let (from, suspects) =
             (self.profile.hint.map(|hint| *hint), self.progress.chooser.as_ref().map(|it| &it.suspects));
-        let call = Call { from, policy, bureaus, ipv6_only: self.is_ipv6_only(), suspects };
+        let newest_used = self.leases.newest();
+        let call = Call { from, policy, bureaus, ipv6_only: self.is_ipv6_only(), suspects, newest_used };
         // A client that asks for nothing has no use for the network.
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed

@@ -51,6 +51,8 @@ pub struct Call<'a> {
     pub bureaus: &'a [PublicKey],
     pub ipv6_only: bool,
     pub suspects: Option<&'a Suspects>,
+    /// The newest snapshot that she has used, or 0.
+    pub newest_used: u64,
 }
 
 /// The furthest that a circuit got before it failed, since one was last open. Silence is blamed on nothing beyond that.
@@ -217,7 +219,9 @@ impl Dialer {
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
         let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
-        if hopeful.count() >= RACERS || !is_clear || !turn.reached(lane.next_at) {
+        let is_due = hopeful.count() < RACERS && is_clear && turn.reached(lane.next_at);
+        let found = (is_clear && self.reach == Reach::AllRelays).then(|| self.find_bureau(call, link, turn)).flatten();
+        if !is_due && found.is_none() {
             return None;
         }
         let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
@@ -228,10 +232,19 @@ impl Dialer {
         lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
         let lane = &self.lanes[link as usize];
-        let bureau = self.destination(call, lane.attempts)?;
+        let bureau = found.as_ref().or_else(|| self.destination(call, lane.attempts))?;
         let ([entry, middle, exit], endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
         [entry, middle, exit].iter().for_each(|relay| self.lanes[link as usize].penalise(relay.key, TRIED_M));
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+    }
+
+    /// An instance that is new to her, if a volunteer has just named one.
+    fn find_bureau(&mut self, call: &Call, link: Link, turn: &mut Turn) -> Option<Bureau> {
+        let known = self.cached.iter().chain([&*self.invited]).flat_map(|contacts| &contacts.bureaus);
+        let is_known = |named: &Bureau| {
+            known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
+        };
+        self.lanes[link as usize].roll_call.find_bureau(call.newest_used, is_known, turn)
     }
 
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.

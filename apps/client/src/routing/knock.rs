@@ -104,6 +104,7 @@ impl Knock {
                 bureaus: &[],
                 ipv6_only: self.ipv6_only,
                 suspects: None,
+                newest_used: 0,
             };
             let by_tcp = turn.shared.has_tcp && turn.reached(*self.tcp_at.get_or_insert(now + UDP_PATIENCE));
             for link in [Link::Udp].into_iter().chain(by_tcp.then_some(Link::Tcp)) {

@@ -4,14 +4,18 @@
 //! volunteers are gone, and only those that answer are tried. In an overloaded network they answer late, and clients
 //! that went on dialling would keep it overloaded. A challenge shows her address, so none is sent while circuits open.
 
+mod directions;
+
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
+use alibi_protocol::Bureau;
 use alibi_records::receipts::Link;
 use rand::Rng;
 
+use self::directions::Directions;
 use crate::turn::Turn;
 
 /// How long circuits may try before the first call. The wait between calls doubles from it.
@@ -39,6 +43,7 @@ pub struct RollCall {
     prompt_within: Duration,
     /// It was called from another network, and begins anew.
     pub is_outdated: bool,
+    directions: Option<Box<Directions>>,
 }
 
 struct Called {
@@ -83,6 +88,17 @@ impl RollCall {
         (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
     }
 
+    /// Asks those that have answered for [directions]. Returns an instance that she should dial now.
+    pub fn find_bureau(
+        &mut self,
+        newest_used: u64,
+        is_known: impl Fn(&Bureau) -> bool,
+        turn: &mut Turn,
+    ) -> Option<Bureau> {
+        let present = Vec::from_iter(self.roll.iter().filter(|it| it.answered).map(|it| (it.relay, it.nonce)));
+        self.directions.get_or_insert_default().advance(&present, newest_used, is_known, turn)
+    }
+
     /// Forgets who has answered.
     pub fn end(&mut self, turn: &mut Turn) {
         std::mem::take(self).roll.iter().for_each(|called| turn.forget(LinkId(called.nonce)));
@@ -95,10 +111,12 @@ impl RollCall {
             (called.due, called.sent) = (false, Some(now));
             called.first_sent.get_or_insert(now);
         }
+        self.directions.iter_mut().for_each(|directions| directions.transmit(out));
     }
 
     /// Returns whether it is the first answer that any relay has given.
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
+        self.directions.iter_mut().for_each(|directions| directions.receive(datagram));
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
         if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
             self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);

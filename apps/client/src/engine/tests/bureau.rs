@@ -134,7 +134,7 @@ impl Bureau {
         self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));
     }
 
-    fn head(&self, number: u64) -> (SignedHead, Anchors) {
+    pub fn head(&self, number: u64) -> (SignedHead, Anchors) {
         let (anchors, mut volunteers): (Vec<_>, Vec<_>) = self.listed.iter().cloned().partition(Entry::is_anchor);
         volunteers.sort_by_key(|entry| entry.key);
         let anchors = Anchors::from(anchors);

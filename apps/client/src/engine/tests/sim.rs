@@ -11,7 +11,7 @@ use alibi_earth::{Bottleneck, Direction};
 use alibi_onion::client::Cause;
 use alibi_onion::endpoint::Decision;
 use alibi_onion::relay::{Application, Host, Relay};
-use alibi_onion::survey::Load;
+use alibi_onion::survey::{Load, sign};
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy, Timing};
 use alibi_protocol::Contacts;
@@ -32,7 +32,7 @@ pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
 pub const CLIENT: usize = RELAYS + 1;
 /// Another instance of her bureau, which runs only in place of the first.
-const SIBLING: usize = RELAYS + 2;
+pub const SIBLING: usize = RELAYS + 2;
 pub const LINK: Duration = Duration::from_millis(3);
 /// Berlin is too near Paris for never-twice. If she is here, every middle is a landmark in her town and every exit one in
 /// Paris, and the link between those takes this much longer.
@@ -131,6 +131,8 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
+    /// What each relay answers when it is asked for a sign.
+    pub signs: BTreeMap<usize, Vec<u8>>,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
     /// The node that `endpoint` is.
@@ -234,6 +236,7 @@ impl Sim {
             dead: BTreeSet::new(),
             false_warnings: false,
             sheds: false,
+            signs: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
@@ -284,6 +287,13 @@ impl Sim {
 
     /// Lists a second instance, and tells her of it. Returns its keys.
     pub fn list_sibling(&mut self) -> NodeKeys {
+        let keys = self.list_sibling_unannounced();
+        self.core.dialer.cache(Contacts::sample(self.bureau.listed.iter(), 0));
+        self.core.list_bureaus();
+        keys
+    }
+
+    pub fn list_sibling_unannounced(&mut self) -> NodeKeys {
         let identity = Identity::from_seed([SIBLING as u8; 32]);
         let keys = NodeKeys::new(&identity, &mut self.random);
         self.bureau.listed.push(Entry {
@@ -293,8 +303,6 @@ impl Sim {
             ..self.bureau.listed[ENDPOINT].clone()
         });
         self.bureau.snapshot += 1;
-        self.core.dialer.cache(Contacts::sample(self.bureau.listed.iter(), 0));
-        self.core.list_bureaus();
         keys
     }
 
@@ -378,6 +386,9 @@ impl Sim {
                     self.endpoint.receive(far_now, packet, |_| Decision::Accept { data: (), welcome });
                 }
                 relay => {
+                    if let Some((question, sign)) = sign::Question::decode(packet.bytes).zip(self.signs.get(&relay)) {
+                        sent.0.push((from, sign::Answer { nonce: question.nonce, sign }.encode().unwrap(), 0));
+                    }
                     self.relays[relay].tick(now);
                     self.relays[relay].receive(now, packet, &mut sent);
                 }

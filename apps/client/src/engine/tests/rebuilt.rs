@@ -1,0 +1,94 @@
+//! Her only instance is gone for good, and another runs at an address that she was never told of.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use alibi_protocol::signpost;
+
+use super::sim::{ENDPOINT, LANDMARK, RELAYS, SIBLING, Sim};
+use super::working;
+
+/// Returns the newest snapshot's sign for the new instance.
+fn rebuild(sim: &mut Sim) -> Vec<u8> {
+    let keys = sim.list_sibling_unannounced();
+    sim.bureau.listed.remove(ENDPOINT);
+    sim.fail_over(keys);
+    sign(sim, sim.bureau.snapshot)
+}
+
+fn sign(sim: &Sim, snapshot: u64) -> Vec<u8> {
+    let (head, anchors) = sim.bureau.head(snapshot);
+    signpost::bureau_sign(head, &anchors, 0).unwrap()
+}
+
+/// Whether anything reaches the new instance while she tries to send.
+fn dials_it(sim: &mut Sim) -> bool {
+    let reached = Rc::new(Cell::new(false));
+    let noted = reached.clone();
+    sim.detour = Box::new(move |_, to, _| {
+        noted.set(noted.get() || to == SIBLING);
+        Some(Duration::ZERO)
+    });
+    sim.load(60, 1.0);
+    reached.get()
+}
+
+#[test]
+fn she_finds_it_through_volunteers_by_either_link_whether_or_not_she_has_ever_sent() {
+    for seed in 0..24 {
+        let (has_sent, restarts, by_tcp) = (seed % 3 > 0, seed % 3 > 1, seed % 2 > 0);
+        let mut sim = Sim::new(seed, |_| {});
+        if by_tcp {
+            (sim.shared.has_tcp, sim.mtu) = (true, 0);
+        }
+        assert!(!has_sent || sim.try_one().is_proved());
+        let sign = rebuild(&mut sim);
+        sim.signs = (0..RELAYS).map(|relay| (relay, sign.clone())).collect();
+        restarts.then(|| sim.restart());
+        sim.try_one();
+        assert!(sim.try_one().is_proved(), "seed {seed}");
+        assert!(sim.shown_to.iter().all(|&node| node < RELAYS && node != LANDMARK), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_honest_volunteer_among_liars_is_enough() {
+    for seed in 0..8 {
+        let mut sim = working(seed);
+        let (old, new) = (sign(&sim, sim.bureau.snapshot), rebuild(&mut sim));
+        sim.signs = (0..RELAYS).map(|relay| (relay, [old.clone(), vec![1; 300]][relay % 2].clone())).collect();
+        sim.signs.insert(seed as usize + 2, new);
+        sim.load(30, 1.0);
+        assert!(sim.try_one().is_proved(), "seed {seed}");
+    }
+}
+
+#[test]
+fn she_follows_no_sign_that_is_forged_or_older_than_a_snapshot_that_she_has_used() {
+    for (is_forged, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut sim = working(1);
+        let (used, true_sign) = (sim.bureau.snapshot, rebuild(&mut sim));
+        sim.bureau.forges_heads = is_forged;
+        let false_sign = sign(&sim, if is_forged { used + 1 } else { used - 1 });
+        restarts.then(|| sim.restart());
+        for (sign, is_followed) in [(false_sign, false), (true_sign, true)] {
+            sim.signs = (0..RELAYS).map(|relay| (relay, sign.clone())).collect();
+            assert_eq!(dials_it(&mut sim), is_followed, "forged: {is_forged}, restarted: {restarts}");
+        }
+    }
+}
+
+#[test]
+fn two_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed_long_ago() {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, |_| {});
+        let present = sign(&sim, sim.bureau.snapshot);
+        rebuild(&mut sim);
+        let old = sign(&sim, 1);
+        sim.signs = [2, 3].map(|relay| (relay + seed as usize, old.clone())).into();
+        assert!(!dials_it(&mut sim), "seed {seed}");
+        (0..RELAYS).for_each(|relay| _ = sim.signs.entry(relay).or_insert(present.clone()));
+        assert!(!dials_it(&mut sim), "seed {seed}");
+    }
+}
