@@ -224,8 +224,8 @@ tests:
       - alertname: AlibiSetUpFlood
         eval_time: 60m
         exp_alerts:
-          - exp_labels: {severity: ticket, instance: a, job: alibi, outcome: busy}
-            exp_annotations: {summary: "a gets more set-ups than it can take."}
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a is flooded with set-ups, and may refuse new circuits."}
 
   - interval: 1m
     input_series:

@@ -122,10 +122,10 @@ groups:
         annotations: {summary: "Reporters at {{ $labels.instance }} are refused for lack of planners or relays."}
 
       - alert: AlibiSetUpFlood
-        expr: rate(alibi_endpoint_setups_total{outcome="busy"}[1m]) > 10
+        expr: sum by (instance) (rate(alibi_endpoint_setups_total{outcome!="ok"}[2m])) > 500
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} gets more set-ups than it can take."}
+        annotations: {summary: "{{ $labels.instance }} is flooded with set-ups, and may refuse new circuits."}
 
       - alert: AlibiEndpointQueueing
         expr: >-

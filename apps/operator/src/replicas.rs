@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_directory::Order;
 use alibi_records::roster::{Role, Roster};
 use alibi_replica::{Admin, GroupName};
@@ -126,22 +126,13 @@ impl Session {
         Ok((self.group(shard).await?, Peer { key, address }))
     }
 
-    /// Takes a replica out of its group. `force` is for a group whose other replicas restarted and wait for it.
+    /// Takes a replica out of its group.
     ///
     /// Returns the group, and how many now vote in it. A restored directory may list others.
-    pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<(Group, usize)> {
-        let (Group { shard, members }, old) = self.find_old_replica(address).await?;
-        let admin = Admin::new(&self.node, &members);
-        // A roster that has gone back lists an earlier key for a replica that was rebuilt in place since.
-        let voter = if shard.is_some() { self.ask_others_for(&members, address).await } else { None };
-        let keys = Vec::from_iter(voter.filter(|peer| *peer != old).into_iter().chain([old]).map(|peer| peer.key));
-        // A bar is for good, and a directory that needs it answers only afterwards.
-        if force {
-            if shard.is_none() {
-                self.check_keys_by(None, &members).await?;
-            }
-            admin.stop_waiting_for(&keys).await?;
-        }
+    pub async fn remove_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, usize)> {
+        let (group, old) = self.find_old_replica(address).await?;
+        let (shard, admin, keys) =
+            (group.shard, Admin::new(&self.node, &group.members), self.keys_at(&group, old).await);
         if shard.is_none() {
             self.check_keys().await?;
         }
@@ -152,6 +143,32 @@ impl Session {
         // An `add-replica` that waited for it may have put it back before it was unlisted.
         let voters = admin.remove(old.key).await?;
         Ok((self.group(shard).await?, voters))
+    }
+
+    /// For a group whose other replicas restarted and wait for these. It can remove none while it waits for another.
+    pub async fn stop_waiting_for(&self, addresses: &[SocketAddr]) -> anyhow::Result<()> {
+        let (mut first, mut keys) = (None::<Group>, Vec::new());
+        for &address in addresses {
+            let (group, old) = self.find_old_replica(address).await?;
+            keys.extend(self.keys_at(&group, old).await);
+            let shard = group.shard;
+            ensure!(
+                first.get_or_insert(group).shard == shard,
+                BadInput::new("name the replicas of one group at a time")
+            );
+        }
+        let Some(Group { shard, members }) = first else { return Ok(()) };
+        // A bar is for good, and a directory that needs it answers only afterwards.
+        if shard.is_none() {
+            self.check_keys_by(None, &members).await?;
+        }
+        Ok(Admin::new(&self.node, &members).stop_waiting_for(&keys).await?)
+    }
+
+    /// A roster that has gone back lists an earlier key for a replica that was rebuilt in place since.
+    async fn keys_at(&self, group: &Group, old: Peer) -> Vec<PublicKey> {
+        let voter = if group.shard.is_some() { self.ask_others_for(&group.members, old.address).await } else { None };
+        voter.filter(|peer| *peer != old).into_iter().chain([old]).map(|peer| peer.key).collect()
     }
 
     /// Takes a replica off the roster or out of `network.toml`, and retires its home.
@@ -245,7 +262,10 @@ impl Session {
         }
         // Any other key at that address is then the new replica's.
         if new != old || self.folder.record(|orders| *orders.rebuilding.entry(old).or_insert(found.key))? == found.key {
-            self.remove_replica(old, force).await?;
+            if force {
+                self.stop_waiting_for(&[old]).await?;
+            }
+            self.remove_replica(old).await?;
         }
         Ok(other)
     }

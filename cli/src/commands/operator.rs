@@ -121,8 +121,14 @@ pub enum Action {
         #[command(flatten)]
         new: NewReplica,
     },
-    /// Take a replica out of its group
-    RemoveReplica(OldReplica),
+    /// Take replicas out of their group
+    RemoveReplica {
+        #[command(flatten)]
+        old: OldReplica,
+        /// More of the same group
+        #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
+        more: Vec<SocketAddr>,
+    },
     /// Put a new witness in the place of one, as when its disk is lost
     ReplaceWitness {
         /// The address of the witness to take out
@@ -297,9 +303,15 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             add_replica(session, beside, new).await?;
         }
         Action::AddReplica { beside, new } => add_replica(session(folder)?, beside, new).await?,
-        Action::RemoveReplica(old) => {
-            let (group, voters) = session(folder)?.remove_replica(old.old, old.force).await?;
-            println!("{group} now has {voters} replicas.");
+        Action::RemoveReplica { old, more } => {
+            let (session, addresses) = (session(folder)?, [vec![old.old], more].concat());
+            if old.force {
+                session.stop_waiting_for(&addresses).await?;
+            }
+            for address in addresses {
+                let (group, voters) = session.remove_replica(address).await?;
+                println!("{group} now has {voters} replicas.");
+            }
         }
         Action::ReplaceWitness { old, new, wait } => {
             change_witnesses(session(folder)?, Some(old), &[new], wait).await?

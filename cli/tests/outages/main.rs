@@ -5,6 +5,9 @@ mod boots;
 #[path = "../common/mod.rs"]
 mod common;
 mod disowning;
+mod flood;
+mod rebuilt;
+mod sites;
 mod suspends;
 mod switch;
 

@@ -30,6 +30,23 @@ pub struct Incoming<'a> {
     pub tag: u64,
 }
 
+impl Incoming<'_> {
+    /// The circuit that it asks for, if it looks like a create.
+    pub fn as_create(&self) -> Option<LinkId> {
+        self.as_cell(Kind::Create)
+    }
+
+    /// Its circuit, if it looks like a cell that follows a create before the answer.
+    pub fn as_early(&self) -> Option<LinkId> {
+        self.as_cell(Kind::Early)
+    }
+
+    #[inline]
+    fn as_cell(&self, kind: Kind) -> Option<LinkId> {
+        (self.bytes.len() == CELL_BYTES && self.bytes[0] == kind as u8).then(|| LinkId::of(self.bytes))?
+    }
+}
+
 /// A datagram to send. It may be to a reporter, so it has no `Debug`.
 #[derive(Clone, Copy)]
 pub struct Outgoing<'a> {

@@ -36,6 +36,8 @@ pub struct Checkup {
     /// Whether it lists an inbox that would store no message.
     pub inbox_down: bool,
     pub stores: StoresFound,
+    /// How many set-ups a second come to no circuit, if they make a flood.
+    pub flood_per_s: Option<u64>,
 }
 
 /// How the stores of an endpoint's inboxes stand against its roll of stored items.

@@ -31,6 +31,7 @@ pub struct Backend {
     pub stored: Arc<crate::stored::Stored>,
     pub inboxes: crate::inboxes::Trials,
     pub senders: Senders,
+    pub failed_setups: Mutex<crate::flood::FailedSetups>,
     pub pulse: Arc<Mutex<Pulse>>,
     /// As the newest `network.toml` names them.
     pub replicas: RwLock<Vec<DirectoryReplica>>,

@@ -70,6 +70,7 @@ impl Examinee {
             shards,
             inbox_down,
             stores,
+            flood_per_s: self.backend.failed_setups.lock().flood_per_s(clock::now()),
             unreached: unreached.into_iter().flatten().collect(),
         }
     }

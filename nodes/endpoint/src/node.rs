@@ -69,6 +69,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             stored: crate::stored::Stored::start(home, &config.services, marker),
             inboxes: crate::inboxes::Trials::new(&config.services),
             senders: Default::default(),
+            failed_setups: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
             replicas: network.directory.clone().into(),
             registrar: Mutex::new(registrar),

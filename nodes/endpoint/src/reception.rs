@@ -21,6 +21,7 @@ use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
+use crate::porch::Visitor;
 use crate::shares::Shares;
 use crate::tally::Tally;
 
@@ -109,6 +110,11 @@ impl Reception {
     /// See [`Endpoint::stand`].
     pub fn stand(&mut self, in_place: bool) {
         self.circuits.stand(in_place);
+    }
+
+    /// See [`Endpoint::turn_away`].
+    pub(crate) fn turn_away(&mut self, now: Stamp, visitor: &Visitor) {
+        self.circuits.turn_away(now, visitor.from, visitor.id);
     }
 
     /// Takes the wall clock. Call it as the endpoint starts, and often after that.

@@ -41,6 +41,10 @@ impl Outcomes {
         *self.failed.entry(cause).or_default() += count;
     }
 
+    pub fn failures(&self) -> u64 {
+        self.failed.values().sum()
+    }
+
     fn publish(&self, name: &'static str) {
         for (outcome, count) in self.failed.iter().chain([(&"ok", &self.ok)]) {
             counter!(name, "outcome" => *outcome).increment(*count);

@@ -27,6 +27,7 @@ use crate::config::{Protocol, Service};
 use crate::errands::Errands;
 use crate::framed::Framed;
 use crate::newsroom::masthead;
+use crate::porch::{Held, Porch};
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
 
@@ -47,6 +48,9 @@ struct Worker {
     framed: BTreeMap<String, Framed<Asker>>,
     circuits: Reception,
     arrivals: Arrivals,
+    porch: Porch,
+    /// Whether a handshake may have left something to do.
+    has_set_up: bool,
     /// The longest that a datagram has lain in the socket since the last tick.
     longest_wait: Option<Duration>,
     outbox: Outbox,
@@ -78,6 +82,8 @@ pub fn run(
         backend,
         ailments,
         arrivals: Arrivals::new()?,
+        porch: Porch::default(),
+        has_set_up: false,
         longest_wait: None,
         outbox: Outbox::default(),
         errands: Errands::new()?,
@@ -108,6 +114,7 @@ pub fn run(
         worker.transmit(socket);
         worker.write_services();
         is_tick.then(|| worker.publish_metrics(thread));
+        worker.set_up_one(now, ready[0] && inbox.is_full());
     }
     Ok(())
 }
@@ -118,9 +125,10 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 
 impl Worker {
     /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
-    fn wait(&self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
+    fn wait(&mut self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
         let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
-        let timeout = Timespec::try_from(clock::until(due)).ok();
+        let is_idle = self.porch.is_empty() && !std::mem::take(&mut self.has_set_up);
+        let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
         let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
         let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
         rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;
@@ -152,10 +160,24 @@ impl Worker {
             let arrived = reading.arrival(&datagram);
             self.longest_wait = self.longest_wait.max(Some(now.at_least_since(arrived)));
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            if !self.circuits.receive(arrived, packet, &backend.directory) {
-                self.outbox.decline(&datagram);
+            match self.porch.hold(now, &packet) {
+                Held::No if self.circuits.receive(arrived, packet, &backend.directory) => continue,
+                Held::No | Held::Yes => {}
+                Held::InPlaceOf(visitor) => self.circuits.turn_away(now, &visitor),
             }
+            self.outbox.decline(&datagram);
         }
+    }
+
+    /// Does one handshake, once the turn's cells have left.
+    fn set_up_one(&mut self, turn_began: Stamp, is_behind: bool) {
+        let Some(mut visitor) = self.porch.next(turn_began, is_behind) else { return };
+        let now = clock::now();
+        self.has_set_up = true;
+        if visitor.is_overdue(now) {
+            return self.circuits.turn_away(now, &visitor);
+        }
+        visitor.packets().for_each(|packet| _ = self.circuits.receive(now, packet, &self.backend.directory));
     }
 
     fn read_services(&mut self, ready: &[bool], now: Stamp) {
@@ -231,6 +253,7 @@ impl Worker {
         let mut tally = self.circuits.take_tally();
         (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count());
         tally.publish(thread);
+        self.backend.failed_setups.lock().add(clock::now(), tally.setups.failures());
         (thread == 0).then(|| self.backend.publish_standing());
     }
 

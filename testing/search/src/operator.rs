@@ -106,7 +106,7 @@ impl Operator {
         };
         match change {
             Change::Add { role, new } => add(self.hosts.members(role)[0].peer.address, role.address(new)).await,
-            Change::Remove { role, old } => session().remove_replica(role.address(old), false).await.map(drop),
+            Change::Remove { role, old } => session().remove_replica(role.address(old)).await.map(drop),
             Change::Replace { role: role @ Role::Witness, old, new, .. } => {
                 session().change_witnesses(Some(role.address(old)), &[role.address(new)]).await?;
                 self.hosts.hand_out();

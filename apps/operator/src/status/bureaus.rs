@@ -84,6 +84,13 @@ impl Instance {
             problems
                 .push(own((Cause::CutOffFromDirectory, "it cannot read the directory, so it gives no leases".into())));
         }
+        if let Some(rate) = checkup.flood_per_s {
+            let why = format!(
+                "it is flooded with set-ups, of which {rate} a second come to nothing. Open circuits go first, but new \
+                 ones may be refused: block the senders at its firewall, or add an instance"
+            );
+            problems.push(own((Cause::SetUpFlood, why)));
+        }
         if !checkup.inbox_down {
             problems.extend(checkup.stores.faults.iter().map(|fault| own((Cause::StoreNotWhole, fault.clone()))));
         }

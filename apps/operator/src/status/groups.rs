@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::waiting::Muster;
 use super::{Cause, Problem, TIMEOUT};
 use crate::Session;
 use crate::replicas::Group;
@@ -29,6 +30,8 @@ pub struct GroupState {
     pub shard: Option<u16>,
     /// Only one that a majority answers.
     pub leader: Option<SocketAddr>,
+    #[serde(skip)]
+    muster: Muster,
     replicas: Vec<ReplicaState>,
     receipts: Option<Receipts>,
 }
@@ -84,6 +87,7 @@ impl Session {
             name: group.to_string(),
             shard: group.shard,
             leader: leader.map(|it| it.address),
+            muster: muster(&answers),
             replicas,
             receipts,
         }
@@ -145,6 +149,16 @@ impl Session {
     }
 }
 
+fn muster(answers: &[(Peer, Result<alibi_replica::Status, Error>)]) -> Muster {
+    let down = Vec::from_iter(answers.iter().filter(|(_, answer)| answer.is_err()).map(|(peer, _)| peer.address));
+    let waits = |own: &alibi_replica::Status| match &own.phase {
+        Phase::Recovering { waiting_for } => waiting_for.iter().any(|peer| down.contains(&peer.address)),
+        _ => false,
+    };
+    let waiting = answers.iter().filter(|(_, answer)| answer.as_ref().is_ok_and(waits));
+    Muster { count: answers.len(), waiting: waiting.map(|(peer, _)| peer.address).collect(), down }
+}
+
 /// A replica's part in its group, and what is wrong with that.
 fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) {
     let (state, cause) = match &own.phase {
@@ -202,6 +216,10 @@ impl GroupState {
         self.replicas.iter().map(|replica| replica.address)
     }
 
+    pub fn warning(&self) -> Option<String> {
+        self.leader.and(self.muster.warning(&self.name))
+    }
+
     pub fn name_of(&self, replica: SocketAddr) -> String {
         format!("{} {} {replica}", self.name, if self.leader == Some(replica) { "leader" } else { "replica" })
     }
@@ -209,7 +227,7 @@ impl GroupState {
     pub fn problems(&self) -> Vec<Problem> {
         let whole = match self.up().next() {
             None => Cause::GroupDown.of(&self.name, "it is down: none of its replicas answers"),
-            Some(_) => Cause::NoQuorum.of(&self.name, "it has no quorum"),
+            Some(_) => Cause::NoQuorum.of(&self.name, self.muster.why_stopped()),
         };
         let each = self.replicas.iter().flat_map(|replica| {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))

@@ -5,6 +5,7 @@ mod groups;
 pub(crate) mod landmarks;
 mod listing;
 mod problem;
+mod waiting;
 mod witnesses;
 
 use std::fmt;
@@ -63,11 +64,17 @@ impl Session {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
             } else {
-                Cause::DirectoryUnread.of("the directory", "it cannot be read, so nothing else can be found")
+                Cause::DirectoryUnread
+                    .of("the directory", "it cannot be read, so no bureau, relay or planner can be found")
             };
             Status { problems: vec![problem], ..Status::default() }
         });
+        if status.listing.is_none() && directory.leader.is_none() {
+            let shards = self.folder.groups().unwrap_or_default().into_iter().filter(|group| group.shard.is_some());
+            status.groups = join_all(shards.map(|shard| self.group_state(shard))).await;
+        }
         status.groups.insert(0, directory);
+        status.notes.extend(status.groups.iter().filter_map(GroupState::warning));
         status.notes.extend(witnesses.notes(status.groups.iter().flat_map(GroupState::addresses)));
         status.problems.extend(witnesses.problems());
         status.witnesses = witnesses;

@@ -37,6 +37,7 @@ pub enum Cause {
     LogFull,
     ShardForgotten,
     BureauDown,
+    SetUpFlood,
     CannotSave,
     PlaceUnconfirmed,
     FasterThanLight,

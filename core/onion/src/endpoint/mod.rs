@@ -225,7 +225,7 @@ impl<T> Endpoint<T> {
             return self.entries.get_mut(handle)?.circuit.greet(create.check, &mut self.loose.sink());
         }
         let mut opened = (self.gate.open(now, create, self.entries.len() < self.limits.circuits))
-            .map_err(|cause| self.reject(now, create, cause))
+            .map_err(|cause| self.reject(now, create.from, create.id, cause))
             .ok()?;
         let payload = std::mem::take(&mut opened.payload);
         let orders: EndpointOrders<'_> = get(&payload)?;
@@ -254,9 +254,16 @@ impl<T> Endpoint<T> {
         Some(())
     }
 
-    fn reject(&mut self, now: Stamp, create: &Create<'_>, cause: Cause) {
+    /// Answers a create for which the caller has no time, unless it repeats that of a circuit which is here.
+    pub fn turn_away(&mut self, now: Stamp, from: SocketAddr, id: LinkId) {
+        if !self.handles.contains_key(&id) && !self.has_slept {
+            self.reject(now, from, id, Cause::Busy);
+        }
+    }
+
+    fn reject(&mut self, now: Stamp, from: SocketAddr, id: LinkId, cause: Cause) {
         *(if cause == Cause::Busy { &mut self.rejected.busy } else { &mut self.rejected.stale_key }) += 1;
-        self.gate.reject(now, create.from, create.id, cause, &mut self.loose.sink());
+        self.gate.reject(now, from, id, cause, &mut self.loose.sink());
     }
 
     /// Those since the last call.

@@ -161,6 +161,17 @@ fn with_one_of_five_dead_two_more_lose_their_disks_in_turn_and_the_group_goes_on
     assert_eq!(FIVE.commits_by(&steps), Some(4));
 }
 
+/// Replicas 0 and 1 never stop, and only the disk of 2 is lost. The two that seem down are merely cut off from them.
+#[test]
+fn with_two_of_five_silent_the_word_of_the_two_that_kept_running_is_not_enough() {
+    use Step::*;
+    let the_others_commit = [Stand(3), Send(3, 2), Send(3, 4), Win(3), Send(3, 2), Send(3, 4), Commit(3)];
+    let the_old_leader_goes_on = [Lose(2, 1), Ask(2, 0), Ask(2, 1), Propose(0), Send(0, 1), Send(0, 2), Commit(0)];
+    let steps = [SETTLED, &the_others_commit, &the_old_leader_goes_on].concat();
+    assert!(Group { asks: 2, ..FIVE }.loses_by(&steps));
+    assert!(!FIVE.loses_by(&steps));
+}
+
 #[test]
 fn rejoining_before_the_entry_is_committed_is_unsafe() {
     assert_breaks(Group { rejoining: Rejoining::Uncommitted, ..THREE }, KEEPS_COMMITTED);
