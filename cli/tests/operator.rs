@@ -12,7 +12,7 @@ use common::{BUREAU, FAR, Network, PLACE, echo_service, eventually};
 fn audited(network: &Network, story: &str) -> usize {
     network.run(&["audit", "--home", "editor", "--story", story, "--never", FAR, "--export", "receipts.jsonl"]).ok();
     network.run(&["verify", "receipts.jsonl", "--network", "editor/network.toml"]).ok();
-    fs::read_to_string(network.path("receipts.jsonl")).unwrap().lines().count()
+    network.exported("receipts.jsonl").len()
 }
 
 /// A network with a reporter, an editor and one saved receipt.
@@ -133,8 +133,12 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
         log.split_inclusive('\n').filter(|line| !line.contains("the relay's place is")).map(undated).collect()
     };
     let logs = network.names().into_iter().map(said_by);
-    for said in logs.chain([metrics]).map(|said| said.replace(&ip.to_string(), "")) {
-        assert!(["48.8", "Samoa", FAR, "harbour", "127.0.0.1"].iter().all(|secret| !said.contains(secret)), "{said}");
+    // The folder's name is random letters.
+    let folder = network.path("").display().to_string();
+    for said in logs.chain([metrics]).map(|said| said.replace(&ip.to_string(), "").replace(&folder, "")) {
+        assert!(["Samoa", FAR, "harbour", "127.0.0.1"].iter().all(|secret| !said.contains(secret)), "{said}");
+        let mut numbers = said.split(|it: char| !it.is_ascii_digit() && it != '.');
+        assert!(!numbers.any(|number| number.starts_with("48.8")), "{said}");
     }
 }
 

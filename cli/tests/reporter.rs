@@ -15,11 +15,13 @@ fn ana(network: &Network, arguments: &[&str]) -> Ran {
 }
 
 fn fed(network: &Network, arguments: &[&str], input: &[u8]) -> Ran {
-    let mut command = network.command(arguments);
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    // A command that refuses its options never reads.
-    child.stdin.take().unwrap().write_all(input).ok();
-    child.wait_with_output().unwrap().into()
+    network.past_stalls(|| {
+        let mut command = network.command(arguments);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // A command that refuses its options never reads.
+        child.stdin.take().unwrap().write_all(input).ok();
+        child.wait_with_output().unwrap().into()
+    })
 }
 
 #[test]
@@ -87,8 +89,8 @@ fn her_clock_counts_only_on_a_physical_machine_or_while_she_states_that_it_is_st
         assert!(ana(&network, &["doctor"]).ok().contains(&format!("Timing:   {timing}")));
         let told = ana(&network, &["send", "--service", "echo", "--story", story, "--json", "hello"]).ok();
         network.run(&["audit", "--home", "editor", "--story", story, "--never", FAR, "--export", story]).ok();
-        for text in [told, fs::read_to_string(network.path(story)).unwrap()] {
-            let object: serde_json::Value = serde_json::from_str(&text).unwrap();
+        let [receipt] = network.exported(story).try_into().unwrap();
+        for object in [serde_json::from_str(&told).unwrap(), receipt] {
             assert!(object["timing"] == timing && object["client"].is_null(), "{object}");
         }
     }
@@ -241,5 +243,5 @@ fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
         ana(&network, &["doctor"]).ok();
     }
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--export", "all.jsonl"]).ok();
-    assert_eq!(fs::read_to_string(network.path("all.jsonl")).unwrap().lines().count(), 2);
+    assert_eq!(network.exported("all.jsonl").len(), 2);
 }

@@ -13,7 +13,8 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     fs::write(network.path("note"), "the note").unwrap();
     let send = |typed: &str, input: &str| {
         let arguments = Vec::from_iter("send --home ana --service echo".split(' ').chain(typed.split(' ')));
-        Ran::from(network.command(&arguments).stdin(File::open(network.path(input)).unwrap()).output().unwrap())
+        let open = || File::open(network.path(input)).unwrap();
+        network.past_stalls(|| network.command(&arguments).stdin(open()).output().unwrap().into())
     };
     for typed in ["--never RU, BY", "--never RU BY", "--never=RU Belarus", "--never Guinea Bissau", "--never RU, Rusia"]
     {
@@ -32,10 +33,9 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     let (socket, _other) = std::os::unix::net::UnixStream::pair().unwrap();
     let mut piped = network.command(&["send", "--home", "ana", "--never", FAR, "Rusia"]);
     Ran::from(piped.stdin(std::os::fd::OwnedFd::from(socket)).output().unwrap()).fails(2, "standard input");
-    let empty = std::io::pipe().unwrap().0;
-    let piped =
-        network.command(&["send", "--home", "ana", "--service", "echo", "--never", FAR, "hello"]).stdin(empty).output();
-    assert_eq!(Ran::from(piped.unwrap()).ok(), "hello");
+    let mut piped = network.command(&["send", "--home", "ana", "--service", "echo", "--never", FAR, "hello"]);
+    piped.stdin(std::io::pipe().unwrap().0);
+    assert_eq!(network.past_stalls(|| piped.output().unwrap().into()).ok(), "hello", "that pipe is empty");
     assert_eq!(send("-- -", "note").ok(), "-");
 
     send("--story harbouu\u{8}r hello", "/dev/null").fails(2, "control character");

@@ -66,7 +66,7 @@ fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used
     network.run(&["admin", "ban", key.as_str().unwrap()]).ok();
     restart(&mut network, "mine", &[]);
     await_words(&network, "mine", 1, "banned");
-    assert!(network.log_of("mine").contains("not in use: not listed: the network's operator banned it"));
+    network.await_log("mine", "not in use: not listed: the network's operator banned it");
     network.kill("mine");
     network.run(&["relay", "status", "--home", "mine"]).fails(1, "not running");
 }

@@ -4,14 +4,18 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 pub mod gate;
+mod stalls;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 pub const PLACE: &str = "48.8566,2.3522";
 /// A country so far from [`PLACE`] that even a busy test machine answers in time.
@@ -38,6 +42,7 @@ pub struct Network {
     pub environment: Environment,
     running: BTreeMap<String, Child>,
     folder: tempfile::TempDir,
+    repeats: AtomicUsize,
 }
 
 /// What a finished command said.
@@ -102,9 +107,15 @@ fn copy_what_stays(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// One of 16 million loopback addresses. On it a test may use any port below those that the kernel hands out.
+/// A loopback address above those of the lab. On it a test may use any port below those that the kernel hands out.
 pub fn own_ip() -> Ipv4Addr {
-    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
+    loop {
+        let ip = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
+        // This port is never given up, so no other test draws the address.
+        if TcpListener::bind((ip, 6999)).map(std::mem::forget).is_ok() {
+            return ip;
+        }
+    }
 }
 
 /// Starts a TCP server that sends back what it gets, which suits both service protocols.
@@ -133,7 +144,14 @@ impl Network {
     /// An empty folder, in which nothing runs yet.
     pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
         let environment = Box::new(|_: &[&str]| Vec::new());
-        Self { ip, program, environment, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() }
+        Self {
+            ip,
+            program,
+            environment,
+            running: BTreeMap::new(),
+            folder: tempfile::tempdir().unwrap(),
+            repeats: 0.into(),
+        }
     }
 
     /// Founds the network, and starts its nodes and volunteers.
@@ -194,8 +212,14 @@ impl Network {
         command
     }
 
+    /// A message to `echo` and an audit make allowance for [`stalls`].
     pub fn run(&self, arguments: &[&str]) -> Ran {
-        self.command(arguments).output().unwrap().into()
+        let run = |more: Option<String>| self.command(arguments).args(more).output().unwrap().into();
+        match arguments {
+            ["send", options @ ..] if options.contains(&"echo") => self.past_stalls(|| run(None)),
+            ["audit", options @ ..] if !options.contains(&"--tolerate") => run(self.tolerance()),
+            _ => run(None),
+        }
     }
 
     /// Starts a process that lasts until [`Self::kill`] or the test's end. What it says goes to `NAME.log`.
@@ -209,19 +233,30 @@ impl Network {
         fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
     }
 
+    /// Waits until a process has said these words. A thread of its own writes them, so they may follow their effect.
+    #[track_caller]
+    pub fn await_log(&self, name: &str, words: &str) {
+        eventually(words, || self.log_of(name).find(words).ok_or(name));
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.running.keys().cloned().collect()
     }
 
-    pub fn signal(&self, name: &str, signal: rustix::process::Signal) {
-        rustix::process::kill_process(rustix::process::Pid::from_child(&self.running[name]), signal).unwrap();
+    /// A process's threads may run on for a moment after `STOP` is sent, so this waits until all have stopped.
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = Pid::from_child(&self.running[name]);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        }
     }
 
     /// Stops a process for this long.
     pub fn stall(&self, name: &str, time: Duration) {
-        self.signal(name, rustix::process::Signal::STOP);
+        self.signal(name, Signal::STOP);
         thread::sleep(time);
-        self.signal(name, rustix::process::Signal::CONT);
+        self.signal(name, Signal::CONT);
     }
 
     pub fn kill(&mut self, name: &str) {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use rustix::process::Signal;
+
 use crate::common::{Ran, eventually};
 use crate::{BOTH, IPV4_ONLY, Internet, OPERATOR};
 
@@ -67,15 +69,19 @@ fn an_upload_carries_on_by_itself_when_she_changes_network() {
     // No node runs on this host, so only she changes network.
     let film = Vec::from_iter((0..12_000_000u32).map(|byte| (byte % 251) as u8));
     fs::write(internet.network.path("film"), &film).unwrap();
+    internet.network.signal("inbox", Signal::STOP);
     let mut upload = internet.on(BOTH).command(&["send-file", "--home", "ann", "--json", "film"]);
     let upload = upload.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let partial = internet.network.path("inbox/partial");
-    eventually("the upload has begun", || fs::read_dir(&partial).ok().and_then(|mut it| it.next()).ok_or(()).map(drop));
+    eventually("her record names the bureau at which the upload has begun", || {
+        let mut records = internet.network.path("ann/uploads").read_dir().into_iter().flatten().flatten();
+        records.find(|it| fs::read_to_string(it.path()).is_ok_and(|text| text.contains("paris"))).ok_or(())
+    });
     internet.at_router(
         "ip address add 192.168.5.1/24 dev to5; ip -n 5 -4 address flush dev eth0
          ip -n 5 address add 192.168.5.2/24 dev eth0; ip -n 5 route add default via 192.168.5.1",
     );
 
+    internet.network.signal("inbox", Signal::CONT);
     let ran = Ran::from(upload.wait_with_output().unwrap());
     let told: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
     let stored = told["stored_as"].as_str().unwrap_or_else(|| panic!("{ran:?}"));

@@ -90,7 +90,8 @@ impl Internet {
     }
 
     fn send(&mut self, host: u8, name: &str) {
-        let sent = self.on(host).run(&["send", "--home", name, "news"]);
+        let network = self.on(host);
+        let sent = network.past_stalls(|| network.run(&["send", "--home", name, "news"]));
         assert!(sent.code == Some(0) && sent.err.contains("Proved and saved"), "{sent:?}");
     }
 }

@@ -104,7 +104,7 @@ fn an_item_whose_last_copy_is_damaged_is_reported_as_lost() {
 
 #[test]
 fn a_hung_or_dead_store_costs_no_answer_and_without_a_majority_nothing_is_called_stored() {
-    let hung = TcpListener::bind("127.0.0.1:0").unwrap();
+    let hung = TcpListener::bind((crate::common::own_ip(), PORT)).unwrap();
     let mut site = site(&format!("folders = ['b']\n{}", bucket_at(&hung.local_addr().unwrap().to_string())));
     start(&mut site, "a", PORT);
     let (address, load) = (site.address(PORT), Load::on(&[site.address(PORT)]));

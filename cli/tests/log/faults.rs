@@ -266,10 +266,10 @@ async fn a_session_goes_on_in_another_shard_once_its_own_is_full() {
     let operator = Node::caller(&room.rig.operator, leader.address).unwrap();
     let proved = async || operator.call(leader, &GetStatus, PATIENCE).await.unwrap().unwrap().totals.proved;
     // The first runs may leave before the endpoint has found the other shard prompt.
-    for _ in 0..100 {
-        if proved().await == 0 {
-            room.save(&reporter.run(room.snapshot, [true])).await;
-        }
+    let given_up = std::time::Instant::now() + PATIENCE;
+    while proved().await == 0 {
+        assert!(std::time::Instant::now() < given_up, "the other shard never got a run");
+        room.save(&reporter.run(room.snapshot, [true])).await;
     }
     let before = proved().await;
     room.save(&reporter.run(room.snapshot, [true; 3])).await;

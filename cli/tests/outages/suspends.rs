@@ -37,7 +37,7 @@ fn suspend(network: &Network, switch: &Switch, name: &str, port: u16) {
     let before = circuit_key(network, switch, name, port);
     switch.suspend(port);
     eventually("a new circuit key", || (circuit_key(network, switch, name, port) != before).then_some(()).ok_or(()));
-    assert!(network.log_of(name).contains("was suspended"));
+    network.await_log(name, "was suspended");
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
     switch.step_date(leader, -400);
     network.send("ana", "harbour", "hello").ok();
     let all = network.run(&["audit", "--home", "eve", "--export", "all.jsonl"]);
-    let receipt: Value = serde_json::from_slice(&std::fs::read(network.path("all.jsonl")).unwrap()).unwrap();
+    let [receipt] = network.exported("all.jsonl").try_into().unwrap();
     let filed: Day = receipt["date"].as_str().unwrap().parse().unwrap();
     assert!(filed.0.abs_diff(Day::of(SystemTime::now()).0) <= 1, "{filed}: {all:?}");
 

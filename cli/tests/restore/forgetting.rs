@@ -59,10 +59,6 @@ impl Network {
         self.run(&["admin", "add", "more.toml"]).ok();
     }
 
-    fn await_log(&self, name: &str, words: &str) {
-        eventually(words, || self.log_of(name).contains(words).then_some(()).ok_or(()));
-    }
-
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
     fn move_the_mast(&mut self, switch: &Switch) {
         switch.delay(MAST, 0);

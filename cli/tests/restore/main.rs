@@ -52,7 +52,7 @@ impl Network {
         self.add_editor(&editor);
         let ran = self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]);
         self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
-        (ran, fs::read_to_string(self.path("all.jsonl")).unwrap().lines().count())
+        (ran, self.exported("all.jsonl").len())
     }
 
     fn snapshot(&self) -> u64 {

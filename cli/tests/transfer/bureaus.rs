@@ -57,7 +57,8 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
     gate.pass(20);
     bureau.network.kill("endpoint-7400");
     sending.says("Waiting: ");
-    bureau.network.run(&["send", "--home", REPORTER, "a tip"]).fails(0, "Sent to the bureau desk");
+    let tip = || bureau.network.run(&["send", "--home", REPORTER, "a tip"]);
+    bureau.network.past_stalls(tip).fails(0, "Sent to the bureau desk");
 
     bureau.network.start_node("endpoint-7400");
     gate.open();

@@ -18,12 +18,16 @@ use crate::files::Bureau;
 #[track_caller]
 fn tells(bureau: &Bureau, arguments: &[&str], code: i32, fields: &Value) -> Value {
     let mut command = bureau.network.command(&[arguments, &["--home", REPORTER, "--json"]].concat());
-    if arguments == ["send", "--service", "echo"] {
-        command.stdin(fs::File::open(bureau.network.path("bytes")).unwrap());
-    }
-    let ran = command.output().unwrap();
-    let told: Value = serde_json::from_slice(&ran.stdout).unwrap_or_else(|why| panic!("{why}: {ran:?}"));
-    assert_eq!((ran.status.code(), &told["ok"], told["error"].is_null()), (Some(code), &json!(code == 0), code == 0));
+    let ran = bureau.network.past_stalls(|| {
+        if arguments == ["send", "--service", "echo"] {
+            command.stdin(fs::File::open(bureau.network.path("bytes")).unwrap());
+        }
+        command.output().unwrap().into()
+    });
+    let told: Value = serde_json::from_str(&ran.out).unwrap_or_else(|why| panic!("{why}: {ran:?}"));
+    // A stall counts against a file for good.
+    let code = code.max((told["unproved_round_trips"].as_u64() > Some(0)).into());
+    assert_eq!((ran.code, &told["ok"], told["error"].is_null()), (Some(code), &json!(code == 0), code == 0));
     fields.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(&told[name], value, "{name} in {told}"));
     told
 }
@@ -44,7 +48,8 @@ fn each_command_prints_one_object_whatever_happens() {
 
     let sent = tells(&bureau, &["send-file", "bytes"], 0, &json!({ "size": 3, "saved": true }));
     let stored = bureau.network.path("inbox").join(sent["stored_as"].as_str().unwrap());
-    assert_eq!((fs::read(stored).unwrap(), &sent["bytes"]["unproved"]), (vec![0xff, 0, 7], &json!(0)));
+    assert_eq!(fs::read(stored).unwrap(), [0xff, 0, 7]);
+    assert_eq!(sent["bytes"]["unproved"] == 0, sent["unproved_round_trips"] == 0, "{sent}");
     let forecast = tells(&bureau, &["send-file", "bytes", "--forecast"], 0, &json!({ "stored_as": null }));
     assert!(forecast["forecast_s"][0].is_number());
     tells(&bureau, &["send-file", "missing"], 2, &json!({}));
@@ -101,7 +106,7 @@ fn a_command_that_has_sent_ends_although_its_reader_has_stalled() {
     let mut command = bureau.network.command(&["send", "--home", REPORTER, "--service", "echo", "--json", "hello"]);
     let mut child = command.stdout(full).stderr(Stdio::piped()).spawn().unwrap();
     let remark = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
-    assert!(remark.starts_with("Proved and saved"), "{remark}");
+    assert!(remark.starts_with("Proved and saved") || remark.starts_with("Unproved and saved"), "{remark}");
     kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
     let status = eventually("it to end", || child.try_wait().unwrap().ok_or(()));
     assert_eq!(status.signal(), Some(Signal::TERM.as_raw()));

@@ -126,14 +126,18 @@ fn streams_outlive_every_relay_and_are_reset_when_the_endpoint_dies() {
     let (proxy, address) = start(&network, "faults");
     let (mut idle, mut server) = (connect(&address, "quiet"), service.accept().unwrap().0);
 
-    let restart_relays = || {
+    let mut restart_relays = || {
         for name in network.names().into_iter().filter(|name| name.starts_with("volunteer")) {
             network.kill(&name);
             network.spawn(&name, &["relay", "--home", &name]);
         }
     };
-    assert!(echoes(&connect(&address, "echo"), &noise(7, 8_000_000), restart_relays));
-    assert!(proxy.said().matches("Circuit: ").count() > 1, "the circuit never changed");
+    // The relays may die when nothing is on its way.
+    eventually("a round trip dies with its relays", || {
+        assert!(echoes(&connect(&address, "echo"), &noise(7, 8_000_000), &mut restart_relays));
+        let said = proxy.said();
+        (said.contains(" Unproved (") && said.matches("Circuit: ").count() > 1).then_some(()).ok_or(said)
+    });
     let mut word = [0; 4];
     server.write_all(b"news").unwrap();
     idle.read_exact(&mut word).unwrap();

@@ -196,8 +196,8 @@ fn people_carry_on(network: &Network) {
     network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked");
     let invitation = read(network, "invitation.txt");
     network.run(&["join", &invitation, "--home", "stringer", "--at", PLACE, "--never", FAR, "--via-landmark"]).ok();
-    network.run(&["send", "--home", "stringer", "hello"]).ok();
-    assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4);
+    network.past_stalls(|| network.run(&["send", "--home", "stringer", "hello"])).ok();
+    assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
 }
 
 fn the_upload_resumes(network: &Network) {

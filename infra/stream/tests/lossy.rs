@@ -240,7 +240,11 @@ async fn a_program_that_has_gone_is_not_waited_for_with_a_silent_service() {
     // This brings the reset at once that a probe would get a minute after a close.
     program.set_zero_linger().unwrap();
     drop(program);
-    timeout(Duration::from_secs(2), let_go(&path)).await.expect("the stream is kept");
+    // It has 2 s in short steps, since a stall would use up one long wait.
+    for _ in 0..200 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(Arc::strong_count(&path.0), 1, "the stream is kept");
 }
 
 /// Waits until both halves have forgotten the stream.

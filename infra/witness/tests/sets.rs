@@ -41,7 +41,7 @@ impl Rig {
     /// A running set, with spare hosts.
     async fn new(size: usize) -> Self {
         // No other test takes a port on this address, and the kernel hands out none so low.
-        let ip = [127, 250, rand::random(), rand::random_range(1..255)];
+        let ip = [127, rand::random_range(128..255), rand::random(), rand::random_range(1..255)];
         let peer = |host: u8| Peer { key: key(host).public(), address: (ip, 7000 + u16::from(host)).into() };
         let peers = Vec::from_iter((0..8).map(peer));
         let network = Network {

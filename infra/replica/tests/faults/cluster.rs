@@ -13,7 +13,7 @@ use alibi_records::witness::{Held, WitnessSet};
 use alibi_replica::{Admin, Epoch, Group, Phase, Status, Tuning, Witnesses};
 use alibi_rpc::Node;
 use alibi_witness::Server;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
 use crate::network::Links;
@@ -230,8 +230,13 @@ impl Cluster {
         Pid::from_child(self.processes[host].as_ref().unwrap())
     }
 
+    /// A process's threads may run on for a moment after `STOP` is sent, so this waits until all have stopped.
     pub fn signal(&self, host: usize, signal: Signal) {
         kill_process(self.pid(host), signal).unwrap();
+        if signal == Signal::STOP {
+            let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(self.pid(host)), halted).unwrap();
+        }
     }
 
     pub fn cut(&self, host: usize, one_way: bool) {
@@ -371,8 +376,7 @@ fn copy_folder(from: &Path, to: &Path) {
         if entry.path().is_dir() {
             copy_folder(&entry.path(), &to.join(entry.file_name()));
         } else {
-            // A signal takes a moment to land, and meanwhile a file may go. That too is an old disk.
-            let _ = fs::copy(entry.path(), to.join(entry.file_name()));
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
         }
     }
 }

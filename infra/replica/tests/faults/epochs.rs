@@ -61,7 +61,7 @@ async fn a_restore_takes_effect_only_by_the_operators_move_whatever_its_term() {
 
     // A majority takes the third along although it runs, even to a lower term. What that held is kept.
     for (start, aside) in [(4 * HIGH, "aside-1"), (3 * HIGH, "aside-2")] {
-        let held = cluster.status(2).await.unwrap();
+        let held = cluster.wait_for(2, "up", |_| true).await;
         cluster.put_on(&backup, start, &[0, 1]).await;
         cluster.wait_for(2, "taken along", |status| status.epoch != held.epoch).await;
         assert!(read_file(&cluster, 2, 0).await.unwrap().len() < ROW_BYTES * history.seen() as usize);

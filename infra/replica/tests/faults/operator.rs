@@ -1,7 +1,7 @@
 //! Changing members, forcing a group up, and backups.
 
 use alibi_base::Identity;
-use alibi_replica::{AdminError, Epoch, Phase, create, restore, status};
+use alibi_replica::{AdminError, Epoch, Phase, create, examine, restore, status};
 use alibi_rpc::{Error, Node};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
@@ -123,8 +123,9 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
 async fn a_lone_survivor_founds_a_new_group_with_its_unsaved_entries() {
     let (mut cluster, history) = (Cluster::plain(3, None).await, History::default());
     history.fill(&cluster.group(), 20, 7).await;
-    let survivor = cluster.data(cluster.settle(0..3).await);
     (0..3).for_each(|host| cluster.kill(host));
+    // Two followers can commit an entry before their leader has written it.
+    let survivor = (0..3).map(|host| cluster.data(host)).max_by_key(|data| examine(data).unwrap().entries).unwrap();
     restore_on_spares(&mut cluster, &survivor, &history).await;
 }
 
@@ -152,5 +153,5 @@ async fn an_idle_group_of_one_has_its_quorum() {
     let cluster = Cluster::new(1).await;
     cluster.settle(0..1).await;
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    assert!(cluster.status(0).await.unwrap().has_quorum);
+    assert!(cluster.wait_for(0, "up", |_| true).await.has_quorum);
 }
