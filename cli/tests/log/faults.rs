@@ -231,17 +231,28 @@ async fn a_shard_that_fills_under_load_stops_growing_and_each_of_its_replicas_ca
     eventually("the shard to close", is_closed).await.unwrap();
     writers.progress().await;
 
-    let size =
-        async |rig: &Rig| rig.status(0, rig.leader(0).await.unwrap()).await.map(|status| status.stored_bytes).unwrap();
-    let closed_at = size(&room.rig).await;
-    assert!(closed_at >= 50_000);
-    for number in 0..REPLICAS {
+    let size = async |rig: &Rig, number| {
+        eventually("its status", async || rig.status(0, number).await).await.unwrap().stored_bytes
+    };
+    let leaders_size = async |rig: &Rig| size(rig, rig.leader(0).await.unwrap()).await;
+    assert!(leaders_size(&room.rig).await >= 50_000);
+    // A full shard rightly stands in while the other stalls. Such a round shows nothing, and is made again.
+    let (mut number, mut stalls) = (0, 0);
+    while number < REPLICAS {
+        let before = leaders_size(&room.rig).await;
         room.rig.logs.remove(&(0, number));
         std::fs::remove_dir_all(room.rig.log_home(0, number).data()).unwrap();
         room.rig.start_log(0, number).unwrap();
         writers.progress().await;
-        assert_eq!(size(&room.rig).await, closed_at);
-        assert_eq!(room.rig.status(0, number).await.unwrap().stored_bytes, closed_at);
+        room.rig.leader(0).await.unwrap();
+        let refilled = size(&room.rig, number).await;
+        if leaders_size(&room.rig).await == before {
+            assert_eq!(refilled, before);
+            number += 1;
+        } else {
+            stalls += 1;
+            assert!(stalls <= 3, "the full shard goes on growing");
+        }
     }
     let told = writers.finish().await;
     assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);

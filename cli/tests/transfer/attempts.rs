@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::bureaus::add_endpoint;
 use crate::common::{ANCHORS, Network, WITNESS, eventually, own_ip};
 use crate::files::Bureau;
-use crate::{REPORTER, Running, audit, noise};
+use crate::{REPORTER, Running, audit};
 
 /// Makes `to` a copy of the home `from`.
 fn copy_home(network: &Network, from: &str, to: &str) {
@@ -77,18 +77,20 @@ fn kill_all(network: &mut Network, prefix: &str) -> Vec<String> {
 
 #[test]
 fn a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it() {
-    let (mut bureau, address) = (Bureau::start(), format!("{}:7801", own_ip()));
-    fs::write(bureau.network.path("film"), noise(6, 12_000_000)).unwrap();
+    let ((mut bureau, gate, _), address) = (Bureau::gated(), format!("{}:7801", own_ip()));
     bureau.network.spawn("other-inbox", &["inbox", "--folder", "other", "--listen", &address]);
     add_endpoint(&mut bureau.network, "desk", 2, &format!("services.inbox.address = \"{address}\""));
     copy_home(&bureau.network, REPORTER, "old");
 
     let arguments = ["send-file", "film", "--story", "leak", "--home", REPORTER, "--bureau", "paris"];
     let sending = Running::start(&bureau.network, &arguments);
-    bureau.await_pieces(20);
+    gate.pass(20);
+    bureau.spoil_a_piece(&gate);
+    gate.cut();
     bureau.network.kill("endpoint-7400");
     sending.says("Waiting: ");
     bureau.network.start_node("endpoint-7400");
+    gate.open();
     sending.wait().fails(1, "delivered, but not all of it is Proved");
     let verdicts = audit(&bureau.network, "leak").0;
     let logged = |wanted| verdicts.iter().filter(|verdict| *verdict == wanted).count();

@@ -59,16 +59,6 @@ impl Bureau {
         fs::read(self.network.path("inbox").join(rest.split([',', '\n']).next().unwrap())).unwrap()
     }
 
-    /// Waits until the inbox has this many pieces of the one upload under way.
-    #[track_caller]
-    pub fn await_pieces(&self, wanted: usize) {
-        let held = || {
-            let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
-            Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
-        };
-        eventually("more pieces", || held().filter(|held| *held >= wanted).ok_or(wanted));
-    }
-
     /// Stalls the endpoint of an upload that the gate holds, until that has left a piece's round trip Unproved.
     #[track_caller]
     pub fn spoil_a_piece(&self, gate: &Gate) {
