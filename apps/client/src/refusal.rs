@@ -41,10 +41,7 @@ pub enum Refusal {
     NoIpv6Relay,
     #[error("the volunteers' relays that you know have only IPv6, and this machine has no route to them")]
     NoIpv6Route,
-    #[error(
-        "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved, \
-         `alibi join` with a new invitation finds it, and keeps your key"
-    )]
+    #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
     BureauSilent,
     #[error(
         "the bureau answers, but its inbox does not show that it can store anything; try again later, or choose another bureau"

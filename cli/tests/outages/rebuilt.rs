@@ -1,10 +1,10 @@
 //! The only bureau is lost for good, and built again elsewhere.
 
 use super::ENDPOINT;
-use super::common::{BUREAU, Network, PLACE, echo_service, eventually};
+use super::common::{BUREAU, FAR, Network, PLACE, echo_service, eventually};
 
 #[test]
-fn reporters_find_it_by_themselves_whether_or_not_they_have_sent_before() {
+fn reporters_find_it_by_themselves_whether_or_not_they_have_sent_or_joined_before() {
     let mut network = Network::start();
     let sends = |network: &Network, name| {
         eventually("she sends", || {
@@ -14,6 +14,7 @@ fn reporters_find_it_by_themselves_whether_or_not_they_have_sent_before() {
     };
     ["ana", "bo"].into_iter().for_each(|name| network.join(name));
     sends(&network, "ana");
+    let unused = network.invite("cy");
 
     network.kill(&format!("endpoint-{ENDPOINT}"));
     network.run(&["admin", "revoke", BUREAU]).ok();
@@ -24,5 +25,6 @@ fn reporters_find_it_by_themselves_whether_or_not_they_have_sent_before() {
     let told = network.run(&["admin", "add", "new.toml"]).ok();
     network.start_listed(&told);
     network.await_status("1 endpoints");
-    ["ana", "bo"].into_iter().for_each(|name| sends(&network, name));
+    network.run(&["join", &unused, "--home", "cy", "--at", PLACE, "--never", FAR]).ok();
+    ["ana", "bo", "cy"].into_iter().for_each(|name| sends(&network, name));
 }

@@ -1,6 +1,6 @@
 //! Two sites of five are down, and a third restarts.
 
-use super::common::{Network, THIS_BUILD, eventually, own_ip};
+use super::common::{BUREAU, Network, PLACE, THIS_BUILD, echo_service, eventually, own_ip};
 use super::status;
 
 const SITES: [[u16; 2]; 5] = [[7000, 7100], [7002, 7101], [7004, 7102], [7006, 7103], [7008, 7104]];
@@ -39,6 +39,11 @@ fn status_says_what_each_group_waits_for_and_its_commands_bring_them_back() {
     let [directory, log] = [0, 1].map(|group| SITES.map(|ports| network.address(ports[group])));
     let planner = network.address(super::PLANNER);
     let layout = format!("name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['{planner}']");
+    let endpoint = format!(
+        "name = '{BUREAU}'\naddress = '{}'\nplace = '{PLACE}'\nsteady = true",
+        network.address(super::ENDPOINT)
+    );
+    let layout = format!("{layout}\n[[endpoint]]\n{endpoint}\nservices.echo.address = '{}'", echo_service());
     std::fs::write(network.path("layout.toml"), layout).unwrap();
     let told = network.run(&["init", "layout.toml"]).ok();
     network.start_listed(&told);

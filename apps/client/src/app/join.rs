@@ -54,7 +54,7 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
-    redeem(&identity, invitation, &invitation.contacts)?;
+    redeem(&identity, invitation, &invitation.contacts, &invitation.network.snapshot_keys)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -82,11 +82,12 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
             .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
         contacts = Contacts { volunteers: contacts.volunteers, ..known };
     }
-    match knock(&contacts, reporter.identity.clone(), None)? {
+    // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
+    match knock(&contacts, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&reporter.identity, invitation, &contacts)?
+            redeem(&reporter.identity, invitation, &contacts, &[])?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(cause) => return Err(cause.into()),
@@ -94,12 +95,17 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     Ok(reporter)
 }
 
-fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+fn redeem(
+    identity: &Identity,
+    invitation: &Invitation,
+    contacts: &Contacts,
+    sign_keys: &[PublicKey],
+) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let outcome = match knock(contacts, guest, Some(redemption))? {
+    let outcome = match knock(contacts, sign_keys, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, sign_keys, identity.clone(), None)?,
         called => called,
     };
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Identity;
+use alibi_base::{Identity, PublicKey};
 use alibi_net::clock;
 use alibi_net::tcp::{self, Heard};
 use alibi_net::udp::Socket;
@@ -21,9 +21,10 @@ use crate::turn::DriverState;
 
 const PATIENCE: Duration = Duration::from_secs(12);
 
-/// Returns whether the key was let in.
+/// Returns whether the key was let in. If her bureaus are silent, she follows volunteers' signs that one of these keys has signed.
 pub fn knock(
     contacts: &Contacts,
+    snapshot_keys: &[PublicKey],
     identity: Identity,
     redemption: Option<Redemption>,
 ) -> anyhow::Result<Result<(), Refusal>> {
@@ -33,7 +34,7 @@ pub fn knock(
     transport.nat64.prefix = (lacks_ipv4 && relay.is_ipv4()).then(Prefix::find).flatten();
     let ipv6_only = lacks_ipv4 && transport.nat64.prefix.is_none();
     let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);
-    let shared = &mut DriverState::new(Vec::new(), StdRng::from_os_rng());
+    let shared = &mut DriverState::new(snapshot_keys.to_vec(), StdRng::from_os_rng());
     shared.has_tcp = tcp::is_carried();
     loop {
         let now = clock::now();
