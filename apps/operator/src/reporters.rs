@@ -1,0 +1,62 @@
+//! The folder's copy of the directory's sealed pages of reporters, each in a file that is named by its hash.
+//!
+//! With the open page, which is among [her orders](crate::orders), they give a restore every reporter that she has seen.
+
+use std::fs;
+use std::path::PathBuf;
+
+use alibi_base::{Hash, codec, files};
+use alibi_directory::{Book, Page, Seen, Table};
+use alibi_records::roster::Member;
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::session::UNREAD;
+use crate::unfinished::make_private_folder;
+use crate::{Folder, Session};
+
+const PAGES_AT_ONCE: usize = 8;
+
+impl Session {
+    /// Every member, in no order.
+    pub async fn members(&self) -> anyhow::Result<Vec<Member>> {
+        let account = self.account().await?;
+        Ok(account.view.roster.members().cloned().chain(self.folder.table(&account.book)?.members()).collect())
+    }
+
+    /// Fetches those that the folder lacks.
+    pub(crate) async fn keep_pages(&self, book: &Book) -> anyhow::Result<()> {
+        let lacking = Vec::from_iter(book.sealed.iter().copied().filter(|hash| !self.folder.page_path(hash).exists()));
+        let keep = |hash| async move {
+            let (bytes, path) = (self.directory.page(hash).await.context(UNREAD)?, self.folder.page_path(&hash));
+            make_private_folder(files::folder_of(&path))?;
+            files::write_durably(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))
+        };
+        stream::iter(lacking).map(Ok).try_for_each_concurrent(PAGES_AT_ONCE, keep).await
+    }
+}
+
+impl Folder {
+    /// The directory as she last saw it, with its reporters.
+    pub(crate) fn seen(&self) -> anyhow::Result<Seen> {
+        let orders = self.orders()?;
+        Ok(orders.directory.with(&self.table(&orders.book)?))
+    }
+
+    fn table(&self, book: &Book) -> anyhow::Result<Table> {
+        let advice = "is missing or damaged: put back your copy of it; or, if the directory is sound, delete it and run \
+                      `alibi admin backup`, which writes it again";
+        let mut table = Table::default();
+        for hash in &book.sealed {
+            let path = self.page_path(hash);
+            let bytes = fs::read(&path).ok().filter(|bytes| Page::hash(bytes) == *hash);
+            table.turn(bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or_else(|| files::blame(&path, advice))?);
+        }
+        table.turn(book.open.clone());
+        Ok(table)
+    }
+
+    fn page_path(&self, hash: &Hash) -> PathBuf {
+        self.home().path().join("reporters").join(hash.to_string())
+    }
+}

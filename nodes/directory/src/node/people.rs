@@ -1,0 +1,64 @@
+//! The calls that read the table of reporters.
+
+use alibi_base::PublicKey;
+use alibi_records::credential::Admission;
+use alibi_records::roster::{Member, Role, names_key};
+use alibi_replica::Unavailable;
+use tokio::task::spawn_blocking;
+
+use super::{Callers, Server};
+use crate::calls::{Account, Enrolment, FindReporters, GetAccount, GetPage, LookUp};
+use crate::reporters::read_page;
+use crate::state::State;
+
+impl Server {
+    pub(super) fn serve_people(&self) {
+        self.serve(Callers::Gatekeepers, Self::look_up);
+        self.serve(Callers::Operator, Self::account);
+        self.serve(Callers::Operator, Self::find_reporters);
+        self.serve(Callers::Operator, Self::page);
+    }
+
+    async fn look_up(self, caller: PublicKey, call: LookUp) -> Result<Vec<Option<Enrolment>>, Unavailable> {
+        self.check_bookmark(caller, call.bookmark).await?;
+        let find = |state: &State| Vec::from_iter(call.keys.iter().map(|key| state.reporters.table().get(key)));
+        let (era, members) = self.tell(|state| self.if_open(state, &caller, (state.view.revocations.era(), find(state)))).await??;
+        let enrolment = move |Member { key, name, role }| Enrolment {
+            name,
+            admission: (role == Role::Client).then(|| Admission::issue(&key, era, &self.signing_key)),
+        };
+        let sign = move || members.into_iter().map(|member| member.map(&enrolment)).collect();
+        spawn_blocking(sign).await.or(Err(Unavailable::CatchingUp))
+    }
+
+    async fn account(self, caller: PublicKey, GetAccount { joinings }: GetAccount) -> Result<Box<Account>, Unavailable> {
+        let account = |state: &State| Account {
+            view: state.view.clone(),
+            ledger: state.ledger.for_operator(),
+            restored_at: state.leapt_to,
+            book: state.reporters.book().clone(),
+            headcount: state.reporters.table().headcount(),
+            has_joinings: joinings.iter().all(|id| state.reporters.table().joinings().contains(id)),
+        };
+        self.replica.read_witnessed(|state| self.if_open(state, &caller, account(state).into())).await?
+    }
+
+    async fn find_reporters(self, _: PublicKey, FindReporters(who): FindReporters) -> Result<Vec<Member>, Unavailable> {
+        self.replica.read(|_| ()).await?;
+        let search = move || {
+            let (mut found, is_named) = (Vec::new(), |key: &PublicKey, name: &str| name == who || names_key(&who, key));
+            // Commands are applied between the parts.
+            for first in 0..=u8::MAX {
+                self.replica.local(|state| found.extend(state.reporters.table().starting_with(first, is_named)))?;
+            }
+            Ok(found)
+        };
+        spawn_blocking(search).await.unwrap_or(Err(Unavailable::CatchingUp))
+    }
+
+    async fn page(self, _: PublicKey, GetPage(hash): GetPage) -> Result<Vec<u8>, Unavailable> {
+        let (place, files) = self.replica.local(|state| (state.reporters.place_of(&hash), state.files.clone()))?;
+        let read = self.replica.unless_reads_hang(spawn_blocking(move || read_page(&files, &place?).ok())).await?;
+        read.ok().flatten().ok_or(Unavailable::CatchingUp)
+    }
+}
