@@ -7,7 +7,8 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use alibi_base::{Hash, PublicKey, codec, files};
-use alibi_directory::{Seen, View};
+use alibi_directory::calls::Account;
+use alibi_directory::{Book, Seen};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,8 @@ use crate::Folder;
 
 const FILE: &str = "orders";
 /// Format 1 has no checksum, ids or versions, and ends with `log`. In format 2, prunings name no branches, and `rebuilding` is last.
-const FORMAT: u8 = 3;
+/// Format 3 ends with `moving`, and has the reporters among the directory's members.
+const FORMAT: u8 = 4;
 /// More snapshots than the directory can publish in a month.
 pub(crate) const LEAP: u64 = 1 << 24;
 
@@ -34,6 +36,8 @@ pub(crate) struct Orders {
     pub rebuilding: BTreeMap<SocketAddr, PublicKey>,
     /// The new address of each replica that a restore has begun to replace.
     pub moving: BTreeMap<PublicKey, SocketAddr>,
+    /// The reporters, as of `directory`.
+    pub book: Book,
 }
 
 /// A value's bytes, and their checksum.
@@ -48,12 +52,13 @@ pub(crate) fn unseal(sealed: &[u8]) -> Option<&[u8]> {
 
 impl Orders {
     /// Another command may have seen something newer meanwhile.
-    pub fn see(&mut self, view: &View, done: &BTreeSet<u64>) {
-        self.directory.orders.extend(done);
+    pub fn see(&mut self, Account { view, ledger, book, .. }: &Account) {
+        self.directory.orders.extend(&ledger.done);
         if view.position > self.directory.position {
             let nodes = self.directory.members.iter().filter(|member| member.role.is_node());
             self.gone.extend(nodes.map(|node| node.key).filter(|key| !view.roster.is_node(key)));
             self.directory = Seen::of(view, std::mem::take(&mut self.directory.orders));
+            self.book = book.clone();
         }
     }
 
@@ -65,7 +70,7 @@ impl Orders {
         if let [1, orders @ ..] = bytes {
             let ((position, snapshot, members, unlisted), leapt_to, log): (_, _, alibi_log::FirstOrders) =
                 codec::decode(orders).ok()?;
-            let directory = Seen { position, snapshot, members, unlisted, orders: BTreeSet::new() };
+            let directory = Seen { position, snapshot, members, unlisted, ..Seen::default() };
             return Some(Self { directory, leapt_to, log: log.into(), ..Self::default() });
         }
         let bytes = unseal(bytes)?;
@@ -73,6 +78,10 @@ impl Orders {
             let (directory, leapt_to, log, gone, removed, rebuilding): (_, _, alibi_log::SecondOrders, _, _, _) =
                 codec::decode(orders).ok()?;
             return Some(Self { directory, leapt_to, log: log.into(), gone, removed, rebuilding, ..Self::default() });
+        }
+        if let [3, orders @ ..] = bytes {
+            let (directory, leapt_to, log, gone, removed, rebuilding, moving) = codec::decode(orders).ok()?;
+            return Some(Self { directory, leapt_to, log, gone, removed, rebuilding, moving, ..Self::default() });
         }
         codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()
     }
@@ -111,7 +120,7 @@ impl Folder {
         // A command that was killed may have left the file's name unsynced.
         let written = match orders.encode() {
             after if after == before => crate::unfinished::sync_folder(self.home().path()),
-            after => keep_first_format(&path).and_then(|()| files::write_durably(&path, &after)),
+            after => keep_released_format(&path).and_then(|()| files::write_durably(&path, &after)),
         };
         written.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(result)
@@ -119,9 +128,11 @@ impl Folder {
 }
 
 /// Going back from an upgrade takes a record that the old release can read.
-fn keep_first_format(path: &Path) -> io::Result<()> {
+fn keep_released_format(path: &Path) -> io::Result<()> {
     match fs::read(path) {
-        Ok(bytes) if bytes.starts_with(&[1]) => files::write_durably(&path.with_extension("before-upgrade"), &bytes),
+        Ok(bytes) if !bytes.starts_with(&[FORMAT]) => {
+            files::write_durably(&path.with_extension("before-upgrade"), &bytes)
+        }
         _ => Ok(()),
     }
 }

@@ -1,31 +1,43 @@
 //! Letting reporters and editors in, and putting them and volunteers' relays out.
 
 use std::collections::{BTreeSet, HashSet};
+use std::io;
 use std::mem::discriminant;
 use std::path::Path;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
-use alibi_directory::Order;
+use alibi_directory::{Admin, Order};
 use alibi_protocol::{Contacts, Invitation};
 use alibi_records::registration::Standing;
-use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::roster::{Member, Role, Roster, names_key};
 use alibi_records::snapshot::Entry;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 
 use crate::Session;
 use crate::layout::check_name;
-use crate::session::{Change, find, names_key};
+use crate::session::{Change, find};
 use crate::unfinished::Unfinished;
+
+/// Invitations that are made together take their relays from so many draws, each of which hashes every relay.
+const DRAWS: usize = 512;
 
 fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
     stories.iter().flatten().try_for_each(|story| alibi_records::receipts::check_story(story))
 }
 
 /// One person may have several keys under her name. A node's name would have the node revoked along with her.
-fn check_person(roster: &Roster, name: &str) -> anyhow::Result<()> {
-    let taken = roster.nodes().any(|node| node.name == name);
-    ensure!(!taken, BadInput(format!("{name:?} is the name of a node; give her another")));
-    Ok(())
+fn check_people(roster: &Roster, names: &[&str]) -> Result<(), BadInput> {
+    let nodes: HashSet<_> = roster.nodes().map(|node| node.name.as_str()).collect();
+    let taken = names.iter().find(|name| nodes.contains(**name));
+    taken.map_or(Ok(()), |name| Err(BadInput(format!("{name:?} is the name of a node; give her another"))))
+}
+
+/// The names in a text that has one a line. Blank lines, and the spaces around a name, are left out.
+pub fn names_in(text: &str) -> Result<Vec<&str>, BadInput> {
+    let lines = (1..).zip(text.lines().flat_map(|line| line.split('\r')).map(str::trim));
+    let checked = |(line, name)| check_name(name).map(|()| name).map_err(|why| BadInput(format!("line {line}: {why}")));
+    let names: Vec<_> = lines.filter(|(_, name)| !name.is_empty()).map(checked).collect::<Result<_, _>>()?;
+    Some(names).filter(|names| !names.is_empty()).ok_or(BadInput::new("it has no name; write one a line"))
 }
 
 /// Those whom `revoke` means.
@@ -42,22 +54,38 @@ fn revocable(roster: &Roster, who: &str) -> anyhow::Result<Vec<Member>> {
 }
 
 impl Session {
-    /// Enrols a one-time invitation for a reporter.
-    pub async fn invite(&self, name: &str) -> anyhow::Result<Invitation> {
-        check_name(name)?;
+    /// Enrols a one-time invitation for each name. `hand_out` gets each once it is enrolled, in their order.
+    pub async fn invite(
+        &self,
+        names: &[&str],
+        mut hand_out: impl FnMut(&str, Invitation) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        names.iter().copied().try_for_each(check_name)?;
         let (network, view) = self.present_keys().await?;
-        check_person(&view.roster, name)?;
-        let contacts = Contacts::sample(view.entries.values(), rand::random());
-        let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
-        ensure!(
-            contacts.suffice(),
-            "an invitation needs a volunteer's relay and an endpoint in service; there are {volunteers} and {endpoints}"
-        );
-        let key = Identity::generate();
-        // Nobody has the key unless this returns, so the order may come at any time, and need hold up no other.
-        let enrolled = vec![Member { key: key.public(), name: name.to_owned(), role: Role::Invitation }];
-        self.give(Order { id: rand::random(), turn: None, enrolled, removed: Vec::new() }).await?;
-        Ok(Invitation::new(&key, network, contacts))
+        check_people(&view.roster, names)?;
+        let draws =
+            Vec::from_iter(names.iter().take(DRAWS).map(|_| Contacts::sample(view.entries.values(), rand::random())));
+        if let Some(contacts) = draws.iter().find(|contacts| !contacts.suffice()) {
+            let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
+            bail!(
+                "an invitation needs a volunteer's relay and an endpoint in service; there are {volunteers} and {endpoints}"
+            );
+        }
+        for names in names.chunks(Admin::MEMBERS_AN_ORDER) {
+            let invited = Vec::from_iter(names.iter().map(|&name| (name, Identity::generate())));
+            let member = |(name, key): &(&str, Identity)| Member {
+                key: key.public(),
+                name: name.to_string(),
+                role: Role::Invitation,
+            };
+            // Nobody has a key before it is enrolled, so the order may come at any time, and need hold up no other.
+            let enrolled = invited.iter().map(member).collect();
+            self.give(Order { id: rand::random(), turn: None, enrolled, removed: Vec::new() }).await?;
+            for ((name, key), contacts) in invited.iter().zip(draws.iter().cycle()) {
+                hand_out(name, Invitation::new(key, network.clone(), contacts.clone()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Enrols an editor, and writes her home. `None` gives her every story.
@@ -65,14 +93,14 @@ impl Session {
         check_stories(&stories)?;
         check_name(name)?;
         let (network, view) = self.present_keys().await?;
-        check_person(&view.roster, name)?;
+        check_people(&view.roster, &[name])?;
         let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
         // An earlier try may have enrolled its key.
         let identity = home.identity().unwrap_or_else(|_| Identity::generate());
         identity.write(&home.identity_path())?;
         files::write_toml(&home.network_path(), &network)?;
         let member = Member::editor(identity.public(), name.to_owned(), stories, &self.folder.home().identity()?);
-        self.order(|view| check_person(&view.roster, name).map(|()| (Change::enrol(vec![member.clone()]), ()))).await?;
+        self.order(|view| Ok((Change::enrol(vec![member.clone()]), check_people(&view.roster, &[name])?))).await?;
         unfinished.finish()
     }
 
@@ -106,9 +134,9 @@ impl Session {
         .await
     }
 
-    /// Takes every member of that name out of the roster. Their circuits end, and their receipts stay.
+    /// Takes every member of that name out of the directory. Their circuits end, and their receipts stay.
     pub async fn revoke(&self, who: &str) -> anyhow::Result<Vec<Member>> {
-        let revoked = self.order(|view| {
+        let revoked = self.order_about(Some(who), |view| {
             let members = revocable(&view.roster, who)?;
             Ok((Change::remove(members.iter().map(|member| member.key).collect()), members))
         });
@@ -141,7 +169,7 @@ impl Session {
                 BadInput(format!("{key} is not the key of one relay or operator; see `alibi admin relays`")).into()
             );
         };
-        self.order(|view| {
+        self.order_about(Some(&key.to_string()), |view| {
             let enrolled = view.roster.role(&key).is_some_and(|role| *role != Role::Banned);
             ensure!(!enrolled, BadInput::new("that key is one of the cooperative's own: use `revoke`"));
             Ok((Change::enrol(vec![Member { key, name: "banned".to_owned(), role: Role::Banned }]), key))

@@ -1,18 +1,19 @@
 //! The operator's connection to the running network.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, PublicKey};
+use alibi_directory::calls::Account;
 use alibi_directory::surveys::Boot;
-use alibi_directory::{Admin, Follower, Ledger, Order, Seen, View};
-use alibi_records::roster::{Member, Role, Roster};
+use alibi_directory::{Admin, Ledger, Order, View};
+use alibi_records::roster::{Member, Role, Roster, names_key};
 use alibi_rpc::Node;
 use anyhow::{Context, ensure};
 
 use crate::Folder;
+use crate::orders::Orders;
 
-/// Fewer hex digits than this are not taken for a key.
-pub const SHORT_KEY_DIGITS: usize = 12;
 pub(crate) const UNREAD: &str = "cannot read the directory; `alibi status` says why";
 const READ_TIME: Duration = Duration::from_secs(10);
 /// Each order that another has overtaken lengthens the next pause by up to this much.
@@ -46,7 +47,6 @@ pub struct Session {
     pub(crate) folder: Folder,
     pub(crate) node: Node,
     pub(crate) directory: Admin,
-    follower: Follower,
 }
 
 impl Session {
@@ -54,46 +54,67 @@ impl Session {
     pub fn open(folder: Folder) -> anyhow::Result<Self> {
         let toward = folder.network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?;
         let node = Node::caller(&folder.home().identity()?, toward.address)?;
-        let (directory, follower) = (Admin::new(&node, &folder.network), Follower::start(&node, &folder.network));
-        Ok(Self { folder, node, directory, follower })
+        let directory = Admin::new(&node, &folder.network);
+        Ok(Self { folder, node, directory })
     }
 
-    /// The roster and the newest snapshot, as of now. The folder keeps the roster, for a restore.
+    /// The roster and the newest snapshot, as of now. The folder keeps all members, for a restore.
     pub async fn view(&self) -> anyhow::Result<View> {
         Ok(self.read_and_record().await?.0)
     }
 
     pub(crate) async fn read_and_record(&self) -> anyhow::Result<(View, Ledger)> {
-        let (view, ledger) = self.read(self.folder.orders()?.directory).await?;
-        self.folder.record(|orders| orders.see(&view, &ledger.done))?;
-        Ok((view, ledger))
+        self.account().await.map(|account| (account.view, account.ledger))
     }
 
-    /// The view is at least as new as the ledger. A directory that lacks anything of what was `last` seen is refused.
-    pub(crate) async fn read(&self, last: Seen) -> anyhow::Result<(View, Ledger)> {
-        let ledger = tokio::time::timeout(READ_TIME, self.directory.ledger()).await;
-        let (ledger, restored_at) = ledger.context(UNREAD)?.context(UNREAD)?;
-        self.follower.refresh().await.context(UNREAD)?;
-        let view = self.follower.view().clone();
-        let mut gone_back = view.position < last.position || !last.orders.is_subset(&ledger.done);
-        // A restore keeps the snapshots of its copy, whichever those were.
-        if let Some(id) = last.snapshot.filter(|_| restored_at <= last.position) {
-            let same_number = self.follower.snapshot(id.number).await?;
-            gone_back |= view.number() < id.number || same_number.is_some_and(|(signed, _)| !id.names(&signed.head));
+    /// Reads the directory, and has the folder keep what it says.
+    pub(crate) async fn account(&self) -> anyhow::Result<Account> {
+        let account = self.read(self.folder.orders()?).await?;
+        self.keep(&account).await.map(|()| account)
+    }
+
+    pub(crate) async fn keep(&self, account: &Account) -> anyhow::Result<()> {
+        self.keep_pages(&account.book).await?;
+        self.folder.record(|orders| orders.see(account))
+    }
+
+    /// A directory that lacks anything of what was last seen is refused.
+    pub(crate) async fn read(&self, Orders { directory: last, book, .. }: Orders) -> anyhow::Result<Account> {
+        let account = tokio::time::timeout(READ_TIME, self.directory.account(book.open.joinings)).await;
+        let account = account.context(UNREAD)?.context(UNREAD)?;
+        let Account { view, ledger, restored_at, has_joinings, .. } = &account;
+        let mut gone_back = view.position < last.position || !last.orders.is_subset(&ledger.done) || !has_joinings;
+        // A restore keeps the snapshots and pages of its copy, whichever those were.
+        if *restored_at <= last.position {
+            gone_back |= !account.book.sealed.starts_with(&book.sealed);
+            if let Some(id) = last.snapshot {
+                let same_number = self.directory.head(id.number).await?;
+                gone_back |= view.number() < id.number || same_number.is_some_and(|signed| !id.names(&signed.head));
+            }
         }
         ensure!(!gone_back, GoneBack);
-        Ok((view, ledger))
+        Ok(account)
     }
 
     /// Makes the change that `plan` works out from the directory. If another order, or a reporter's joining, has come
     /// between, the directory refuses it and `plan` is asked again.
-    pub(crate) async fn order<T>(
+    pub(crate) async fn order<T>(&self, plan: impl FnMut(&View) -> anyhow::Result<(Change, T)>) -> anyhow::Result<T> {
+        self.order_about(None, plan).await
+    }
+
+    /// The same, with the reporters whom `who` names added to the view's roster.
+    pub(crate) async fn order_about<T>(
         &self,
+        who: Option<&str>,
         mut plan: impl FnMut(&View) -> anyhow::Result<(Change, T)>,
     ) -> anyhow::Result<T> {
         let mut longest_pause = Duration::ZERO;
         loop {
-            let (view, ledger) = self.read_and_record().await?;
+            let (mut view, ledger) = self.read_and_record().await?;
+            if let Some(who) = who {
+                let found = self.directory.find_reporters(who).await.context(UNREAD)?;
+                found.into_iter().for_each(|reporter| Arc::make_mut(&mut view.roster).insert(reporter));
+            }
             let (Change { enrolled, removed }, result) = plan(&view)?;
             if enrolled.is_empty() && removed.is_empty() {
                 return Ok(result);
@@ -135,8 +156,4 @@ pub(crate) fn find(roster: &Roster, who: &str) -> Result<Vec<Member>, BadInput> 
         return Err(BadInput(format!("nobody is called {who:?}; `alibi admin members` lists them")));
     }
     Ok(found)
-}
-
-pub fn names_key(text: &str, key: &PublicKey) -> bool {
-    text.len() >= SHORT_KEY_DIGITS && key.to_string().starts_with(text)
 }

@@ -14,11 +14,11 @@ use alibi_directory::surveys::{Boot, Run};
 use alibi_proof::{Disc, Point};
 use alibi_records::Disowned;
 use alibi_records::receipts::Day;
-use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::roster::{Member, Role, Roster, names_key};
 use alibi_records::snapshot::CircuitKey;
 use anyhow::{Context, bail, ensure};
 
-use crate::session::{Change, UNREAD, find, names_key};
+use crate::session::{Change, UNREAD, find};
 use crate::status::landmarks::circuit_keys;
 use crate::{Folder, Session};
 
@@ -149,7 +149,7 @@ impl Session {
     /// One that was revoked earlier goes by its whole key. One that was disowned earlier gets the new day.
     /// Also returns where the signed list of all that are disowned was written.
     pub async fn disown(&self, who: &str, from: Day) -> anyhow::Result<(Member, PathBuf)> {
-        let disowned = self.order(|view| {
+        let disowned = self.order_about(Some(who), |view| {
             let was_anchor = |it: &&Member| it.role.surveyed().is_some() || matches!(it.role, Role::Disowned { .. });
             let named = view.roster.members().filter(was_anchor).filter(|it| it.name == who || names_key(who, &it.key));
             let revoked = who.parse().ok().filter(|key| view.roster.get(key).is_none());

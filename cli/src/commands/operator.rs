@@ -1,11 +1,12 @@
 //! `alibi init`, `alibi status` and `alibi admin`.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use alibi_base::Home;
+use alibi_base::{Home, files};
 use alibi_operator::{Folder, Layout, Restore, Session};
 use alibi_records::roster::Role;
 
@@ -46,14 +47,18 @@ pub struct FolderArg {
 
 #[derive(clap::Subcommand)]
 pub enum Action {
-    /// Print a one-time invitation for a reporter
+    /// Print a one-time invitation for a reporter, or for each of many
     Invite {
-        /// What the roster calls her; receipts never hold it
-        name: String,
+        /// What the directory calls her; receipts never hold it
+        #[arg(required_unless_present = "names")]
+        name: Option<String>,
+        /// A text file with one name a line. Each line printed is a name, a tab and her invitation
+        #[arg(long, value_name = "FILE", conflicts_with = "name")]
+        names: Option<PathBuf>,
     },
     /// Enrol an editor, and write the home folder to hand to her
     AddEditor {
-        /// What the roster calls her
+        /// What the directory calls her
         name: String,
         #[command(flatten)]
         stories: Stories,
@@ -241,7 +246,15 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
 async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
     let session = Session::open;
     match action {
-        Action::Invite { name } => println!("{}", session(folder)?.invite(&name).await?),
+        Action::Invite { names: Some(file), .. } => {
+            let (text, mut out) = (files::read_text(&file)?, io::stdout());
+            let names = alibi_operator::names_in(&text).map_err(|why| files::blame(&file, why))?;
+            session(folder)?.invite(&names, |name, invitation| writeln!(out, "{name}\t{invitation}")).await?
+        }
+        Action::Invite { name, .. } => {
+            let print = |_: &str, invitation| writeln!(io::stdout(), "{invitation}");
+            session(folder)?.invite(name.as_deref().as_slice(), print).await?
+        }
         Action::AddEditor { name, stories, out } => {
             session(folder)?.add_editor(&name, stories.story, &out).await?;
             println!("Hand {} to {name}: it is her --home for `alibi audit`.", out.display());
@@ -254,10 +267,9 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("Every editor's key is signed.");
         }
         Action::Members => {
-            let roster = session(folder)?.view().await?.roster;
-            let mut members: Vec<_> =
-                roster.members().map(|member| (describe(&member.role), &member.name, member.key)).collect();
-            members.sort();
+            let members = session(folder)?.members().await?.into_iter();
+            let mut members = Vec::from_iter(members.map(|member| (describe(&member.role), member.name, member.key)));
+            members.sort_unstable();
             members.iter().for_each(|(role, name, key)| println!("{key}  {name}: {role}"));
         }
         Action::ConfirmMembers => {

@@ -91,7 +91,10 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let (contexts, runs) = cases.iter().map(|(signed, _)| (signed.context.clone(), signed.run.clone())).unzip();
     let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();
     let node = Node::caller(&room.endpoint.0, leader.address).unwrap();
-    let answers = node.call(leader, &Submit { contexts, runs }, Duration::from_secs(30)).await.unwrap().unwrap();
+    let client = reporter.identity.public();
+    let credential = room.rig.directory.credential(client).await.unwrap().unwrap();
+    let submit = Submit { contexts, credentials: vec![(client, credential)], runs };
+    let answers = node.call(leader, &submit, Duration::from_secs(30)).await.unwrap().unwrap();
     let answers: Vec<_> = answers.into_iter().map(|answer| answer.map(drop)).collect();
     assert_eq!(answers, cases.each_ref().map(|(_, answer)| *answer));
 
@@ -104,6 +107,9 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     room.rig.admin().remove(vec![reporter.identity.public()]).await.unwrap();
     let revoked = async || room.submit(&reporter.run(room.snapshot, [true])).await.err();
     assert_eq!(eventually("the revocation", revoked).await.unwrap(), NotSaved::NotEnrolled);
+    // The log refuses her by itself too, though her credential's signature still holds.
+    let last = async || node.call(leader, &submit, Duration::from_secs(30)).await.ok()?.ok()?.pop()?.err();
+    assert_eq!(eventually("the log's refusal", last).await.unwrap(), NotSaved::NotEnrolled);
 }
 
 #[tokio::test(flavor = "multi_thread")]

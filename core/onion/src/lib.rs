@@ -50,7 +50,7 @@ pub const CHUNK_BYTES: usize = 1024;
 /// The longest control message.
 pub const MAX_CONTROL_BYTES: usize = 32 * 1024;
 /// The longest hello that fits every circuit. Short ones have [more room](client::Route::hello_room).
-pub const MAX_HELLO_BYTES: usize = 160;
+pub const MAX_HELLO_BYTES: usize = 170;
 /// The longest welcome or reason for a refusal.
 pub const MAX_GREETING_BYTES: usize = 512;
 /// A round trip or probe may start only while the oldest unfinished one is fewer than this many before it.

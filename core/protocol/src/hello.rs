@@ -2,6 +2,7 @@
 
 use alibi_base::version::{MESSAGES, Mismatch};
 use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_records::credential::Credential;
 use serde::{Deserialize, Serialize};
 
 const HELLO_PURPOSE: &str = "alibi hello 1";
@@ -14,28 +15,32 @@ pub struct Hello {
     signature: Signature,
     /// Drawn at each start of the client, and the same on all its circuits. Its messages are numbered under this.
     pub sender: u64,
+    /// The last that an endpoint gave her. Without one that holds, the endpoint asks the directory before it answers.
+    pub credential: Option<Credential>,
 }
 
 impl Hello {
     /// `binding` comes from the handshake, so a hello is good for one circuit only.
-    pub fn new(identity: &Identity, binding: &[u8], sender: u64) -> Self {
+    pub fn new(identity: &Identity, credential: Option<Credential>, binding: &[u8], sender: u64) -> Self {
         Self {
             key: identity.public(),
             signature: identity.sign(HELLO_PURPOSE, &codec::encode(&(binding, sender))),
             sender,
+            credential,
         }
     }
 
     /// The version of the client's messages follows the signature, where every release looks for it.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self.key, self.signature, MESSAGES, self.sender))
+        codec::encode(&(self.key, self.signature, MESSAGES, self.sender.to_le_bytes(), self.credential))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Dismissal> {
         let ((key, signature), rest) = codec::decode_prefix(bytes).or(Err(Dismissal::NotEnrolled))?;
         let (&version, rest) = rest.split_first().unwrap_or((&1, &[]));
         Mismatch::check(MESSAGES, version).map_err(Dismissal::Version)?;
-        Ok(Self { key, signature, sender: codec::decode(rest).or(Err(Dismissal::NotEnrolled))? })
+        let (sender, credential) = codec::decode(rest).or(Err(Dismissal::NotEnrolled))?;
+        Ok(Self { key, signature, sender: u64::from_le_bytes(sender), credential })
     }
 
     #[must_use]
@@ -44,7 +49,7 @@ impl Hello {
     }
 }
 
-/// Asks that a key which the operator never saw take an invitation's place in the roster.
+/// Asks that a key which the operator never saw take an invitation's place in the directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redemption {
     pub client: PublicKey,
@@ -75,9 +80,9 @@ pub enum Dismissal {
     Version(Mismatch),
     #[error("this key has more circuits or unfinished messages at the bureau than its share; try again with fewer")]
     OverShare,
-    /// The roster lacks the key, by a read of the directory that began at most this long ago. It may have been enrolled since.
-    #[error("the bureau does not know this key, but has not read the directory since you called; try again")]
-    NotYetKnown { read_age_ms: u16 },
+    /// Her next circuit fetches a new one, if she is still enrolled.
+    #[error("the directory has replaced all credentials; try again")]
+    Lapsed,
     #[error("the operator has not stated that the bureau's machine is steady, so it carries no payload")]
     Unsteady,
     #[error("the bureau has had this call before; try again")]
@@ -90,7 +95,7 @@ mod tests {
 
     #[test]
     fn a_hello_of_another_version_is_told_which_side_is_older() {
-        let hello = Hello::new(&Identity::from_seed([1; 32]), b"binding", 7);
+        let hello = Hello::new(&Identity::from_seed([1; 32]), Some(Credential(Signature([2; 64]))), b"binding", 7);
         assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
         for (version, told) in [(MESSAGES - 1, Mismatch::Newer), (MESSAGES + 1, Mismatch::Older)] {
             assert_eq!(

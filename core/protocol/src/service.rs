@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{Hash, codec};
+use alibi_records::credential::Credential;
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -160,21 +161,21 @@ pub struct Welcome {
     pub date_s: u64,
     /// See [`crate::Down::Ailing`].
     pub is_ailing: bool,
+    /// Hers from now on, if it is not the one that she showed.
+    pub credential: Option<Credential>,
     pub services: ServiceList,
 }
 
 impl Welcome {
     pub fn encode(&self) -> Vec<u8> {
-        [&self.record.to_be_bytes()[..], &self.date_s.to_be_bytes(), &[self.is_ailing.into()], &self.services.0]
-            .concat()
+        let fields = (self.record.to_be_bytes(), self.date_s.to_be_bytes(), self.is_ailing, self.credential);
+        [&codec::encode(&fields)[..], &self.services.0].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
-        let number = |bytes| <[u8]>::split_first_chunk(bytes).map(|(first, rest)| (u64::from_be_bytes(*first), rest));
-        let (record, rest) = number(bytes).unwrap_or_default();
-        let (date_s, rest) = number(rest).unwrap_or_default();
-        let (ailing, services) = rest.split_first().unwrap_or((&0, &[]));
-        Self { record, date_s, is_ailing: *ailing != 0, services: ServiceList(services.to_vec()) }
+        let ((record, date_s, is_ailing, credential), services) = codec::decode_prefix(bytes).unwrap_or_default();
+        let [record, date_s] = [record, date_s].map(u64::from_be_bytes);
+        Self { record, date_s, is_ailing, credential, services: ServiceList(services.to_vec()) }
     }
 }
 

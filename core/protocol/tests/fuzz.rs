@@ -88,7 +88,7 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
 
 #[test]
 fn no_changed_hello_or_registration_is_still_signed() {
-    let hello = Hello::new(&identity(), b"binding", 7);
+    let hello = Hello::new(&identity(), None, b"binding", 7);
     assert!(survivors(&hello).iter().all(|mutant| mutant.is_signed(b"binding") == (*mutant == hello)));
 
     let endorsement = Endorsement::new(&identity(), &identity().public());

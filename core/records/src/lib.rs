@@ -3,6 +3,7 @@
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
 mod confirmation;
+pub mod credential;
 mod disowned;
 pub mod inquiry;
 pub mod item;

@@ -85,9 +85,9 @@ impl Card {
 }
 
 impl Masthead {
-    /// `None` unless the key is a reporter's.
-    pub fn of(roster: &Roster, story: String, reporter: PublicKey, nonce: [u8; 16]) -> Option<Self> {
-        let name = roster.get(&reporter).filter(|member| member.role == Role::Client)?.name.clone();
+    /// `None` unless she is a reporter.
+    pub fn of(roster: &Roster, story: String, asker: Member, nonce: [u8; 16]) -> Option<Self> {
+        let Member { key: reporter, name, role: Role::Client } = asker else { return None };
         let cards = Vec::from_iter(roster.members().filter(|it| it.edits(&story)).map(|it| it.card(&story)));
         let unsigned = cards.iter().filter(|card| card.is_none()).count() as u32;
         let mut editors = Vec::from_iter(cards.into_iter().flatten());
@@ -142,18 +142,18 @@ mod tests {
             Member::editor(identity(number).public(), number.to_string(), stories, signer)
         };
         let mut roster = Roster::default();
-        roster.insert(Member { key: ana.public(), name: "ana".into(), role: Role::Client });
+        let asker = Member { key: ana.public(), name: "ana".into(), role: Role::Client };
         roster.insert(editor(5, Some(&["mine", "old  harbour"]), &operator));
         roster.insert(editor(6, None, &operator));
         roster.insert(editor(7, Some(&["mine"]), &operator));
         roster.insert(Member { role: Role::Editor { stories: None, signatures: Vec::new() }, ..editor(8, None, &ana) });
         let (story, reporter) = ("old harbour", ana.public());
-        let masthead = Masthead::of(&roster, story.into(), reporter, [0; 16]).unwrap();
+        let masthead = Masthead::of(&roster, story.into(), asker, [0; 16]).unwrap();
         let mut names = Vec::from_iter(masthead.editors.iter().map(|card| card.name.as_str()));
         names.sort();
         assert_eq!((names, masthead.unsigned, &*masthead.name), (vec!["5", "6"], 1, "ana"));
         assert_eq!(roster.members().filter(|it| it.is_unsigned_editor()).count(), 1);
-        assert_eq!(Masthead::of(&roster, story.into(), identity(5).public(), [0; 16]), None);
+        assert_eq!(Masthead::of(&roster, story.into(), editor(6, None, &operator), [0; 16]), None);
 
         let signed = masthead.clone().sign(&directory);
         assert_eq!(signed.verify(&network, &reporter, story), Some(&masthead));

@@ -11,10 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
 
-/// Every enrolled key.
+/// Fewer hex digits than this are not taken for a key.
+const SHORT_KEY_DIGITS: usize = 12;
+
+/// The enrolled keys. The directory keeps [reporters](Role::is_reporter) out of its own, and so out of every node's.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Roster {
-    /// Reporters and invitations are kept apart, so that finding a node never scans them.
+    /// These are kept apart, so that finding a node never scans them.
     people: foldhash::HashMap<PublicKey, Member>,
     nodes: BTreeMap<PublicKey, Member>,
     /// Worked out when first wanted after a change. Every lease and every batch of receipts needs it.
@@ -97,6 +100,11 @@ impl Role {
         matches!(self, Self::Landmark { steady: true, .. } | Self::Endpoint { steady: true, .. })
     }
 
+    /// Whether it is a reporter's, or that of one who is invited.
+    pub fn is_reporter(&self) -> bool {
+        matches!(self, Self::Client | Self::Invitation)
+    }
+
     /// Whether it stands against its key, and so must outlast a restore from any folder.
     pub fn is_bar(&self) -> bool {
         matches!(self, Self::Banned | Self::Disowned { .. })
@@ -119,10 +127,6 @@ impl Roster {
 
     pub fn surveyed(&self, key: &PublicKey) -> Option<Disc> {
         self.nodes.get(key)?.role.surveyed()
-    }
-
-    pub fn is_client(&self, key: &PublicKey) -> bool {
-        self.role(key) == Some(&Role::Client)
     }
 
     /// Whether the key is one of the cooperative's landmarks, endpoints, planners or log replicas.
@@ -225,6 +229,12 @@ impl Roster {
         self.index.take();
         self.people.remove(key).or_else(|| self.nodes.remove(key))
     }
+}
+
+/// Whether the text is enough of the key's first hex digits.
+pub fn names_key(text: &str, key: &PublicKey) -> bool {
+    let digits = key.0.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|it| b"0123456789abcdef"[usize::from(it)]);
+    text.len() >= SHORT_KEY_DIGITS && digits.take(text.len()).eq(text.bytes())
 }
 
 #[cfg(test)]

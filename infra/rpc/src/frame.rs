@@ -75,10 +75,14 @@ pub(crate) fn code(refusal: &Error) -> VarInt {
     VarInt::from_u32(REFUSALS.iter().position(|known| known == refusal).map_or(0, |place| place as u32 + 1))
 }
 
+fn refusal(got: VarInt) -> Option<Error> {
+    REFUSALS.into_iter().find(|known| code(known) == got)
+}
+
 fn read_error(why: ReadError) -> Error {
     match why {
         ReadError::ConnectionLost(why) => why.into(),
-        ReadError::Reset(got) if let Some(known) = REFUSALS.into_iter().find(|known| code(known) == got) => known,
+        ReadError::Reset(code) if let Some(known) = refusal(code) => known,
         other => Error::Unreachable(other.to_string()),
     }
 }
@@ -90,6 +94,7 @@ impl From<ConnectionError> for Error {
         match why {
             ConnectionError::ConnectionClosed(close) if close.error_code == unwanted_key => Self::Denied,
             ConnectionError::ConnectionClosed(close) if close.error_code == unknown_key => Self::NotReady,
+            ConnectionError::ApplicationClosed(close) if let Some(known) = refusal(close.error_code) => known,
             ConnectionError::TransportError(error) if error.code == unwanted_key => Self::WrongKey,
             other => Self::Unreachable(other.to_string()),
         }

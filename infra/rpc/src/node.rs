@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::dial::Dialler;
 use crate::passing::{Fellows, PASS_ON};
 use crate::release::{GetRelease, Misunderstandings};
-use crate::serve::{self, Routes};
+use crate::serve::{self, Inquirer, Routes};
 use crate::{Call, Error, frame, tls, transport};
 
 /// A live peer acknowledges a request within three RTTs and this long.
@@ -61,7 +61,7 @@ impl Node {
         let routes = Arc::new(Routes::default());
         routes.add(None, |_, GetRelease| async { Ok(RELEASE.to_owned()) });
         let admitting = routes.clone();
-        let server = ServerConfig::with_crypto(tls::server(identity, move |key| admitting.admit(key)));
+        let server = ServerConfig::with_crypto(tls::server(identity, move |key| admitting.greet(key)));
         let endpoint = transport::endpoint(identity, address, server, calls)
             .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
@@ -127,6 +127,15 @@ impl Node {
     /// all the same, but with [`Error::NotReady`] and not [`Error::Denied`].
     pub fn ready_when(&self, ready: impl Fn() -> bool + Send + Sync + 'static) {
         *self.0.routes.ready.write() = Some(Box::new(ready));
+    }
+
+    /// For a node that holds no list of some of its callers. A key that no call allows is first given to `inquire`, after
+    /// which a call may allow it. None of its requests is read meanwhile. `inquire` returns whether it found out.
+    pub fn inquire_about_strangers<F: Future<Output = bool> + Send + 'static>(
+        &self,
+        inquire: impl Fn(PublicKey) -> F + Send + Sync + 'static,
+    ) {
+        *self.0.routes.inquirer.write() = Some(Arc::new(Inquirer::new(move |key| Box::pin(inquire(key)))));
     }
 
     /// Passes callers' calls on to these nodes, and takes their word on who made a call. They must serve the same calls.

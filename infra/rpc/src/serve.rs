@@ -19,11 +19,27 @@ const HANDSHAKES: usize = 1024;
 /// With more handshakes than this under way, a caller must first show that it owns its address.
 const UNVALIDATED_HANDSHAKES: usize = 128;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(4);
+/// Each can fill a window of requests meanwhile.
+const STRANGERS_AT_ONCE: usize = 32;
 const REQUEST_TIME: Duration = Duration::from_secs(60);
 
 pub(crate) type Allow = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 type Ready = Box<dyn Fn() -> bool + Send + Sync>;
 type Answer = Pin<Box<dyn Future<Output = Result<Vec<u8>, Error>> + Send>>;
+
+type Inquiry = Pin<Box<dyn Future<Output = bool> + Send>>;
+
+/// Finds out about a key that no call allows.
+pub(crate) struct Inquirer {
+    inquire: Box<dyn Fn(PublicKey) -> Inquiry + Send + Sync>,
+    strangers: Semaphore,
+}
+
+impl Inquirer {
+    pub fn new(inquire: impl Fn(PublicKey) -> Inquiry + Send + Sync + 'static) -> Self {
+        Self { inquire: Box::new(inquire), strangers: Semaphore::new(STRANGERS_AT_ONCE) }
+    }
+}
 
 struct Route {
     /// `None` allows whoever may make some other call.
@@ -39,6 +55,7 @@ pub(crate) struct Routes {
     /// Whether the node knows yet who may call. `None` says that it always has.
     pub ready: RwLock<Option<Ready>>,
     pub fellows: RwLock<Option<Arc<Fellows>>>,
+    pub inquirer: RwLock<Option<Arc<Inquirer>>>,
     pub many_calls: RwLock<Option<Allow>>,
     /// The newest connection from each key.
     callers: Mutex<HashMap<PublicKey, Connection>>,
@@ -63,6 +80,7 @@ impl Routes {
         drop(std::mem::take(&mut *self.by_tag.write()));
         drop(self.ready.write().take());
         drop(self.fellows.write().take());
+        drop(self.inquirer.write().take());
         drop(self.many_calls.write().take());
         // A connection holds these routes, by its handshake's gate, and would keep the port open.
         drop(std::mem::take(&mut *self.callers.lock()));
@@ -72,8 +90,26 @@ impl Routes {
         self.callers.lock().get(&key).map(|connection| Peer { key, address: connection.remote_address() })
     }
 
+    /// Whether a key may finish its handshake.
+    pub fn greet(&self, key: &PublicKey) -> Result<(), Error> {
+        match self.admit(key) {
+            Err(Error::Denied) if self.inquirer.read().is_some() => Ok(()),
+            known => known,
+        }
+    }
+
+    /// As [`Self::admit`], after finding out about a stranger. A node that makes no inquiries has no objection.
+    async fn vet(&self, key: PublicKey) -> Result<(), Error> {
+        let Some(inquirer) = self.inquirer.read().clone() else { return Ok(()) };
+        if self.admit(&key) == Err(Error::Denied) {
+            let _place = inquirer.strangers.try_acquire().or(Err(Error::NotReady))?;
+            (inquirer.inquire)(key).await.then_some(()).ok_or(Error::NotReady)?;
+        }
+        self.admit(&key)
+    }
+
     /// Whether a key may make any call at all.
-    pub fn admit(&self, key: &PublicKey) -> Result<(), Error> {
+    fn admit(&self, key: &PublicKey) -> Result<(), Error> {
         self.gate(|| self.by_tag.read().values().any(|route| route.allow.as_ref().is_some_and(|allow| allow(key))))
     }
 
@@ -97,7 +133,10 @@ impl Routes {
             tag = in_time(frame::read_array(&mut stream)).await?;
         }
         let route = self.by_tag.read().get(&tag).cloned().ok_or(Error::UnknownCall)?;
-        route.allow.as_ref().map_or_else(|| self.admit(&caller), |allow| self.gate(|| allow(&caller)))?;
+        let allowed = || route.allow.as_ref().map_or_else(|| self.admit(&caller), |allow| self.gate(|| allow(&caller)));
+        if allowed().is_err() {
+            self.vet(caller).await.and_then(|()| allowed())?;
+        }
         let request = in_time(frame::read(&mut stream, route.max_request)).await?;
         match onward {
             Some((fellows, to)) => fellows.pass_on(caller, to, tag, request, route.max_reply).await,
@@ -128,6 +167,9 @@ async fn serve_connection(incoming: Incoming, handshake: OwnedSemaphorePermit, r
     let Ok(Ok(connection)) = timeout(HANDSHAKE_TIME, incoming).await else { return };
     drop(handshake);
     let Some(caller) = tls::peer_key(&connection) else { return };
+    if let Err(refusal) = routes.vet(caller).await {
+        return connection.close(frame::code(&refusal), &[]);
+    }
     if routes.many_calls.read().as_ref().is_some_and(|from| from(&caller)) {
         connection.set_max_concurrent_bi_streams(crate::transport::CALLS_PER_CONNECTION.into());
     }

@@ -3,21 +3,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Hash, Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
+use alibi_records::snapshot::SignedHead;
 use alibi_records::{Disowned, Network};
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
 use crate::calls::{
-    Confirm, GetDisowned, GetLedger, GetLogShards, GetOperators, GetStandings, GetSurveys, IsClosed, Resurvey,
+    Account, Confirm, FindReporters, GetAccount, GetDisowned, GetLedger, GetLogShards, GetOperators, GetPage,
+    GetSnapshot, GetStandings, GetSurveys, IsClosed, Resurvey,
 };
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
-const MEMBERS_A_CALL: usize = 10_000;
 
 /// The replicas of each log shard, for a client, an editor or the operator.
 pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>, Error> {
@@ -34,6 +35,9 @@ pub async fn disowned(directory: &Group) -> Result<Disowned, Error> {
 pub struct Admin(Group);
 
 impl Admin {
+    /// So many fit in one order.
+    pub const MEMBERS_AN_ORDER: usize = 10_000;
+
     pub fn new(node: &Node, network: &Network) -> Self {
         Self(Group::new(node, &network.directory_peers()))
     }
@@ -72,9 +76,29 @@ impl Admin {
         self.0.call_any(&GetLedger, TIMEOUT).await
     }
 
+    /// The directory as of now, and whether it has these joinings.
+    pub async fn account(&self, joinings: BTreeSet<u64>) -> Result<Account, Error> {
+        self.0.call_any(&GetAccount { joinings }, TIMEOUT).await.map(|account| *account)
+    }
+
+    /// The bytes of a sealed page of reporters.
+    pub async fn page(&self, hash: Hash) -> Result<Vec<u8>, Error> {
+        self.0.call_any(&GetPage(hash), TIMEOUT).await
+    }
+
+    /// The reporters and invitations with this name, or whose keys start so.
+    pub async fn find_reporters(&self, who: &str) -> Result<Vec<Member>, Error> {
+        self.0.call_any(&FindReporters(who.into()), TIMEOUT).await
+    }
+
+    /// The head of the snapshot with this number, if there is one.
+    pub async fn head(&self, number: u64) -> Result<Option<SignedHead>, Error> {
+        Ok(self.0.call_soonest(&GetSnapshot(number), TIMEOUT).await?.map(|(head, _)| head))
+    }
+
     /// Adds members or replaces them, whatever the roster has. It names no boot, so only a new anchor is surveyed by it.
     pub async fn enrol(&self, members: Vec<Member>) -> Result<(), Error> {
-        for some in members.chunks(MEMBERS_A_CALL) {
+        for some in members.chunks(Self::MEMBERS_AN_ORDER) {
             self.order(&Order { id: rand::random(), turn: None, enrolled: some.to_vec(), removed: Vec::new() }).await?;
         }
         Ok(())

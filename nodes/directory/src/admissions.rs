@@ -36,7 +36,13 @@ impl Admissions {
     }
 
     /// The evidence that a key is a reporter's as of this list: what she has `shown`, or what she showed lately.
-    pub fn admit(&self, key: &PublicKey, shown: Option<Credential>, list: &Revocations, now: Stamp) -> Option<Admission> {
+    pub fn admit(
+        &self,
+        key: &PublicKey,
+        shown: Option<Credential>,
+        list: &Revocations,
+        now: Stamp,
+    ) -> Option<Admission> {
         if list.has(key) {
             return None;
         }
@@ -90,7 +96,8 @@ mod tests {
     fn neither_a_credential_nor_the_memory_of_it_outlasts_a_revocation_or_a_restore() {
         let (node, mut list, now) = (admissions(), Revocations::since(5), Stamp::default());
         let admission = Admission::issue(&ANA, 5, &signer(1));
-        let admitted = |list: &Revocations| [None, Some(admission.credential), None].map(|it| node.admit(&ANA, it, list, now));
+        let admitted =
+            |list: &Revocations| [None, Some(admission.credential), None].map(|it| node.admit(&ANA, it, list, now));
         assert_eq!(admitted(&list), [None, Some(admission), Some(admission)]);
         assert_eq!(admitted(&Revocations::since(900)), [None; 3]);
         list.amend(&Amendment { revoked: vec![ANA], readmitted: Vec::new() }, 6);

@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Hash, Peer, PublicKey};
 use alibi_records::Disowned;
+use alibi_records::credential::Admission;
 use alibi_records::registration::Standing;
+use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -17,7 +19,7 @@ use crate::listing::Application;
 use crate::marks::{Change, Mark, Warrant};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
-use crate::{Bookmark, FOLLOW_WAIT, Finding, Ledger, Order, View};
+use crate::{Book, Bookmark, FOLLOW_WAIT, Finding, Headcount, Ledger, Order, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -163,6 +165,25 @@ pub struct Redeem {
 }
 call!(Redeem, "directory.redeem", bool, 128);
 
+/// From an endpoint or a log replica: which of these keys are reporters' or invitations'. See [`Follow`] for the bookmark.
+#[derive(Serialize, Deserialize)]
+pub struct LookUp {
+    pub keys: Vec<PublicKey>,
+    pub bookmark: Bookmark,
+}
+call!(LookUp, "directory.look-up", Vec<Option<Enrolment>>, LookUp::MOST * size_of::<PublicKey>() + 64);
+
+impl LookUp {
+    pub const MOST: usize = 1024;
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub name: String,
+    /// `None` for an invitation.
+    pub admission: Option<Admission>,
+}
+
 // From the operator. The reply says whether it has been carried out, by this copy of it or another.
 call!(Order, "directory.order", bool, 4 << 20);
 
@@ -190,6 +211,36 @@ call!(GetSurveys, "directory.surveys", Surveys, 0);
 #[derive(Serialize, Deserialize)]
 pub struct GetLedger;
 call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
+
+/// From the operator, who has seen these joinings.
+#[derive(Serialize, Deserialize)]
+pub struct GetAccount {
+    pub joinings: BTreeSet<u64>,
+}
+call!(GetAccount, "directory.account", Box<Account>, 1 << 20);
+
+/// All that the operator's folder keeps of the directory, as of one moment.
+#[derive(Serialize, Deserialize)]
+pub struct Account {
+    pub view: View,
+    pub ledger: Ledger,
+    /// The position from which the last restore counted on.
+    pub restored_at: u64,
+    pub book: Book,
+    pub headcount: Headcount,
+    /// Whether it has all those that she has seen.
+    pub has_joinings: bool,
+}
+
+/// From the operator: the bytes of a sealed page of the [`Book`].
+#[derive(Serialize, Deserialize)]
+pub struct GetPage(pub Hash);
+call!(GetPage, "directory.page", Vec<u8>, 64);
+
+/// From the operator: the reporters and invitations with this name, or whose keys start so.
+#[derive(Serialize, Deserialize)]
+pub struct FindReporters(pub String);
+call!(FindReporters, "directory.find-reporters", Vec<Member>, 1 << 20);
 
 /// From the operator: every registered node's standing.
 #[derive(Serialize, Deserialize)]

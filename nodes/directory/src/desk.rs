@@ -13,6 +13,8 @@ use alibi_replica::Unavailable;
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
 
+use crate::reporters::Table;
+
 /// From an endpoint, for a reporter on one of its circuits. The reply is `None` if she is not enrolled.
 #[derive(Serialize, Deserialize)]
 pub struct GetMasthead {
@@ -47,14 +49,14 @@ pub struct Newsroom {
 }
 
 impl GetNewsroom {
-    pub(crate) fn answer(self, roster: &Roster, caller: &PublicKey) -> Option<Newsroom> {
+    pub(crate) fn answer(self, roster: &Roster, reporters: &Table, caller: &PublicKey) -> Option<Newsroom> {
         let editor = roster.get(caller).filter(|member| matches!(member.role, Role::Editor { .. }))?.clone();
         let mut bureaus = BTreeMap::<_, Vec<_>>::new();
         for instance in roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })) {
             bureaus.entry(instance.name.clone()).or_default().push(instance.key);
         }
-        let enrolled = self.0.iter().filter_map(|key| roster.get(key)).filter(|member| member.role == Role::Client);
-        Some(Newsroom { editor, bureaus, reporters: enrolled.map(|it| (it.key, it.name.clone())).collect() })
+        let enrolled = self.0.iter().filter_map(|key| reporters.get(key)).filter(|member| member.role == Role::Client);
+        Some(Newsroom { editor, bureaus, reporters: enrolled.map(|it| (it.key, it.name)).collect() })
     }
 }
 

@@ -1,5 +1,7 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
+mod look_ups;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,6 +22,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
+use self::look_ups::LookUps;
 use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Redeem,
     Remind, Report, SetFull,
@@ -27,7 +30,7 @@ use crate::calls::{
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
-use crate::{Bookmark, Error, Finding, View};
+use crate::{Admissions, Bookmark, Error, Finding, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -68,6 +71,8 @@ struct Following {
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
     /// Lets callers of `refresh` share a read.
     refreshing: tokio::sync::Mutex<()>,
+    admissions: Admissions,
+    look_ups: LookUps,
 }
 
 impl Follower {
@@ -87,6 +92,8 @@ impl Follower {
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
+            admissions: Admissions::new(network),
+            look_ups: LookUps::default(),
         }));
         tokio::spawn(follow(Arc::downgrade(&follower.0)));
         follower
@@ -162,9 +169,12 @@ impl Follower {
         tokio::time::timeout(TIMEOUT, refreshed).await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))
     }
 
-    /// A key's role, by a read that begins after this call does.
+    /// For endpoints and log replicas: a key's role, by a read that begins after this call does.
     pub async fn role_now(&self, key: &PublicKey) -> Result<Option<Role>, Error> {
-        self.refresh().await.map(|()| self.view().roster.role(key).cloned())
+        if let Some(role) = self.refresh().await.map(|()| self.view().roster.role(key).cloned())? {
+            return Ok(Some(role));
+        }
+        Ok(self.look_up(*key).await?.map(|found| found.admission.map_or(Role::Invitation, |_| Role::Client)))
     }
 
     /// Asks the directory for a snapshot's head and anchors. `None` is its word that it has none of that number.
@@ -329,12 +339,13 @@ impl Following {
         let mut view = self.view.write();
         for event in events.into_iter().skip((view.position - after) as usize) {
             let update = match &event {
-                Event::Roster { .. } => Update::Roster,
-                Event::Snapshot(delta) if view.is_followed_by(delta) => Update::Snapshot(delta.clone()),
+                Event::Joining => None,
+                Event::Roster { .. } => Some(Update::Roster),
+                Event::Snapshot(delta) if view.is_followed_by(delta) => Some(Update::Snapshot(delta.clone())),
                 Event::Snapshot(_) => return false,
             };
             view.apply(&event);
-            self.announce(&view, update);
+            update.into_iter().for_each(|update| self.announce(&view, update));
         }
         true
     }

@@ -1,11 +1,11 @@
 //! The reporters who have joined since the operator's last order, of whom neither her folder nor a backup need know.
 //!
 //! The witnesses keep them for a restore. Anyone may read a register, so each is masked with a hash of her invitation's
-//! key, which only a roster from before she joined has.
+//! key, which only a directory from before she joined has.
 //!
 //! Only the newest fit in a head. The rest are owed as an order is: a restore needs a copy or a folder that has seen them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use alibi_base::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -30,9 +30,9 @@ impl Joinings {
         }
     }
 
-    /// Whether a ledger with these ids has all who joined before the newest.
-    pub(crate) fn go_on_from(&self, done: &BTreeSet<u64>) -> bool {
-        self.owed.is_none_or(|owed| done.iter().any(|id| tag_of(*id) == owed))
+    /// Whether whoever has these ids has all who joined before the newest.
+    pub(crate) fn go_on_from<'a>(&self, ids: impl IntoIterator<Item = &'a u64>) -> bool {
+        self.owed.is_none_or(|owed| ids.into_iter().any(|id| tag_of(*id) == owed))
     }
 
     /// Who joined with this invitation.
@@ -74,9 +74,9 @@ mod tests {
         state.apply(Command::Order(Order { id: 1, turn: None, enrolled, removed: Vec::new() }, Vec::new())).unwrap();
         let ledgers = [0..ALL - MOST - 1, ALL - MOST - 1..ALL - MOST, ALL - MOST..ALL].map(|some| {
             some.for_each(|n| drop(state.apply(Command::Join { invitation: key(0, n), client: key(1, n) }).unwrap()));
-            state.ledger.done.clone()
+            state.reporters.table().joinings().clone()
         });
-        assert!((0..ALL).all(|n| state.view.roster.is_client(&key(1, n))));
+        assert!((0..ALL).all(|n| state.is_client(&key(1, n))));
         assert_eq!(ledgers.map(|done| state.joinings.go_on_from(&done)), [false, true, true]);
         assert!((ALL - MOST..ALL).all(|n| state.joinings.by(&key(0, n)) == Some(key(1, n))));
         let keys = [ALL - MOST - 1, ALL - 1].map(|n| [key(0, n), key(1, n)]).concat();

@@ -6,9 +6,10 @@ use alibi_base::PublicKey;
 use alibi_records::roster::{Member, Role, Roster};
 use serde::{Deserialize, Serialize};
 
+use crate::reporters::Table;
 use crate::restoring::RosterPart;
 
-/// A change to the roster.
+/// A change to the members.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Order {
     /// Random. Every copy of the order has the same.
@@ -22,7 +23,7 @@ pub struct Order {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// The id of every order that was carried out, and one for each invitation that was used.
+    /// The id of every order that was carried out. Release 0.6 added one for each invitation that was used.
     pub done: BTreeSet<u64>,
     /// It moves on with each order that names it, and leaps at a restore.
     pub turn: u64,
@@ -36,22 +37,22 @@ pub struct Ledger {
 
 impl Ledger {
     /// Whether to carry the order out. One that is refused once is refused for good.
-    pub(crate) fn admit(&mut self, order: &Order, roster: &Roster) -> bool {
+    pub(crate) fn admit(&mut self, order: &Order, roster: &Roster, reporters: &Table) -> bool {
+        let is_member = |key| roster.get(key).is_some() || reporters.get(key).is_some();
         // A reporter who joins changes her key with no order.
-        let as_expected = |turn| turn == self.turn && order.removed.iter().all(|key| roster.get(key).is_some());
+        let as_expected = |turn| turn == self.turn && order.removed.iter().all(is_member);
         let admitted = order.turn.is_none_or(|turn| as_expected(turn) && !drops_a_used_shard(order, roster))
             && self.done.insert(order.id);
         if admitted {
             self.turn += u64::from(order.turn.is_some());
-            let changed = order.enrolled.iter().filter(|it| it.role.is_bar() || roster.get(&it.key).is_some());
+            let changed = order.enrolled.iter().filter(|it| it.role.is_bar() || is_member(&it.key));
             self.last_about.extend(changed.map(|it| &it.key).chain(&order.removed).map(|key| (*key, order.id)));
         }
         admitted
     }
 
-    /// Notes a reporter's joining like an order, so that a directory which has lost it is known by the lack.
-    pub(crate) fn joined(&mut self, invitation: &PublicKey) {
-        self.done.insert(Self::id_of_joining(invitation));
+    pub(crate) fn for_operator(&self) -> Self {
+        Self { done: self.done.clone(), turn: self.turn, ..Self::default() }
     }
 
     pub(crate) fn id_of_joining(invitation: &PublicKey) -> u64 {
@@ -64,13 +65,22 @@ impl Ledger {
         ids.into_iter().for_each(|id| self.lacked |= self.done.insert(id));
     }
 
+    /// Takes note, in a restore, that the copy lacked a joining that the operator saw.
+    pub(crate) fn recall_joining(&mut self) {
+        self.lacked = true;
+    }
+
     /// Another copy of her folder may have given orders to a directory on old disks. What those took away stays away.
-    pub(crate) fn spare_later_orders(&self, mut part: RosterPart, roster: &Roster) -> RosterPart {
+    pub(crate) fn spare_later_orders(
+        &self,
+        mut part: RosterPart,
+        member: impl Fn(&PublicKey) -> Option<Member>,
+    ) -> RosterPart {
         let mut members = BTreeMap::from_iter(std::mem::take(&mut part.members).into_iter().map(|it| (it.key, it)));
         for (key, _) in self.last_about.iter().filter(|(key, id)| part.covers(key) && !self.recalled.contains(id)) {
             // If she lacks the key, she has revoked it herself.
             let is_hers = members.remove(key).is_some();
-            members.extend(roster.get(key).filter(|it| is_hers || it.role.is_bar()).map(|it| (*key, it.clone())));
+            members.extend(member(key).filter(|it| is_hers || it.role.is_bar()).map(|it| (*key, it)));
         }
         part.members = members.into_values().collect();
         part
@@ -109,11 +119,17 @@ mod tests {
     #[test]
     fn an_order_counts_once_and_only_on_the_roster_that_it_was_made_for() {
         let (mut ledger, mut roster) = (Ledger::default(), Roster::default());
-        assert!(!ledger.admit(&order(1, Some(0), &[KEY]), &roster), "she has joined under another key");
+        assert!(
+            !ledger.admit(&order(1, Some(0), &[KEY]), &roster, &Table::default()),
+            "she has joined under another key"
+        );
         roster.insert(Member { key: KEY, name: "ana".into(), role: Role::Client });
         let orders = [order(2, None, &[]), order(3, Some(0), &[KEY]), order(4, Some(0), &[]), order(5, Some(1), &[])];
-        assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [true, true, false, true]);
-        assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [false; 4]);
+        assert_eq!(
+            orders.each_ref().map(|order| ledger.admit(order, &roster, &Table::default())),
+            [true, true, false, true]
+        );
+        assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster, &Table::default())), [false; 4]);
     }
 
     #[test]
@@ -122,7 +138,7 @@ mod tests {
             let (mut roster, address) = (Roster::default(), ([192, 0, 2, 1], 1).into());
             let role = Role::Log { shard: 0, address, full: false, started };
             roster.insert(Member { key: KEY, name: "log".into(), role });
-            assert_eq!(Ledger::default().admit(&order(1, Some(0), &[KEY]), &roster), !started);
+            assert_eq!(Ledger::default().admit(&order(1, Some(0), &[KEY]), &roster, &Table::default()), !started);
         }
     }
 
@@ -132,7 +148,10 @@ mod tests {
         ledger.recall(vec![1]);
         assert!(ledger.lacked_an_order());
         ledger.leap(1000);
-        assert!(!ledger.admit(&order(1, None, &[]), &roster) && !ledger.admit(&order(2, Some(0), &[]), &roster));
+        assert!(
+            !ledger.admit(&order(1, None, &[]), &roster, &Table::default())
+                && !ledger.admit(&order(2, Some(0), &[]), &roster, &Table::default())
+        );
         ledger.recall(vec![1]);
         assert!(!ledger.lacked_an_order());
     }

@@ -1,9 +1,10 @@
-//! The directory: a Raft group that keeps the roster, takes registrations and publishes signed snapshots.
+//! The directory: a Raft group that keeps the members, takes registrations and publishes signed snapshots.
 //!
 //! [`run`] is a replica. Other nodes keep up through a [`Follower`], and the operator makes changes through
 //! an [`Admin`]. Timing the relays is left to the surveyors, who report only what should be dropped.
 
 mod admin;
+mod admissions;
 mod bookmark;
 pub mod calls;
 mod checkup;
@@ -23,6 +24,7 @@ mod node;
 mod reads;
 mod registry;
 mod released;
+mod reporters;
 mod restoring;
 mod second_address;
 mod sites;
@@ -32,6 +34,7 @@ mod trail;
 mod view;
 
 pub use admin::{Admin, disowned, log_shards};
+pub use admissions::Admissions;
 pub use alibi_replica::GroupError as Error;
 pub use bookmark::Bookmark;
 pub use checkup::{Checkup, Examine, StoresFound};
@@ -42,6 +45,7 @@ pub use listed_keys::ListedKeys;
 pub use listing::{Application, Fault, Finding, Listing};
 pub use marking::Marker;
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
+pub use reporters::{Book, Headcount, Page, Table};
 pub use restoring::{Restoring, Seen, ledger_in};
 pub use sites::same_site;
 pub use view::{Event, View};

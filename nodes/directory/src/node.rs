@@ -1,6 +1,7 @@
 //! A directory replica's process: who may ask what, and the leader's publishing.
 
 pub(crate) mod allowance;
+mod people;
 
 use std::io;
 use std::sync::Arc;
@@ -169,7 +170,7 @@ enum Callers {
 
 impl Server {
     fn role(&self, key: &PublicKey) -> Option<Role> {
-        self.replica.local(|state| state.view.roster.role(key).cloned()).ok().flatten()
+        self.replica.local(|state| state.member(key).map(|member| member.role)).ok().flatten()
     }
 
     fn allows(&self, callers: Callers, key: &PublicKey) -> bool {
@@ -207,6 +208,15 @@ impl Server {
         state.is_closed && !self.network.operator_keys.contains(key)
     }
 
+    /// Refuses what was `read` of a state that must tell the caller nothing.
+    fn if_open<T>(&self, state: &State, caller: &PublicKey, read: T) -> Result<T, Unavailable> {
+        match state.is_stale() {
+            _ if self.shuts_out(state, caller) => Err(Unavailable::Closed),
+            true => Err(Unavailable::CatchingUp),
+            false => Ok(read),
+        }
+    }
+
     fn serve<T, C: Call<Reply = Result<T, Unavailable>>, F: Future<Output = C::Reply> + Send + 'static>(
         &self,
         callers: Callers,
@@ -236,6 +246,7 @@ impl Server {
     }
 
     fn serve_all(&self) {
+        self.serve_people();
         self.serve(Callers::Followers, Self::follow);
         self.serve(Callers::Historians, |server, caller, GetSnapshot(number)| async move {
             // The log asks in order to judge a claim, and none is Proved on a snapshot that may have been stale.
@@ -262,11 +273,12 @@ impl Server {
             server.replica.read_witnessed(|state| sign(&state.view.roster)).await
         });
         self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
-            let masthead = server.tell(|state| Masthead::of(&state.view.roster, story, reporter, nonce)).await?;
+            let masthead =
+                server.tell(|state| Masthead::of(&state.view.roster, story, state.member(&reporter)?, nonce)).await?;
             Ok(masthead.map(|masthead| masthead.sign(&server.signing_key)))
         });
         self.serve(Callers::Readers, |server, caller, call: GetNewsroom| async move {
-            server.tell(|state| call.answer(&state.view.roster, &caller)).await
+            server.tell(|state| call.answer(&state.view.roster, state.reporters.table(), &caller)).await
         });
         self.serve(Callers::Readers, |server, caller, call: AskInbox| {
             call.pass_on(server.node.clone(), server.role(&caller))
@@ -289,7 +301,7 @@ impl Server {
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;
-            server.tell(|state| state.view.roster.is_client(&client)).await
+            server.tell(|state| state.is_client(&client)).await
         });
         self.serve(Callers::Gatekeepers, Self::compare);
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
@@ -334,7 +346,9 @@ impl Server {
         if wait {
             let mut applied = self.replica.applied();
             let news = async {
-                while self.replica.local(|state| state.view.position) == Ok(after) && applied.changed().await.is_ok() {}
+                while self.replica.local(|state| state.has_news(after)) == Ok(false) && applied.changed().await.is_ok()
+                {
+                }
             };
             drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
         }
@@ -344,19 +358,19 @@ impl Server {
         } else {
             self.reads.confirm(&self.replica, arrived).await?;
         }
+        self.check_bookmark(caller, bookmark).await?;
+        // A node that was revoked meanwhile still hears of that, but of no more people.
+        let with_people = self.allows(Callers::Gatekeepers, &caller);
+        self.tell(|state| self.if_open(state, &caller, (state.feed(after, with_people), Bookmark::of(state)))).await?
+    }
+
+    async fn check_bookmark(&self, caller: PublicKey, bookmark: Bookmark) -> Result<(), Unavailable> {
         if matches!(self.role(&caller), Some(Role::Endpoint { .. } | Role::Log { .. }))
             && self.replica.local(|state| !state.is_closed && bookmark.is_lost_to(state))?
         {
             return Err(self.close(caller, bookmark.position).await);
         }
-        // A node that was revoked meanwhile still hears of that, but of no more people.
-        let with_people = self.allows(Callers::Gatekeepers, &caller);
-        let feed = |state: &State| match state.is_stale() {
-            _ if self.shuts_out(state, &caller) => Err(Unavailable::Closed),
-            true => Err(Unavailable::CatchingUp),
-            false => Ok((state.feed(after, with_people), Bookmark::of(state))),
-        };
-        self.tell(feed).await?
+        Ok(())
     }
 
     async fn compare(self, caller: PublicKey, Compare { position, snapshot }: Compare) -> Result<u64, Unavailable> {

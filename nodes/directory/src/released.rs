@@ -2,19 +2,24 @@
 //!
 //! Their anchors' remembered times and their doubts about old disks are read, and dropped. No survey
 //! of theirs names a boot, so no anchor is listed on one, whatever stood for it or against it.
+//!
+//! Their rosters held the reporters too. They signed no credential, so no key that they revoked needs to be listed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, codec};
 use alibi_proof::Point;
+use alibi_records::credential::Revocations;
 use alibi_records::roster::{Role, Roster};
-use alibi_records::snapshot::SignedHead;
+use alibi_records::snapshot::{Anchors, Entry, SignedHead};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::reporters::Reporters;
 use crate::state::Saved;
 use crate::trail::Trail;
 use crate::{Ledger, Listing, View};
@@ -23,11 +28,11 @@ type Keys = BTreeSet<PublicKey>;
 type ByKey<T> = BTreeMap<PublicKey, T>;
 
 /// What each format adds to the one before it.
-type Format1 = (View, Listing, bool);
+type Format1 = (u64, Roster, Option<SignedHead>, Arc<Anchors>, ByKey<Entry>, Listing, bool);
 type Format2 = (u64, ByKey<ByKey<u32>>);
 type Format3 = (u64, Keys);
 type Format4 = (ByKey<(u64, u64, bool)>, usize, Keys, Keys, BTreeSet<u64>);
-type Format5 = (Ledger, (Charges, Keys), Marks, BTreeMap<u16, Vec<u8>>, (Keys, Keys, bool), Trail);
+type Format5 = (Ledger, (Charges, Keys), Marks, BTreeMap<u16, Vec<u8>>, (Keys, Keys, bool), (u64, Vec<u64>));
 
 type Marks = ByKey<(Option<Hash>, Keys, Keys)>;
 type Charge = (Point, bool, bool, bool, u64);
@@ -68,17 +73,35 @@ pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
         *bytes = rest;
         Ok(value)
     }
-    let (view, listing, founded): Format1 = take(true, &mut bytes)?;
+    let (position, members, head, anchors, entries, listing, founded): Format1 = take(true, &mut bytes)?;
     let _: Format2 = take(format >= 2, &mut bytes)?;
     let (leapt_to, _): Format3 = take(format >= 3, &mut bytes)?;
     let (_, _, _, unheard, _): Format4 = take(format >= 4, &mut bytes)?;
-    let (ledger, (_, revoked), _, own, _, trail): Format5 = take(format >= 5, &mut bytes)?;
+    let (ledger, (_, revoked), _, own, _, (start, links)): Format5 = take(format >= 5, &mut bytes)?;
     if !bytes.is_empty() {
         return Err(io::Error::other(format!("the directory's state is longer than format {format} allows")));
     }
     let released_marks = ShardMarks { own, ..ShardMarks::default() };
-    let trail = if format >= 5 { trail } else { Trail::from(leapt_to) };
-    Ok(Saved { view, listing, founded, leapt_to, ledger, trail, revoked, unheard, released_marks, ..Saved::default() })
+    let trail = if format >= 5 { Trail::of(start, links) } else { Trail::from(leapt_to) };
+    let (mut roster, mut reporters) = (Roster::default(), Reporters::default());
+    for member in members.members().cloned() {
+        if member.role.is_reporter() { reporters.insert(member) } else { roster.insert(member) }
+    }
+    let revocations = Revocations::since(leapt_to).into();
+    let view = View { position, roster: roster.into(), revocations, head, anchors, entries };
+    Ok(Saved {
+        view,
+        reporters,
+        listing,
+        founded,
+        leapt_to,
+        ledger,
+        trail,
+        revoked,
+        unheard,
+        released_marks,
+        ..Saved::default()
+    })
 }
 
 /// The replicas of the shards that their restores took for started.

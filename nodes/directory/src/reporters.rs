@@ -188,7 +188,8 @@ impl Reporters {
         let Page { rows, joinings } = std::mem::take(&mut self.book.open);
         let (rows, joinings) = (&mut rows.into_iter(), &mut joinings.into_iter());
         for _ in 0..longest.div_ceil(LARGEST_PAGE) {
-            let page = Page { rows: rows.take(LARGEST_PAGE).collect(), joinings: joinings.take(LARGEST_PAGE).collect() };
+            let page =
+                Page { rows: rows.take(LARGEST_PAGE).collect(), joinings: joinings.take(LARGEST_PAGE).collect() };
             let bytes = codec::encode(&page);
             let start = files.append(FILE, &bytes);
             self.places.push(start..start + bytes.len() as u64);

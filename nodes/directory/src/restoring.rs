@@ -14,7 +14,7 @@ use crate::joinings::Joinings;
 use crate::listing::anchors_of;
 use crate::marks::Marks;
 use crate::state::{Command, State};
-use crate::{Ledger, Legacy, View};
+use crate::{Ledger, Legacy, Table, View};
 
 /// A roster is sent in this many parts, so that each fits in a command.
 const PARTS: u8 = 32;
@@ -30,17 +30,30 @@ pub struct Seen {
     pub unlisted: Vec<PublicKey>,
     /// The ids of the orders that had been carried out.
     pub orders: BTreeSet<u64>,
+    /// Her folder keeps the reporters and their joinings in pages, which [`Self::with`] adds.
+    #[serde(skip)]
+    pub joinings: Vec<u64>,
 }
 
 impl Seen {
     pub fn of(view: &View, orders: BTreeSet<u64>) -> Self {
         Self {
             orders,
+            joinings: Vec::new(),
             position: view.position,
             snapshot: view.snapshot(),
             members: view.roster.members().cloned().collect(),
             unlisted: anchors_of(&view.roster).filter(|key| view.anchors.get(key).is_none()).collect(),
         }
+    }
+
+    pub fn with(mut self, reporters: &Table) -> Self {
+        self.members.extend(reporters.members());
+        self.joinings.extend(reporters.joinings());
+        // Every replica must be given the same commands.
+        self.members.sort_unstable_by_key(|member| member.key);
+        self.joinings.sort_unstable();
+        self
     }
 }
 
@@ -91,9 +104,14 @@ impl Restoring<'_> {
     /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
     pub fn lacks_orders(&self) -> io::Result<bool> {
         let Legacy { last_order, joinings, .. } = &self.legacy;
-        let has_all =
-            |done: &BTreeSet<u64>| last_order.is_none_or(|id| done.contains(&id)) && joinings.go_on_from(done);
-        Ok(!has_all(&self.seen.orders) && !has_all(&ledger_in(self.source)?.done))
+        let has_all = |done: &BTreeSet<u64>, joined: &mut dyn Iterator<Item = &u64>| {
+            last_order.is_none_or(|id| done.contains(&id)) && (joinings.go_on_from(done) || joinings.go_on_from(joined))
+        };
+        if has_all(&self.seen.orders, &mut self.seen.joinings.iter()) {
+            return Ok(false);
+        }
+        let copy = alibi_replica::replay::<State>(self.source, &())?;
+        Ok(!has_all(&copy.ledger.done, &mut copy.reporters.table().joinings().iter()))
     }
 
     /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
@@ -114,11 +132,12 @@ impl Restoring<'_> {
         };
         let ids = Vec::from_iter(seen.orders.iter().copied());
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
+        let joined = seen.joinings.chunks(IDS_A_COMMAND).map(|some| Command::RecallJoinings(some.into()));
         let closes = self.closes()?;
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
         let Legacy { reached, last_order, key_changes, joinings, marks, .. } = legacy.clone();
         let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
-        let then = Vec::from_iter(orders.chain((0..PARTS).map(recall)).chain([last]));
+        let then = Vec::from_iter(orders.chain(joined).chain((0..PARTS).map(recall)).chain([last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }
 }
@@ -132,8 +151,8 @@ mod tests {
         let (folder, first) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
         let source = &folder.path().join("source");
         alibi_replica::create(source, &[Peer { key: first, address: ([192, 0, 2, 1], 1).into() }]).unwrap();
-        let lacks = |joinings: &Joinings, orders: &[u64]| {
-            let seen = &Seen { orders: orders.iter().copied().collect(), ..Seen::default() };
+        let lacks = |joinings: &Joinings, joined: &[u64]| {
+            let seen = &Seen { joinings: joined.into(), ..Seen::default() };
             let legacy = Legacy { joinings: joinings.clone(), ..Legacy::default() };
             Restoring { source, seen, legacy }.lacks_orders().unwrap()
         };

@@ -1,10 +1,11 @@
 //! The state that the replicas agree on, and the commands that change it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use alibi_base::{Peer, PublicKey, codec};
+use alibi_records::credential::{Amendment, Revocations};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::Delta;
@@ -17,6 +18,7 @@ use crate::history::History;
 use crate::joinings::Joinings;
 use crate::listing::{Application, Listing};
 use crate::marks::{self, Marks};
+use crate::reporters::Reporters;
 use crate::restoring::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::trail::Trail;
@@ -30,6 +32,8 @@ const RECENT_EVENTS: usize = 256;
 
 pub struct State {
     pub view: View,
+    pub reporters: Reporters,
+    pub files: Files,
     pub listing: Listing,
     pub history: History,
     /// Whether the founding members were enrolled.
@@ -57,6 +61,7 @@ pub struct State {
 #[derive(Default, Deserialize)]
 pub struct Saved {
     pub view: View,
+    pub reporters: Reporters,
     pub listing: Listing,
     pub founded: bool,
     pub leapt_to: u64,
@@ -79,11 +84,12 @@ pub struct Saved {
 pub enum Command {
     /// A [`Command::Found`] of a release up to 0.6, which leaves no survey open.
     ReleasedFound(Vec<Member>),
+    /// An order of a release up to 0.5.
     Roster {
         enrolled: Vec<Member>,
         removed: Vec<PublicKey>,
     },
-    /// A [`Command::Join`] that the ledger does not note, as earlier releases logged it.
+    /// A [`Command::Join`] that is not noted, as earlier releases logged it.
     Redeem {
         invitation: PublicKey,
         client: PublicKey,
@@ -112,7 +118,8 @@ pub enum Command {
     ReleasedAccuse(released::Accuse),
     ReleasedWord(released::Word),
     ReleasedTidemark(released::Tidemark),
-    Join {
+    /// A [`Command::Join`] that the ledger notes.
+    ReleasedJoin {
         invitation: PublicKey,
         client: PublicKey,
     },
@@ -122,7 +129,7 @@ pub enum Command {
     ReleasedAttend(PublicKey),
     /// Enrols the first members, once.
     Found(Vec<Member>),
-    /// Becomes a [`Command::Roster`] if the ledger admits it. The surveys of the anchors in it name these boots.
+    /// It is carried out if the ledger admits it. The surveys of the anchors in it name these boots.
     Order(Order, Vec<(PublicKey, Boot)>),
     Dispatch(PublicKey, Box<Dispatch>),
     /// Ends a restore.
@@ -135,6 +142,12 @@ pub enum Command {
     Confirm(Order),
     /// An endpoint's mark of this shard, from release 0.6.
     KeepReleasedMark(u16, Vec<u8>),
+    Join {
+        invitation: PublicKey,
+        client: PublicKey,
+    },
+    /// As [`Command::RecallOrders`], for joinings.
+    RecallJoinings(Vec<u64>),
 }
 
 impl Machine for State {
@@ -154,9 +167,12 @@ impl Machine for State {
         let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, leapt_from, .. } = saved;
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
-        let (history, recent) = (History::open(files)?, VecDeque::new());
+        let (reporters, trail) = (saved.reporters.with_pages(&files)?, trail.with_filed(&files)?);
+        let (history, recent) = (History::open(files.clone())?, VecDeque::new());
         Ok(Self {
             view,
+            reporters,
+            files,
             listing,
             founded,
             leapt_to,
@@ -183,20 +199,33 @@ impl Machine for State {
             Command::ReleasedFound(enrolled) if !self.founded => {
                 self.founded = true;
                 enrolled.iter().for_each(|member| self.listing.forget(member.key));
-                self.record(Event::Roster { enrolled, removed: Vec::new() });
+                let enrolled = self.take_reporters(enrolled);
+                self.record(Event::enrolling(enrolled));
                 self.listing.change_surveys().follow(&self.view.roster);
             }
             Command::Found(_) | Command::ReleasedFound(_) => {}
-            Command::Roster { enrolled, removed } => self.change_roster(enrolled, removed),
+            Command::Roster { enrolled, removed } => self.change_members(enrolled, removed, Amendment::default()),
             Command::Order(order, boots) => return self.order(order, Some(&boots)),
             Command::ReleasedOrder(order) => return self.order(order, None),
             Command::RecallOrders(ids) => self.ledger.recall(ids),
             Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
+            Command::RecallJoinings(ids) => {
+                ids.into_iter()
+                    .filter(|id| self.reporters.note_joining(*id))
+                    .for_each(|_| self.ledger.recall_joining());
+            }
+            Command::ReleasedJoin { invitation, client } => {
+                if self.redeem(invitation, client) {
+                    self.ledger.done.insert(Ledger::id_of_joining(&invitation));
+                    self.trail.extend(&(invitation, client));
+                }
+            }
             Command::Join { invitation, client } => {
                 // The first order stands for all who joined before it.
                 if self.join(invitation, client) && self.last_order.is_some() {
                     self.joinings.note(&invitation, &client);
                 }
+                self.seal_full_page();
             }
             Command::WereAnchors(keys) => {
                 keys.into_iter().filter(|key| !self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(key));
@@ -210,7 +239,7 @@ impl Machine for State {
                 if let Some(surveys) = self.listing.surveys_after(&anchor, &dispatch, &self.view.roster) {
                     *self.listing.change_surveys() = surveys;
                     // Every anchor asks for the surveys after a change of the roster, even an empty one.
-                    self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new() });
+                    self.record(Event::enrolling(Vec::new()));
                 }
             }
             Command::SetFull { replica, full } => self.set_full(&replica, full),
@@ -249,9 +278,12 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
+        let (reporters, trail) = (&self.reporters, trail.without_filed());
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
         let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from);
-        codec::encode(&(FORMAT, view, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest))
+        codec::encode(&(
+            FORMAT, view, reporters, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest,
+        ))
     }
 
     fn head(&self) -> Vec<u8> {
@@ -274,9 +306,17 @@ impl State {
         self.view.number() < self.leapt_to
     }
 
+    pub fn member(&self, key: &PublicKey) -> Option<Member> {
+        self.view.roster.get(key).cloned().or_else(|| self.reporters.table().get(key))
+    }
+
+    pub fn is_client(&self, key: &PublicKey) -> bool {
+        self.member(key).is_some_and(|member| member.role == Role::Client)
+    }
+
     /// An earlier release's order has no `boots`, and leaves no survey open.
     fn order(&mut self, order: Order, boots: Option<&[(PublicKey, Boot)]>) -> io::Result<Vec<Option<Standing>>> {
-        if !self.ledger.admit(&order, &self.view.roster) {
+        if !self.ledger.admit(&order, &self.view.roster, self.reporters.table()) {
             return Ok(Vec::new());
         }
         self.trail.extend(&order.id);
@@ -289,10 +329,40 @@ impl State {
                 Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
             self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
         }
-        self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed })
+        // Replicas are upgraded from saves of different moments, so no released command may list a key or seal a page.
+        let amendment = boots.map(|_| self.amendment(&order)).unwrap_or_default();
+        self.change_members(order.enrolled, order.removed, amendment);
+        boots.inspect(|_| self.seal_full_page());
+        Ok(Vec::new())
     }
 
-    fn change_roster(&mut self, enrolled: Vec<Member>, mut removed: Vec<PublicKey>) {
+    /// A reporter's key that is given any other role is revoked as hers.
+    fn amendment(&self, Order { enrolled, removed, .. }: &Order) -> Amendment {
+        let enrolled = enrolled.iter().map(|member| (member.key, member.role == Role::Client));
+        let mut amendment = Amendment::default();
+        for (key, is_hers) in BTreeMap::from_iter(removed.iter().map(|key| (*key, false)).chain(enrolled)) {
+            amendment.revoked.extend((!is_hers && self.is_client(&key)).then_some(key));
+            amendment.readmitted.extend((is_hers && self.view.revocations.has(&key)).then_some(key));
+        }
+        amendment
+    }
+
+    fn seal_full_page(&mut self) {
+        if self.reporters.seal_if_full(&self.files) {
+            self.trail.file(&self.files);
+        }
+    }
+
+    /// Enrols those who belong in the table of reporters, and returns those who belong in the roster.
+    fn take_reporters(&mut self, enrolled: Vec<Member>) -> Vec<Member> {
+        let last_word = BTreeMap::from_iter(enrolled.into_iter().map(|member| (member.key, member))).into_values();
+        let (reporters, others): (Vec<_>, Vec<_>) = last_word.partition(|member| member.role.is_reporter());
+        others.iter().for_each(|member| _ = self.reporters.remove(member.key));
+        reporters.into_iter().for_each(|member| self.reporters.insert(member));
+        others
+    }
+
+    fn change_members(&mut self, enrolled: Vec<Member>, mut removed: Vec<PublicKey>, amendment: Amendment) {
         // Followers that are told only of nodes must see it go.
         removed.extend(enrolled.iter().filter(|it| matches!(it.role, Role::Disowned { .. })).map(|it| it.key));
         // Any anchor may have been a volunteer's surveyor, and wrongly placed itself.
@@ -303,7 +373,11 @@ impl State {
         let new_nodes = enrolled.iter().filter(|it| it.role.is_node() && !self.view.roster.is_node(&it.key));
         new_nodes.for_each(|member| self.listing.forget(member.key));
         enrolled.iter().for_each(|member| self.listing.enrolled(member));
-        self.record(Event::Roster { enrolled, removed });
+        removed.retain(|key| !self.reporters.remove(*key));
+        let leaves_roster = |it: &&Member| it.role.is_reporter() && self.view.roster.get(&it.key).is_some();
+        removed.extend(enrolled.iter().filter(leaves_roster).map(|member| member.key));
+        let enrolled = self.take_reporters(enrolled);
+        self.record(Event::Roster { enrolled, removed, amendment });
         self.listing.change_surveys().follow(&self.view.roster);
     }
 
@@ -316,12 +390,12 @@ impl State {
             })
         };
         let enrolled = self.view.roster.log_replicas(shard).into_iter().filter_map(mark).collect();
-        self.record(Event::Roster { enrolled, removed: Vec::new() });
+        self.record(Event::enrolling(enrolled));
     }
 
     fn succeed(&mut self, Succession { start, reached, last_order, key_changes, joinings, marks, closes }: Succession) {
         self.marks.absorb(marks);
-        let invitations = self.view.roster.members().filter(|member| member.role == Role::Invitation);
+        let invitations = self.reporters.table().members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
         used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));
         (self.is_closed, self.leapt_from) = (false, reached);
@@ -330,6 +404,7 @@ impl State {
         }
         self.ledger.done.extend(key_changes);
         (self.last_order, self.joinings) = (last_order, joinings);
+        self.seal_full_page();
         self.leap(start);
     }
 
@@ -338,7 +413,7 @@ impl State {
         let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
         let role = Role::auditor(Some(Vec::new()));
         let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
-        self.record(Event::Roster { enrolled, removed: Vec::new() });
+        self.record(Event::enrolling(enrolled));
         (self.is_closed, self.leapt_from) = (true, None);
     }
 
@@ -348,20 +423,21 @@ impl State {
         self.trail = Trail::from(self.leapt_to);
     }
 
-    /// This voids every survey, and every order that is on its way.
+    /// This voids every survey, every credential, and every order that is on its way.
     fn count_on_from(&mut self, start: u64) {
         self.leapt_to = start.max(self.view.position + 1);
         self.view.position = self.leapt_to;
+        self.view.revocations = Revocations::since(self.leapt_to).into();
         self.ledger.leap(self.leapt_to);
         self.listing.restored(&self.view.roster, self.leapt_to);
         self.recent.clear();
     }
 
-    /// As [`Self::redeem`], and the ledger notes it.
+    /// As [`Self::redeem`], and it is noted.
     fn join(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
         let has_joined = self.redeem(invitation, client);
         if has_joined {
-            self.ledger.joined(&invitation);
+            self.reporters.note_joining(Ledger::id_of_joining(&invitation));
             self.trail.extend(&(invitation, client));
         }
         has_joined
@@ -372,28 +448,37 @@ impl State {
         if position >= part.position && !self.ledger.lacked_an_order() {
             return;
         }
-        let part = self.ledger.spare_later_orders(part, roster);
+        let part = self.ledger.spare_later_orders(part, |key| self.member(key));
         let kept: BTreeSet<_> = part.members.iter().map(|member| member.key).collect();
-        let removed = roster.members().map(|member| member.key).filter(|key| part.covers(key) && !kept.contains(key));
+        let is_gone = |key: &PublicKey| part.covers(key) && !kept.contains(key);
+        let firsts = (0..=u8::MAX).filter(|first| part.covers(&PublicKey([*first; 32])));
+        let reporters = firsts.flat_map(|first| self.reporters.table().starting_with(first, |key, _| is_gone(key)));
+        let removed = roster.members().map(|member| member.key).filter(is_gone).chain(reporters.map(|it| it.key));
         // The roster has no order of its own, and every replica must do the same.
         let removed = BTreeSet::from_iter(removed).into_iter().collect();
-        let changed = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member));
-        self.change_roster(changed.collect(), removed);
+        let changed = part.members.into_iter().filter(|member| self.member(&member.key).as_ref() != Some(member));
+        // The restore ends by voiding every credential, so no key needs to be listed.
+        self.change_members(changed.collect(), removed, Amendment::default());
         // The other parts are compared with the same position.
         (self.view.position, self.founded) = (position, true);
     }
 
     /// Returns whether the invitation was still to be used.
     fn redeem(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
-        let roster = &self.view.roster;
-        if let (Some(Member { role: Role::Invitation, name, .. }), None) =
-            (roster.get(&invitation), roster.get(&client))
-        {
-            let member = Member { key: client, name: name.clone(), role: Role::Client };
-            self.record(Event::Roster { enrolled: vec![member], removed: vec![invitation] });
-            return true;
+        let (Some(Member { role: Role::Invitation, name, .. }), None) =
+            (self.member(&invitation), self.member(&client))
+        else {
+            return false;
+        };
+        self.reporters.remove(invitation);
+        self.reporters.insert(Member { key: client, name, role: Role::Client });
+        if self.view.revocations.has(&client) {
+            let amendment = Amendment { revoked: Vec::new(), readmitted: vec![client] };
+            self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new(), amendment });
+        } else {
+            self.record(Event::Joining);
         }
-        false
+        true
     }
 
     fn publish(&mut self, delta: Arc<Delta>) {
@@ -411,10 +496,21 @@ impl State {
         self.recent.push_back(event);
     }
 
+    /// How many of the recent events a follower at this position has had. `None` if it needs the whole view.
+    fn seen_at(&self, position: u64) -> Option<usize> {
+        let missed = self.view.position.checked_sub(position).filter(|_| position > 0)?;
+        self.recent.len().checked_sub(usize::try_from(missed).ok()?)
+    }
+
+    /// Whether a follower at this position should be woken. Waking all for each joining would cost their product.
+    pub fn has_news(&self, after: u64) -> bool {
+        let is_news = |event: &Event| !matches!(event, Event::Joining);
+        after != self.view.position && self.seen_at(after).is_none_or(|seen| self.recent.range(seen..).any(is_news))
+    }
+
     /// What brings a follower from a position to the present.
     pub fn feed(&self, after: u64, with_people: bool) -> Feed {
-        let missed = self.view.position.checked_sub(after).filter(|_| after > 0);
-        match missed.and_then(|missed| self.recent.len().checked_sub(usize::try_from(missed).ok()?)) {
+        match self.seen_at(after) {
             Some(seen) if with_people => Feed::Events(self.recent.range(seen..).cloned().collect()),
             Some(seen) => Feed::Events(self.recent.range(seen..).map(Event::without_people).collect()),
             None if with_people => Feed::Whole(Box::new(self.view.clone())),

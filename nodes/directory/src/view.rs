@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey};
+use alibi_records::credential::{Amendment, Revocations};
 use alibi_records::roster::{Member, Roster};
 use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-/// The roster and the newest snapshot.
+/// The roster, the revocations and the newest snapshot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {
     /// Counts the events that led here, and leaps when the directory is restored.
     pub position: u64,
-    /// Reporters and editors are in it only for endpoints, logs and the operator.
+    /// No reporter is in it. Editors are in it only for endpoints, logs and the operator.
     pub roster: Arc<Roster>,
+    pub revocations: Arc<Revocations>,
     /// `None` until the first snapshot.
     pub head: Option<SignedHead>,
     pub anchors: Arc<Anchors>,
@@ -24,8 +26,14 @@ pub struct View {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Event {
-    Roster { enrolled: Vec<Member>, removed: Vec<PublicKey> },
+    Roster {
+        enrolled: Vec<Member>,
+        removed: Vec<PublicKey>,
+        amendment: Amendment,
+    },
     Snapshot(Arc<Delta>),
+    /// A reporter has joined, which changes nothing but the position.
+    Joining,
 }
 
 impl View {
@@ -50,7 +58,9 @@ impl View {
     pub fn apply(&mut self, event: &Event) {
         self.position += 1;
         match event {
-            Event::Roster { enrolled, removed } => {
+            Event::Joining => {}
+            Event::Roster { enrolled, removed, amendment } => {
+                Arc::make_mut(&mut self.revocations).amend(amendment, self.position);
                 let roster = Arc::make_mut(&mut self.roster);
                 for key in removed {
                     roster.remove(key);
@@ -71,24 +81,29 @@ impl View {
         }
     }
 
-    /// A copy for a follower that has no business knowing who the reporters are.
+    /// A copy for a follower that has no business knowing who the editors are.
     pub(crate) fn without_people(&self) -> Self {
         let mut roster = Roster::default();
         self.roster.nodes().cloned().for_each(|node| roster.insert(node));
-        let (anchors, entries) = (self.anchors.clone(), self.entries.clone());
-        Self { position: self.position, roster: Arc::new(roster), head: self.head, anchors, entries }
+        Self { roster: Arc::new(roster), ..self.clone() }
     }
 }
 
 impl Event {
-    /// The same for an event.
+    /// An event that adds to the roster, or replaces members in it.
+    pub fn enrolling(enrolled: Vec<Member>) -> Self {
+        Self::Roster { enrolled, removed: Vec::new(), amendment: Amendment::default() }
+    }
+
+    /// See [`View::without_people`].
     pub(crate) fn without_people(&self) -> Self {
         match self {
-            Self::Roster { enrolled, removed } => Self::Roster {
+            Self::Roster { enrolled, removed, amendment } => Self::Roster {
                 enrolled: enrolled.iter().filter(|member| member.role.is_node()).cloned().collect(),
                 removed: removed.clone(),
+                amendment: amendment.clone(),
             },
-            Self::Snapshot(_) => self.clone(),
+            Self::Snapshot(_) | Self::Joining => self.clone(),
         }
     }
 }

@@ -9,8 +9,8 @@ use alibi_directory::View;
 use alibi_onion::endpoint::Hello;
 use alibi_onion::watch::LastLink;
 use alibi_protocol::Dismissal;
+use alibi_records::credential::Admission;
 use alibi_records::receipts::{Context, RunId};
-use alibi_records::roster::Role;
 
 use crate::once::{Sender, Senders};
 
@@ -23,8 +23,8 @@ const MAX_ERRANDS: usize = 256;
 /// What the endpoint keeps for each circuit.
 pub struct Caller {
     pub key: PublicKey,
-    /// It came with an invitation, and may only redeem it.
-    pub guest: bool,
+    /// `None` for a guest, who came with an invitation and may only redeem it.
+    pub admission: Option<Admission>,
     /// `None` if the circuit carries no payload.
     pub sender: Option<Sender>,
     pub link: LastLink,
@@ -36,14 +36,21 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn admit(hello: &Hello<'_>, endpoint: &PublicKey, view: &View, senders: &Senders) -> Result<Self, Dismissal> {
-        if view.position == 0 {
-            return Err(Dismissal::NotReady);
+    /// For a `greeting` whose signature holds, and whose key is a reporter's or an invitation's.
+    pub fn admit(
+        hello: &Hello<'_>,
+        greeting: &alibi_protocol::Hello,
+        admission: Option<Admission>,
+        endpoint: &PublicKey,
+        view: &View,
+        senders: &Senders,
+    ) -> Result<Self, Dismissal> {
+        if admission.is_none() && hello.carries_payload {
+            return Err(Dismissal::NotEnrolled);
         }
-        let greeting = alibi_protocol::Hello::decode(hello.bytes)?;
         let mut caller = Self {
             key: greeting.key,
-            guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,
+            admission,
             sender: None,
             link: hello.link,
             contexts: VecDeque::new(),
@@ -51,7 +58,6 @@ impl Caller {
             errands: Vec::new(),
         };
         caller.may_stay(endpoint, view)?;
-        greeting.is_signed(&hello.binding.0).then_some(()).ok_or(Dismissal::NotEnrolled)?;
         caller.sender = hello.carries_payload.then(|| senders.find(greeting.key, greeting.sender));
         caller.may_stay(endpoint, view)?;
         // Only a payload circuit takes early cells, which could be played again with it.
@@ -62,8 +68,11 @@ impl Caller {
     /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,
     /// which its lease alone would let it use for some seconds more. An endpoint that is not steady carries no payload.
     pub fn may_stay(&self, endpoint: &PublicKey, view: &View) -> Result<(), Dismissal> {
-        if !self.guest && !view.roster.is_client(&self.key) {
+        if view.revocations.has(&self.key) {
             return Err(Dismissal::NotEnrolled);
+        }
+        if self.admission.is_some_and(|admission| !view.revocations.covers(&admission)) {
+            return Err(Dismissal::Lapsed);
         }
         if self.sender.is_none() {
             return Ok(());
@@ -116,7 +125,8 @@ mod tests {
     fn a_run_is_being_saved_only_while_its_errand_lasts_and_errands_are_bounded() {
         let (sender, contexts, landmarks, errands) = Default::default();
         let link = LastLink { exit: ([192, 0, 2, 1], 7400).into(), id: alibi_onion::LinkId(1) };
-        let mut caller = Caller { key: PublicKey([1; 32]), guest: false, sender, link, contexts, landmarks, errands };
+        let mut caller =
+            Caller { key: PublicKey([1; 32]), admission: None, sender, link, contexts, landmarks, errands };
         let (run, other) = (RunId([1; 16]), RunId([2; 16]));
         let saving = caller.errand(Some(run));
         assert!(caller.is_saving(run) && !caller.is_saving(other));

@@ -67,11 +67,11 @@ pub(crate) fn answer(
     match message {
         Up::Contacts => later(caller, 0, Question::Contacts { client: caller.key, vouched: false }),
         Up::VouchedContacts => later(caller, 0, Question::Contacts { client: caller.key, vouched: true }),
-        Up::Redeem(redemption) if caller.guest && redemption.is_signed(&caller.key) => {
+        Up::Redeem(redemption) if caller.admission.is_none() && redemption.is_signed(&caller.key) => {
             later(caller, 0, Question::Redeem { invitation: caller.key, client: redemption.client })
         }
         Up::Redeem(_) => Some(Answer::Now(Down::Redeemed { accepted: false }, Duration::ZERO)),
-        _ if caller.guest => None,
+        _ if caller.admission.is_none() => None,
         Up::Lease(request) => lease(endpoint, circuit_key, directory, caller, request, now),
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),

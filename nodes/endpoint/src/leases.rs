@@ -32,7 +32,7 @@ impl Directory for Follower {
 }
 
 /// Whether a client that was revoked a lease ago is sure to be known as such. Her own program need not heed leases.
-pub(crate) fn knows_roster(directory: &impl Directory, now: Stamp) -> bool {
+pub(crate) fn knows_revocations(directory: &impl Directory, now: Stamp) -> bool {
     directory.read_begun().is_some_and(|begun| now.at_most_since(begun) < Duration::from_millis(LEASE_MS.into()))
 }
 
@@ -96,7 +96,7 @@ mod tests {
     #[test]
     fn a_cut_off_endpoint_serves_nobody_a_lease_later_even_if_it_slept_meanwhile() {
         let begun = Stamp::default() + Duration::from_secs(100);
-        let knows = |now| knows_roster(&CutOffSince(begun), now);
+        let knows = |now| knows_revocations(&CutOffSince(begun), now);
         assert!(knows(begun + Duration::from_secs(29)) && !knows(begun + Duration::from_secs(31)));
         assert!(!knows(Stamp { asleep_ns: 3_600_000_000_000, ..begun + Duration::from_secs(5) }));
     }

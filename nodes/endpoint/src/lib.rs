@@ -14,6 +14,7 @@ mod framed;
 mod greeted;
 mod inboxes;
 mod leases;
+mod lobby;
 mod newsroom;
 mod node;
 mod off_site;

@@ -64,7 +64,9 @@ mod tests {
     fn a_crowd_is_asked_about_once_each_and_fills_no_more_than_the_lobby() {
         let (mut lobby, from) = (Lobby::default(), ([192, 0, 2, 1], 7400).into());
         for caller in (0..2 * MOST_CALLERS).map(|number| PublicKey(Hash::of("key", &number).0)) {
-            [1, 2, 3, 4, 5, 5, 4].into_iter().for_each(|it| lobby.hold(caller, Incoming { from, bytes: &mut [it], tag: 0 }));
+            [1, 2, 3, 4, 5, 5, 4]
+                .into_iter()
+                .for_each(|it| lobby.hold(caller, Incoming { from, bytes: &mut [it], tag: 0 }));
         }
         let asked = Vec::from_iter(std::iter::from_fn(|| lobby.next_unasked()));
         assert_eq!(asked.len(), MOST_CALLERS);

@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, Stamp, codec};
-use alibi_directory::View;
+use alibi_directory::calls::Enrolment;
+use alibi_directory::{Admissions, View};
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_planner::Report;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
-use alibi_protocol::{Dismissal, Down};
+use alibi_protocol::{Dismissal, Down, Up};
+use alibi_records::credential::Admission;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::caller::Caller;
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
+use crate::lobby::Lobby;
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
 use crate::shares::Shares;
@@ -34,6 +37,9 @@ const RETRY_LOOK: Duration = Duration::from_millis(10);
 /// Twice the age that a read of the directory reaches while all is well.
 const IN_TOUCH: Duration = Duration::from_secs(5);
 
+/// What the directory has said of a caller. A guest has no admission.
+type Word = Result<Option<Admission>, Dismissal>;
+
 /// Who is owed a reply.
 pub type Asker = (Handle, Trip);
 
@@ -45,6 +51,8 @@ pub enum Errand {
     Ask(Question, Waiting),
     /// Pass it on to the planners.
     Feedback(Report),
+    /// Ask the directory about this key, and then call [`Reception::looked_up`].
+    LookUp(PublicKey),
 }
 
 /// A circuit that waits for a control message. It counts against that circuit's errands until it is dropped.
@@ -59,6 +67,8 @@ pub struct Reception {
     key: PublicKey,
     circuit_key: [u8; 32],
     circuits: Endpoint<Caller>,
+    admissions: Admissions,
+    lobby: Lobby,
     services: ServiceList,
     /// While it is ailing, when it next tells its clients so.
     ailing: Option<Stamp>,
@@ -76,7 +86,7 @@ pub struct Reception {
 }
 
 impl Reception {
-    pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
+    pub fn new(key: PublicKey, keys: NodeKeys, admissions: Admissions, random: &mut impl CryptoRng) -> Self {
         let (senders, running, retries, look_at) = Default::default();
         let (peers, circuit_key) = (Peers::new(&keys), keys.circuit_key());
         let circuits = Endpoint::new(keys, Limits::default(), random);
@@ -84,6 +94,8 @@ impl Reception {
             key,
             circuit_key,
             circuits,
+            admissions,
+            lobby: Lobby::default(),
             services: ServiceList::default(),
             ailing: None,
             date: Duration::ZERO,
@@ -140,15 +152,43 @@ impl Reception {
 
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
-        if self.peers.vigil.receive(arrived, packet.bytes) {
-            return true;
+        self.peers.vigil.receive(arrived, packet.bytes) || self.take(arrived, packet, None, directory)
+    }
+
+    /// Answers the creates that waited for the directory's word on a key. The error is what to tell her in its place.
+    pub fn looked_up(
+        &mut self,
+        key: &PublicKey,
+        found: Result<Enrolment, Dismissal>,
+        now: Stamp,
+        directory: &impl Directory,
+    ) {
+        let word = found.map(|enrolment| enrolment.admission);
+        for mut create in self.lobby.release(key) {
+            self.take(now, create.packet(), Some(word), directory);
         }
+    }
+
+    fn take(&mut self, arrived: Stamp, packet: Incoming<'_>, word: Option<Word>, directory: &impl Directory) -> bool {
+        let mut stranger = None;
         let decide = |hello: Hello<'_>| {
             let (read, view) = (directory.read_begun(), directory.view());
-            let caller = Caller::admit(&hello, &self.key, &view, &self.senders);
-            let within_share = |it: Caller| self.shares.open(it.key).then_some(it).ok_or(Dismissal::OverShare);
-            match caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share) {
-                Ok(data) => {
+            let caller = match signed(&hello) {
+                Ok(greeting) => {
+                    let Some(word) = word.or_else(|| known(&greeting, &self.admissions, &view, read, arrived)) else {
+                        stranger = Some(greeting.key);
+                        return Decision::Defer;
+                    };
+                    word.and_then(|admission| {
+                        Caller::admit(&hello, &greeting, admission, &self.key, &view, &self.senders)
+                    })
+                    .map(|caller| (caller, greeting.credential))
+                }
+                Err(dismissal) => Err(dismissal),
+            };
+            let within_share = |it: (Caller, _)| self.shares.open(it.0.key).then_some(it).ok_or(Dismissal::OverShare);
+            match caller.and_then(within_share) {
+                Ok((data, shown)) => {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
                     }
@@ -157,6 +197,7 @@ impl Reception {
                         record,
                         date_s: self.date.as_secs(),
                         is_ailing: self.ailing.is_some(),
+                        credential: data.admission.map(|it| it.credential).filter(|hers| shown != Some(*hers)),
                         services: self.services.clone(),
                     };
                     Decision::Accept { data, welcome: welcome.encode() }
@@ -164,7 +205,10 @@ impl Reception {
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
             }
         };
-        let is_taken = self.circuits.receive(arrived, packet, decide);
+        let is_taken = self.circuits.receive(arrived, Incoming { bytes: &mut *packet.bytes, ..packet }, decide);
+        if let Some(key) = stranger {
+            self.lobby.hold(key, packet);
+        }
         self.keep_to_shares();
         is_taken
     }
@@ -191,6 +235,9 @@ impl Reception {
 
     /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
     pub fn next_errand(&mut self, now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        if let Some(stranger) = self.lobby.next_unasked() {
+            return Some(Errand::LookUp(stranger));
+        }
         loop {
             let errand = match self.circuits.next_event()? {
                 Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
@@ -286,7 +333,7 @@ impl Reception {
             };
         }
         let failure = match request {
-            _ if !leases::knows_roster(directory, now) => Failure::NoDirectory,
+            _ if !leases::knows_revocations(directory, now) => Failure::NoDirectory,
             Some((request, _)) => return Some(Errand::Serve { asker, client, request }),
             None => Failure::Malformed,
         };
@@ -296,6 +343,10 @@ impl Reception {
 
     fn control(&mut self, circuit: Handle, message: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
         let (caller, message) = (self.circuits.data_mut(circuit)?, codec::decode(message).ok()?);
+        if let (Up::Claims(_) | Up::TryLog, Some(hers)) = (&message, caller.admission) {
+            // The submitter looks for her credential there, and a circuit may outlast that memory.
+            self.admissions.admit(&caller.key, Some(hers.credential), &directory.view().revocations, now);
+        }
         let due = |within: Duration| {
             let past_grid = Duration::from_nanos((now + within).raw_ns % GRID_NS);
             now + within.saturating_sub(past_grid)
@@ -313,24 +364,50 @@ impl Reception {
     }
 }
 
-/// A key that the roster lacks may have been enrolled since it was read. Only the caller knows whether that can be.
-fn as_far_as_known(dismissal: Dismissal, read: Option<Stamp>, now: Stamp) -> Dismissal {
-    let age = read.map(|begun| now.at_most_since(begun)).filter(|age| *age < IN_TOUCH);
-    let doubt = |age: Duration| Dismissal::NotYetKnown { read_age_ms: age.as_millis() as u16 + 1 };
-    if dismissal == Dismissal::NotEnrolled { age.map_or(Dismissal::NotReady, doubt) } else { dismissal }
+fn signed(hello: &Hello<'_>) -> Result<alibi_protocol::Hello, Dismissal> {
+    let greeting = alibi_protocol::Hello::decode(hello.bytes)?;
+    greeting.is_signed(&hello.binding.0).then_some(greeting).ok_or(Dismissal::NotEnrolled)
+}
+
+/// What can be said of a caller by a view that was `read` then. `None` if the directory must be asked.
+///
+/// A new circuit needs a credential of the running era, so that it outlasts that era's end.
+fn known(
+    greeting: &alibi_protocol::Hello,
+    admissions: &Admissions,
+    view: &View,
+    read: Option<Stamp>,
+    now: Stamp,
+) -> Option<Word> {
+    let admission = admissions.admit(&greeting.key, greeting.credential, &view.revocations, now);
+    match (read, admission.filter(|it| it.era() == view.revocations.era())) {
+        (Some(_), Some(admission)) => Some(Ok(Some(admission))),
+        (Some(begun), None) if now.at_most_since(begun) < IN_TOUCH => None,
+        _ => Some(Err(Dismissal::NotReady)),
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use alibi_base::Identity;
+    use alibi_records::Network;
+
     use super::*;
 
     #[test]
-    fn no_roster_by_itself_calls_a_key_unknown() {
-        let (begun, unknown) = (Stamp::default(), Dismissal::NotEnrolled);
-        let told = [4, 6].map(|age_s| as_far_as_known(unknown, Some(begun), begun + Duration::from_secs(age_s)));
-        assert!(
-            matches!(told, [Dismissal::NotYetKnown { read_age_ms: 4_000..4_100 }, Dismissal::NotReady]),
-            "{told:?}"
-        );
+    fn no_endpoint_by_itself_calls_a_key_unknown_or_admits_one_before_its_first_read() {
+        let ([ana, directory], begun) = ([1, 2].map(|seed| Identity::from_seed([seed; 32])), Stamp::default());
+        let (name, operator_keys, log_keys, replicas, witnesses) = Default::default();
+        let (snapshot_keys, hers) = (vec![directory.public()], Admission::issue(&ana.public(), 0, &directory));
+        let network =
+            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory: replicas, witnesses };
+        let said = |credential, read, age_s| {
+            let greeting = alibi_protocol::Hello::new(&ana, credential, &[], u64::MAX);
+            assert!(greeting.encode().len() <= alibi_onion::MAX_HELLO_BYTES);
+            known(&greeting, &Admissions::new(&network), &View::default(), read, begun + Duration::from_secs(age_s))
+        };
+        assert_eq!([4, 6].map(|age_s| said(None, Some(begun), age_s)), [None, Some(Err(Dismissal::NotReady))]);
+        assert_eq!(said(Some(hers.credential), Some(begun), 6), Some(Ok(Some(hers))));
+        assert_eq!(said(Some(hers.credential), None, 0), Some(Err(Dismissal::NotReady)));
     }
 }

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
+use alibi_directory::calls::Enrolment;
 use alibi_directory::desk::GetMasthead;
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
-use alibi_protocol::Down;
 use alibi_protocol::service::{Failure, Reply, Request, ServiceList};
+use alibi_protocol::{Dismissal, Down};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -32,11 +33,14 @@ use crate::{Asker, Errand, Reception, Waiting};
 
 /// How often a worker looks at its registration, and at the latest for services' overdue replies.
 const TICK: Duration = Duration::from_millis(200);
+/// Enough for an election in the directory.
+const LOOK_UP_TIME: Duration = Duration::from_secs(3);
 
 /// What an errand came back with. The circuits bound how many are under way.
 enum Done {
     Reply(Asker, Reply),
     Control(Waiting, Option<Down>),
+    LookUp(PublicKey, Result<Enrolment, Dismissal>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
 
@@ -69,7 +73,7 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
-        circuits: Reception::new(backend.key, keys, &mut rand::rng())
+        circuits: Reception::new(backend.key, keys, backend.directory.admissions().clone(), &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
@@ -163,8 +167,7 @@ impl Worker {
         self.framed.values_mut().for_each(|framed| framed.write(cx, answer));
     }
 
-    /// Acts on the circuits' events, and then on all that errands and streams have brought.
-    fn act(&mut self, now: Stamp) {
+    fn start_errands(&mut self, now: Stamp) {
         while let Some(errand) = self.circuits.next_errand(now, &self.backend.directory) {
             match errand {
                 Errand::Serve { asker, client, request } => self.serve(asker, client, request, now),
@@ -173,8 +176,14 @@ impl Worker {
                     self.errands.start(async move { Done::Control(waiting, backend.answer(question).await) });
                 }
                 Errand::Feedback(feedback) => self.backend.planners.feedback([feedback]),
+                Errand::LookUp(key) => self.look_up(key),
             }
         }
+    }
+
+    /// Acts on the circuits' events, and then on all that errands and streams have brought.
+    fn act(&mut self, now: Stamp) {
+        self.start_errands(now);
         while let Some(done) = self.errands.finished() {
             match done {
                 Done::Reply(asker, reply) => {
@@ -183,6 +192,11 @@ impl Worker {
                 }
                 Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
                 Done::Control(_, None) => {}
+                Done::LookUp(key, found) => {
+                    self.circuits.looked_up(&key, found, now, &self.backend.directory);
+                    // The cells that came with her create have waited too.
+                    self.start_errands(now);
+                }
                 Done::Directory { updates, roster_changed } => {
                     self.recheck(roster_changed);
                     self.follow(updates);
@@ -220,6 +234,16 @@ impl Worker {
         self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
     }
 
+    fn look_up(&self, key: PublicKey) {
+        let directory = self.backend.directory.clone();
+        self.errands.start(async move {
+            match tokio::time::timeout(LOOK_UP_TIME, directory.look_up(key)).await {
+                Ok(Ok(found)) => Done::LookUp(key, found.ok_or(Dismissal::NotEnrolled)),
+                _ => Done::LookUp(key, Err(Dismissal::NotReady)),
+            }
+        });
+    }
+
     fn follow(&self, mut updates: broadcast::Receiver<Update>) {
         self.errands.start(async move {
             let roster_changed = !matches!(updates.recv().await, Ok(Update::Snapshot(_)));
@@ -231,7 +255,7 @@ impl Worker {
     fn recheck(&mut self, roster_changed: bool) {
         let view = self.backend.directory.view();
         if self.circuits.recheck(&view, roster_changed) {
-            self.backend.streams.retain(|client| view.roster.is_client(client));
+            self.backend.streams.retain(|client| !view.revocations.has(client));
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey, Signature};
+use alibi_records::credential::Credential;
 use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
 };
@@ -25,11 +26,13 @@ const MIB: usize = 1 << 20;
 pub struct Submit {
     /// Those of the runs' contexts that the leader may not have.
     pub contexts: Vec<Arc<Context>>,
+    /// Those of the contexts' clients.
+    pub credentials: Vec<(PublicKey, Credential)>,
     pub runs: Vec<Run>,
 }
 
 impl Submit {
-    /// The most runs, and the most contexts, in one call.
+    /// The most runs, contexts or credentials in one call.
     pub const MOST: usize = 512;
 }
 
@@ -45,7 +48,7 @@ impl Call for Submit {
 pub struct Trial {
     pub snapshot: Option<SnapshotId>,
     /// Whose claim, if it is to be anyone's in particular.
-    pub client: Option<PublicKey>,
+    pub client: Option<(PublicKey, Credential)>,
     /// Whether to do all that a session's opening takes too.
     pub opening: bool,
 }

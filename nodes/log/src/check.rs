@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::{Hash, PublicKey, Shares};
-use alibi_directory::Follower;
+use alibi_base::{Hash, PublicKey, Shares, Stamp};
+use alibi_directory::{Follower, View};
 use alibi_net::clock;
+use alibi_records::credential::Credential;
 use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
 use alibi_records::snapshot::SnapshotId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
+use crate::calls::Submit;
 use crate::store::Snapshot;
 
 /// The most snapshots that are being fetched from the directory at once.
@@ -77,8 +79,18 @@ impl Checker {
         self.directory.view().roster.has_started(self.shard)
     }
 
-    pub fn knows(&self, client: &PublicKey) -> bool {
-        self.directory.view().roster.is_client(client)
+    /// A credential that does not hold here may be of an era or a key that this replica has not heard of. So the
+    /// directory is asked in the background, for the retry.
+    pub fn take_credential(&self, client: PublicKey, credential: Credential) -> Result<(), NotSaved> {
+        match self.directory.admit(&client, Some(credential)) {
+            Some(_) => Ok(()),
+            None if self.directory.view().revocations.has(&client) => Err(NotSaved::NotEnrolled),
+            None => {
+                let directory = self.directory.clone();
+                tokio::spawn(async move { tokio::time::timeout(SLOWEST_FETCH, directory.look_up(client)).await });
+                Err(NotSaved::Lagging)
+            }
+        }
     }
 
     /// That of a run which was checked a moment ago.
@@ -93,9 +105,12 @@ impl Checker {
     }
 
     /// Checks and judges each run, the cheap refusals first. It waits for nothing, but is heavy on the CPU.
-    pub fn check(&self, contexts: &[Arc<Context>], runs: Vec<Run>) -> Checked {
+    pub fn check(&self, Submit { contexts, credentials, runs }: Submit) -> Checked {
+        let take = |(client, credential)| (client, self.take_credential(client, credential));
+        let (shown, now) = (HashMap::from_iter(credentials.into_iter().map(take)), clock::now());
         let admit = |context: &Arc<Context>| {
-            let admitted = self.admits(context, &self.directory.view().roster);
+            let enrolled = shown.get(&context.session.client).copied().unwrap_or(Err(NotSaved::NotEnrolled));
+            let admitted = enrolled.and_then(|()| self.admits(context, &self.directory.view(), now));
             (context.hash(), admitted.and_then(|()| within_share(&self.circuits, &self.shares, context)))
         };
         let offered: HashMap<Hash, _> = contexts.iter().map(admit).collect();
@@ -107,7 +122,7 @@ impl Checker {
         let circuits: Vec<_> = runs.iter().map(circuit).collect();
         let circuits: Vec<_> = {
             let view = self.directory.view();
-            let still_admitted = |circuit: Arc<Circuit>| self.admits(circuit.context(), &view.roster).map(|()| circuit);
+            let still_admitted = |circuit: Arc<Circuit>| self.admits(circuit.context(), &view, now).map(|()| circuit);
             circuits.into_iter().map(|circuit| circuit.and_then(still_admitted)).collect()
         };
         let mut snapshots = HashMap::default();
@@ -120,7 +135,7 @@ impl Checker {
         Checked { runs: judged.into_iter().map(|judged| judged.and_then(&mut if_signed)).collect(), snapshots }
     }
 
-    fn admits(&self, context: &Context, roster: &alibi_records::roster::Roster) -> Result<(), NotSaved> {
+    fn admits(&self, context: &Context, View { roster, revocations, .. }: &View, now: Stamp) -> Result<(), NotSaved> {
         if !roster.has_started(self.shard) {
             return Err(NotSaved::Lagging);
         }
@@ -128,7 +143,12 @@ impl Checker {
         if context.session.shard != self.shard && roster.log_replicas(context.session.shard).is_empty() {
             return Err(NotSaved::WrongShard);
         }
-        roster.is_client(&context.session.client).then_some(()).ok_or(NotSaved::NotEnrolled)
+        match self.directory.admissions().admit(&context.session.client, None, revocations, now) {
+            Some(_) => Ok(()),
+            None if revocations.has(&context.session.client) => Err(NotSaved::NotEnrolled),
+            // Her credential comes with it.
+            None => Err(NotSaved::NeedContext),
+        }
     }
 
     fn judge(

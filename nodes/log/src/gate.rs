@@ -21,6 +21,16 @@ pub struct Gate {
 }
 
 impl Gate {
+    /// Whether a key is worth [admitting](Self::admit): an editor's, or a reporter's whose credential is at hand.
+    pub fn has_heard_of(&self, key: &PublicKey) -> bool {
+        self.directory.view().roster.role(key).is_some_and(is_reader) || self.directory.admit(key, None).is_some()
+    }
+
+    /// Fetches a reporter's credential. Returns whether the directory answered.
+    pub async fn inquire(self, stranger: PublicKey) -> bool {
+        matches!(tokio::time::timeout(READ_PATIENCE, self.directory.credential(stranger)).await, Ok(Ok(_)))
+    }
+
     /// The reader's role, by a quorum-confirmed read that begins after this call does.
     pub async fn admit(&self, reader: &PublicKey) -> Result<Role, Error> {
         match tokio::time::timeout(READ_PATIENCE, self.directory.role_now(reader)).await {
@@ -36,6 +46,6 @@ impl Gate {
     }
 }
 
-pub fn is_reader(role: &Role) -> bool {
+fn is_reader(role: &Role) -> bool {
     matches!(role, Role::Editor { .. } | Role::Client)
 }

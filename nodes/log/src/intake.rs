@@ -74,7 +74,7 @@ impl Intake {
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.worker.replica.leading().and(self.worker.replica.in_force())?;
-        let weight = call.runs.len().max(call.contexts.len()).max(1);
+        let weight = call.runs.len().max(call.contexts.len()).max(call.credentials.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
@@ -109,8 +109,8 @@ impl Intake {
         if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));
         }
-        if client.is_some_and(|client| !checker.knows(&client)) {
-            return Ok(Err(NotSaved::NotEnrolled));
+        if let Some(Err(why)) = client.map(|(client, credential)| checker.take_credential(client, credential)) {
+            return Ok(Err(why));
         }
         self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await?;
@@ -179,6 +179,7 @@ impl Worker {
         for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
             callers.push((call.runs.len(), answer, room));
             all.contexts.extend(call.contexts);
+            all.credentials.extend(call.credentials);
             all.runs.extend(call.runs);
         }
         let mut answers = self.save(all).await.map(Vec::into_iter);
@@ -209,7 +210,7 @@ impl Worker {
         compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
         let day = self.calendar.today().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
-        let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));
+        let prepare = move || worker.prepare(day, worker.checker.check(call));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();

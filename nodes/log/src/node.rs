@@ -22,7 +22,7 @@ use crate::calls::{
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
-use crate::gate::{Gate, is_reader};
+use crate::gate::Gate;
 use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::seat::Seat;
@@ -139,8 +139,10 @@ impl Server {
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         let census = Census { node: node.clone(), directory: directory.clone(), witnesses: witnesses.clone() };
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
+        let [gate, inquirer] = [(); 2].map(|()| Gate { own: key, directory: directory.clone() });
+        node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
         // The set is public, and signed.
-        node.serve(with_role(&directory, is_reader), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
+        node.serve(move |key| gate.has_heard_of(key), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
         serve(&node, log, cosigning, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
         tracing::info!(shard, address = %own.address, "serving");
@@ -206,17 +208,21 @@ fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&Publi
     move |key| directory.view().roster.role(key).is_some_and(allowed)
 }
 
-/// This replica's own roster turns strangers away, and the gate has the last word.
+/// Strangers are turned away before their requests are read, and a read of the directory has the last word.
 fn serve_readers<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
     node: &Node,
     log: &Arc<Reading>,
     handler: impl Fn(Arc<Reading>, PublicKey, Role, C) -> F + Clone + Send + Sync + 'static,
 ) {
     let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone() }, log.clone());
-    node.serve_or_refuse(with_role(&log.directory, is_reader), move |reader, call| {
-        let (gate, log, handler) = (gate.clone(), it.clone(), handler.clone());
-        async move { Ok(handler(log, reader, gate.admit(&reader).await?, call).await) }
-    });
+    let first = gate.clone();
+    node.serve_or_refuse(
+        move |key| first.has_heard_of(key),
+        move |reader, call| {
+            let (gate, log, handler) = (gate.clone(), it.clone(), handler.clone());
+            async move { Ok(handler(log, reader, gate.admit(&reader).await?, call).await) }
+        },
+    );
 }
 
 fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {

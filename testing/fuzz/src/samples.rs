@@ -167,7 +167,7 @@ pub fn calls() -> Vec<Vec<u8>> {
     let (contexts, runs) = (vec![RECEIPT.context.clone().into()], vec![RECEIPT.record.run.clone()]);
     let note = codec::decode(&codec::encode(&RECEIPT.checkpoint)).unwrap();
     let calls = [
-        Call::Submit(Submit { contexts, runs }),
+        Call::Submit(Submit { contexts, runs, ..Submit::default() }),
         Call::Checkpoint(note),
         Call::Survey(timings()),
         Call::Registers(reading().into()),

@@ -8,6 +8,7 @@ use alibi_directory::{Application, Event, FOLLOW_WAIT, Finding, Listing, VOLUNTE
 use alibi_earth::NodeId;
 use alibi_lab::parts::{SNAPSHOT_KEY, Scenery};
 use alibi_net::seam::Frame;
+use alibi_records::credential::Admission;
 use alibi_records::registration::{Answer, Request, Ticket};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 
@@ -39,12 +40,18 @@ pub struct Follower {
     asking_since: Option<Stamp>,
 }
 
+/// A world's clients are enrolled from the start, and its directory stays in its first era.
+pub fn admission(scenery: &Scenery, client: &PublicKey) -> Admission {
+    Admission::issue(client, 0, &scenery.cast.shared_key(SNAPSHOT_KEY))
+}
+
 impl Directory {
     pub fn new(scenery: &Scenery) -> Self {
-        let enrolled: Vec<_> = scenery.cast.members.iter().filter_map(|member| scenery.enrolment(member)).collect();
+        let members = scenery.cast.members.iter().filter_map(|member| scenery.enrolment(member));
+        let enrolled = Vec::from_iter(members.filter(|member| !member.role.is_reporter()));
         let (mut view, mut listing) = (View::default(), Listing::default());
         listing.change_surveys().order(&enrolled, &[], |_| true);
-        view.apply(&Event::Roster { enrolled, removed: Vec::new() });
+        view.apply(&Event::enrolling(enrolled));
         Self {
             group: Group::new(scenery.cast.directory.clone().collect()),
             view: Arc::new(view),

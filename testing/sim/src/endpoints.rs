@@ -4,6 +4,8 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_directory::Admissions;
+use alibi_directory::calls::Enrolment;
 use alibi_earth::NodeId;
 use alibi_endpoint::{Asker, Errand, Question, Reception, Summary, Waiting, lease, read_patience};
 use alibi_lab::parts::{NODE_PORT, point};
@@ -11,12 +13,13 @@ use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::{Failure, Reply, Request};
-use alibi_protocol::{Down, LeaseRequest};
+use alibi_protocol::{Dismissal, Down, LeaseRequest};
 use alibi_records::receipts::{Context, NotSaved};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use rand::Rng;
 
+use crate::directory::admission;
 use crate::host::{self, Feed};
 use crate::network::Network;
 use crate::simulation::Simulation;
@@ -30,6 +33,7 @@ const SAVE_PATIENCE: Duration = Duration::from_secs(8);
 pub enum Input {
     Reply(Asker, Reply),
     Answer(Waiting, Down),
+    LookUp(PublicKey, Result<Enrolment, Dismissal>),
     /// The read that a lease waited for.
     Read(Waiting, LeaseRequest, Feed),
     /// Nobody answered. It was first asked at this time.
@@ -68,7 +72,7 @@ impl Endpoint {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
             circuit_key: keys.circuit_key(),
-            reception: Reception::new(member.key, keys.clone(), random),
+            reception: Reception::new(member.key, keys.clone(), Admissions::new(&scenery.network), random),
             survey: Survey::new(member, keys, registrar.hold(), planners.starts, random),
             registrar,
             summary: Summary::default(),
@@ -88,6 +92,7 @@ impl Endpoint {
             host::Input::Endpoint(input) => match *input {
                 Input::Reply(asker, reply) => self.reception.reply(asker, &reply),
                 Input::Answer(waiting, answer) => self.reception.answer(waiting, &answer),
+                Input::LookUp(key, found) => self.reception.looked_up(&key, found, now, &self.survey.follower),
                 Input::Read(waiting, request, feed) => {
                     self.follow(now, &feed);
                     self.reception
@@ -105,6 +110,12 @@ impl Endpoint {
                 }
                 Errand::Serve { asker, .. } => self.reception.reply(asker, &Reply::Failed(Failure::Unreachable)),
                 Errand::Ask(question, waiting) => self.ask(now, waiting, question, now, simulation),
+                Errand::LookUp(key) => {
+                    let time = simulation.directory.group.call(self.id, &mut simulation.network);
+                    let found = Enrolment { name: String::new(), admission: Some(admission(simulation.scenery, &key)) };
+                    let input = Input::LookUp(key, time.and(Some(found)).ok_or(Dismissal::NotReady));
+                    self.later(time.unwrap_or(RETRY), input, simulation);
+                }
                 Errand::Feedback(feedback) => {
                     if simulation.planners.can_hear(self.id, &simulation.hosts, &mut simulation.network) {
                         simulation.planners.heard(feedback);

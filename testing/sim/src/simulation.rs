@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_client::Kept;
 use alibi_client::engine::DriverState;
+use alibi_client::{Kept, Slot};
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};
@@ -105,8 +105,12 @@ impl<'a> Simulation<'a> {
         let timeline = Timeline::through(nanos(UPTIME + OPENING + RAMP + SETTLING), -world.settings.warmup_s);
         recorder.timeline = timeline;
         let scored_ns = timeline.raw_ns(0.0)..timeline.raw_ns(world.settings.duration_s);
-        let home =
-            |index: usize| Home { reporter: scenery.reporter(index), disk: Kept::default(), backup: Kept::default() };
+        let home = |index: usize| {
+            let reporter = scenery.reporter(index);
+            let credential = crate::directory::admission(scenery, &reporter.identity.public()).credential;
+            let disk = Kept::from_iter([(Slot::Credential, alibi_base::codec::encode(&credential))]);
+            Home { reporter, disk, backup: Kept::default() }
+        };
         Self {
             scenery,
             timeline,

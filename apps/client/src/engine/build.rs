@@ -220,7 +220,9 @@ impl Core {
         let stopped = self.counts.has_stopped(&Vec::from_iter(hops.iter().map(|hop| hop.key)));
         let (nodes, slack) = (&[&hops[..], &[endpoint]].concat(), self.traffic.own_link.slack.inherit());
         let draw = Draw { session, policy: &profile.policy, nodes, choice, tuning, slack };
-        let Some(Ok(circuit)) = (!stopped).then(|| Circuit::for_payload(draw, &profile.identity, turn)) else {
+        let Some(Ok(circuit)) =
+            (!stopped).then(|| Circuit::for_payload(draw, &profile.identity, self.credential, turn))
+        else {
             let ending = if stopped { Ending::Stopped { explained: true } } else { Ending::Broken { hop: None } };
             self.progress.chooser()?.ended(turn.now, &choice, ending);
             return Some(Activity::Free);

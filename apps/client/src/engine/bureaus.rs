@@ -244,6 +244,6 @@ impl Core {
             self.progress.enter(Activity::Drawn { hops, choice });
         }
         self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);
-        self.circuits.add(Circuit::bootstrap(&route, self.way.link(), &self.profile.identity, turn));
+        self.circuits.add(Circuit::bootstrap(&route, self.way.link(), &self.profile.identity, self.credential, turn));
     }
 }

@@ -98,7 +98,7 @@ impl Core {
             route.brisk = self.expects_deaths(turn.now);
             self.traffic.allowance.spend(SET_UP_CELLS);
             self.dialer.delay(link, 2 * self.traffic.lateness.get());
-            self.circuits.add(Circuit::bootstrap(&route, link, &self.profile.identity, turn));
+            self.circuits.add(Circuit::bootstrap(&route, link, &self.profile.identity, self.credential, turn));
         }
     }
 

@@ -37,7 +37,10 @@ impl Core {
         let circuit = &mut self.circuits[id];
         match event {
             WireEvent::Ready { welcome } => {
-                let Welcome { record, date_s, is_ailing, services } = Welcome::decode(&welcome);
+                let Welcome { record, date_s, is_ailing, credential, services } = Welcome::decode(&welcome);
+                if let Some(new) = credential.filter(|new| self.credential.replace(*new) != Some(*new)) {
+                    turn.keep(Slot::Credential, &new);
+                }
                 circuit.calendar = Calendar::new(date_s, &circuit.wire);
                 self.session.iter_mut().for_each(|session| session.welcomed(id, date_s));
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
@@ -192,7 +195,7 @@ impl Core {
         }
         let circuit = &self.circuits[id];
         if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
-            self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, ending);
+            self.dialer.failed(circuit.link(), &circuit.relays, ending);
         }
         let is_false_start = self.progress.head_start == HeadStart::Taken(id) && circuit.calendar.is_none();
         if is_false_start {

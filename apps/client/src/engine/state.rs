@@ -7,6 +7,7 @@ use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
+use alibi_records::credential::Credential;
 use serde::de::DeserializeOwned;
 
 use super::offers::Offers;
@@ -32,6 +33,7 @@ use crate::{Profile, Refusal};
 
 pub struct Core {
     pub(super) profile: Profile,
+    pub(super) credential: Option<Credential>,
     /// The address that the machine was last seen to send from.
     pub(super) address: Option<Private<IpAddr>>,
     pub(super) status: Status,
@@ -107,6 +109,7 @@ impl Core {
         }
         shared.actions.extend(kept.keys().filter(|slot| slot.is_retired()).map(|&slot| Action::Write(slot, None)));
         Self {
+            credential: recall(kept, Slot::Credential),
             address: address.map(Private),
             status: Status::Waiting(now + PATIENCE),
             phase: Phase::Open,

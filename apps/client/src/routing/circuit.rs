@@ -8,6 +8,7 @@ use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Policy, Reason, Timing, Timings};
 use alibi_protocol::{Hello, Up};
 use alibi_prover::{Calendar, Course, Gate, Moment, Outcome, Session, Tuning};
+use alibi_records::credential::Credential;
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
@@ -166,14 +167,20 @@ pub struct Draw<'a> {
     pub slack: Slack,
 }
 
-fn hello(identity: &Identity, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
-    move |binding| Hello::new(identity, &binding.0, sender).encode()
+fn hello(identity: &Identity, credential: Option<Credential>, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
+    move |binding| Hello::new(identity, credential, &binding.0, sender).encode()
 }
 
 impl Circuit {
     /// A circuit for control messages alone. `None` if a hop's key is no key.
-    pub fn bootstrap(route: &Route, link: Link, identity: &Identity, turn: &mut Turn) -> Option<Self> {
-        let hello = hello(identity, turn.shared.sender);
+    pub fn bootstrap(
+        route: &Route,
+        link: Link,
+        identity: &Identity,
+        credential: Option<Credential>,
+        turn: &mut Turn,
+    ) -> Option<Self> {
+        let hello = hello(identity, credential, turn.shared.sender);
         let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
         let entry = Peer { key: route.hops[0].key, address: route.hops[0].address };
         Some(Self::new(
@@ -186,9 +193,14 @@ impl Circuit {
         ))
     }
 
-    pub fn for_payload(draw: Draw<'_>, identity: &Identity, turn: &mut Turn) -> Result<Self, Reason> {
+    pub fn for_payload(
+        draw: Draw<'_>,
+        identity: &Identity,
+        credential: Option<Credential>,
+        turn: &mut Turn,
+    ) -> Result<Self, Reason> {
         let (Draw { session, policy, nodes, choice, tuning, slack }, hello) =
-            (draw, hello(identity, turn.shared.sender));
+            (draw, hello(identity, credential, turn.shared.sender));
         let (course, wire) =
             Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
         let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);

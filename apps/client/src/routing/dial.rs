@@ -26,8 +26,6 @@ const RACERS: usize = 3;
 pub const STAGGER: Duration = Duration::from_millis(120);
 const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// The wait for an endpoint that does not know her key to read the directory again.
-const READ_WAIT: Duration = Duration::from_millis(500);
 /// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
 const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
@@ -291,13 +289,13 @@ impl Dialer {
         (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
     }
 
-    /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
+    /// Whether an endpoint has turned her key away, which it does only on the directory's word.
     pub fn is_turned_away(&self) -> bool {
         self.trouble == Some(Refusal::Dismissed(Dismissal::NotEnrolled))
     }
 
-    /// Takes the end of a bootstrap circuit, and when she began to build it.
-    pub fn failed(&mut self, link: Link, relays: &[PublicKey], built: Stamp, ending: &Ending) {
+    /// Takes the end of a bootstrap circuit.
+    pub fn failed(&mut self, link: Link, relays: &[PublicKey], ending: &Ending) {
         let lane = &mut self.lanes[link as usize];
         match *ending {
             Ending::Hop { hop, cause } => {
@@ -320,17 +318,7 @@ impl Dialer {
                     _ => None,
                 });
             }
-            _ => {
-                let mut told = dismissal(ending);
-                if let Some(Dismissal::NotYetKnown { read_age_ms }) = told {
-                    let called_for = self.calling_since.map_or(Duration::ZERO, |since| built.at_least_since(since));
-                    match called_for.as_millis() >= read_age_ms.into() {
-                        true => told = Some(Dismissal::NotEnrolled),
-                        false => lane.next_at = lane.next_at.min(built + READ_WAIT),
-                    }
-                }
-                self.trouble = told.map(Refusal::Dismissed).or(self.trouble.take());
-            }
+            _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
         }
     }
 
@@ -384,27 +372,5 @@ pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
     match ending {
         Ending::Endpoint { reason } => codec::decode(reason).ok(),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_read_since_she_first_called_turns_her_key_away() {
-        let (mut dialer, start) = (Dialer::new(Arc::default(), None, STAGGER), Stamp::default());
-        dialer.calling_since = Some(start);
-        let told = [(0, 100), (2_000, 2_100), (4_000, 4_100), (4_500, 2_000)].map(|(built_ms, read_age_ms)| {
-            let ending = Ending::Endpoint { reason: codec::encode(&Dismissal::NotYetKnown { read_age_ms }) };
-            dialer.failed(
-                Link::Udp,
-                &[PublicKey([1; 32]); LEAST_RELAYS],
-                start + Duration::from_millis(built_ms),
-                &ending,
-            );
-            dialer.is_turned_away()
-        });
-        assert_eq!(told, [false, false, false, true]);
     }
 }

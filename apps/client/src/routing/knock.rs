@@ -76,7 +76,7 @@ impl Knock {
                         }
                     }
                     Event::Closed(ending) => {
-                        self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, &ending);
+                        self.dialer.failed(circuit.link(), &circuit.relays, &ending);
                         circuit.role = Role::Gone;
                     }
                     _ => {}
@@ -109,7 +109,8 @@ impl Knock {
             for link in [Link::Udp].into_iter().chain(by_tcp.then_some(Link::Tcp)) {
                 let under_way = self.circuits.iter().filter(|it| it.link() == link).map(|it| &it.relays[..]);
                 let route = self.dialer.dial(&call, link, under_way, turn);
-                self.circuits.extend(route.and_then(|route| Circuit::bootstrap(&route, link, &self.identity, turn)));
+                self.circuits
+                    .extend(route.and_then(|route| Circuit::bootstrap(&route, link, &self.identity, None, turn)));
             }
         }
         if self.outcome.is_some() {

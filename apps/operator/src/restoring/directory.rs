@@ -32,7 +32,7 @@ impl Folder {
         register: Option<&Held>,
         asked: &Restore,
     ) -> anyhow::Result<Vec<String>> {
-        let (seen, legacy) = (&self.orders()?.directory, legacy_in(register)?);
+        let (seen, legacy) = (&self.seen()?, legacy_in(register)?);
         self.keys_unless_outdated(&legacy.key_changes)?;
         let restoring = Restoring { source, seen, legacy };
         ensure!(asked.give_up_orders || !restoring.lacks_orders()?, BadInput::new(LACKS_ORDERS));

@@ -303,7 +303,7 @@ impl Folder {
                 match &shard {
                     Some(shard) => shard.fill(&data, &group.members, start).await?,
                     None => {
-                        let (seen, legacy) = (&orders.directory, legacy_in(Some(moved))?);
+                        let (seen, legacy) = (&self.seen()?, legacy_in(Some(moved))?);
                         let directory = alibi_directory::Restoring { source: copy, seen, legacy };
                         directory.fill(&data, &group.members, moved.epoch, start).await?
                     }

@@ -5,8 +5,8 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
-use alibi_directory::View;
 use alibi_directory::surveys::Surveys;
+use alibi_directory::{Headcount, View};
 use alibi_planner::{Alarm, GetAlarms, ReadsDirectory};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
@@ -69,7 +69,12 @@ struct Planner {
 }
 
 impl Session {
-    pub(super) async fn listing(&self, view: &View, standings: &Standings) -> anyhow::Result<Listing> {
+    pub(super) async fn listing(
+        &self,
+        view: &View,
+        standings: &Standings,
+        headcount: Headcount,
+    ) -> anyhow::Result<Listing> {
         let unlisted = || standings.iter().filter(|(key, _)| !view.entries.contains_key(key));
         let count = |wanted| unlisted().filter(|(_, standing)| **standing == wanted).count();
         let people = |wanted: fn(&Role) -> bool| view.roster.members().filter(|member| wanted(&member.role)).count();
@@ -117,9 +122,9 @@ impl Session {
             silent: count(Standing::Silent),
             contradicted: count(Standing::Contradicted),
             banned: count(Standing::Banned),
-            reporters: people(|role| *role == Role::Client),
+            reporters: headcount.reporters,
             editors: people(|role| matches!(role, Role::Editor { .. })),
-            invitations: people(|role| *role == Role::Invitation),
+            invitations: headcount.invitations,
             landmark_problems: landmark_problems.chain(alarms).collect(),
             notes,
             planners,

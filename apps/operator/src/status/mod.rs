@@ -10,6 +10,7 @@ mod witnesses;
 use std::fmt;
 use std::time::Duration;
 
+use alibi_directory::calls::Account;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -85,8 +86,9 @@ impl Session {
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
         let registers = self.registers().await;
-        let (view, ledger) = self.read(self.folder.orders().unwrap_or_default().directory).await?;
-        *folder_fault = self.folder.record(|orders| orders.see(&view, &ledger.done)).err();
+        let account = self.read(self.folder.orders().unwrap_or_default()).await?;
+        *folder_fault = self.keep(&account).await.err();
+        let Account { view, headcount, .. } = account;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
         let saving = async {
@@ -94,7 +96,7 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
+        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings, headcount));
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));

@@ -60,8 +60,15 @@ pub struct Hello<'a> {
 
 /// A welcome or a reason is at most [`MAX_GREETING_BYTES`] long.
 pub enum Decision<T> {
-    Accept { data: T, welcome: Vec<u8> },
-    Refuse { reason: Vec<u8> },
+    Accept {
+        data: T,
+        welcome: Vec<u8>,
+    },
+    Refuse {
+        reason: Vec<u8>,
+    },
+    /// Nothing is answered or kept, so the caller may pass the same create in again later.
+    Defer,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -225,6 +232,7 @@ impl<T> Endpoint<T> {
         let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload, link }) {
             Decision::Accept { data, welcome } => (Some(data), Ok(checked(welcome))),
             Decision::Refuse { reason } => (None, Err(checked(reason))),
+            Decision::Defer => return None,
         };
         let link = self.gate.link(create, &orders.link_secret);
         let mode = Mode { carries_payload, shape, stamps: Checker::new(shape, &orders.nonce) };

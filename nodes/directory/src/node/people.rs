@@ -22,7 +22,8 @@ impl Server {
     async fn look_up(self, caller: PublicKey, call: LookUp) -> Result<Vec<Option<Enrolment>>, Unavailable> {
         self.check_bookmark(caller, call.bookmark).await?;
         let find = |state: &State| Vec::from_iter(call.keys.iter().map(|key| state.reporters.table().get(key)));
-        let (era, members) = self.tell(|state| self.if_open(state, &caller, (state.view.revocations.era(), find(state)))).await??;
+        let (era, members) =
+            self.tell(|state| self.if_open(state, &caller, (state.view.revocations.era(), find(state)))).await??;
         let enrolment = move |Member { key, name, role }| Enrolment {
             name,
             admission: (role == Role::Client).then(|| Admission::issue(&key, era, &self.signing_key)),
@@ -31,7 +32,11 @@ impl Server {
         spawn_blocking(sign).await.or(Err(Unavailable::CatchingUp))
     }
 
-    async fn account(self, caller: PublicKey, GetAccount { joinings }: GetAccount) -> Result<Box<Account>, Unavailable> {
+    async fn account(
+        self,
+        caller: PublicKey,
+        GetAccount { joinings }: GetAccount,
+    ) -> Result<Box<Account>, Unavailable> {
         let account = |state: &State| Account {
             view: state.view.clone(),
             ledger: state.ledger.for_operator(),

@@ -58,7 +58,7 @@ impl Census {
         let word = Word {
             sender: client,
             given_on: log.calendar.today().await?,
-            sender_name: self.directory.view().roster.get(&client).map(|member| member.name.clone()),
+            sender_name: self.directory.look_up(client).await.or(Err(Unavailable::CatchingUp))?.map(|it| it.name),
             item,
             story,
             first_day,

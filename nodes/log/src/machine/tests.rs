@@ -541,7 +541,8 @@ async fn no_damaged_message_or_state_causes_a_panic() {
     let runs: Vec<_> = (0..200).map(|n| (context(n % 4, 0), run(&context(n % 4, 0), &mut rng))).collect();
     log.apply(append(&log, Day(1), &runs)).unwrap();
     let (circuits, mut view, head) = (Circuits::default(), log.view(Arc::default()), log.tree());
-    let submit = Submit { contexts: vec![runs[0].0.clone().into()], runs: vec![runs[0].1.clone()] };
+    let submit =
+        Submit { contexts: vec![runs[0].0.clone().into()], runs: vec![runs[0].1.clone()], ..Submit::default() };
     let request = Read { filter: story(1).into(), size: head.size, cursor: Cursor::default() };
     let page = view.page(&story(1), head.size, Cursor::default()).unwrap();
     let mut damage = |mut bytes: Vec<u8>| {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, InUse, Peer, PublicKey};
 use alibi_directory::Follower;
+use alibi_records::credential::Credential;
 use alibi_records::receipts::{NotSaved, Saved};
 use alibi_replica::{Group, GroupError, Unavailable};
 use alibi_rpc::Node;
@@ -136,13 +137,14 @@ impl Line {
         self.sent.enter_period(self.opened.elapsed().div_duration_f32(IDLE_CIRCUIT) as u32);
         let (mut call, mut attached) = (Submit::default(), HashSet::default());
         // One oversized context would have the whole batch refused.
-        let mut add = |Waiting { context, run, .. }: &Waiting| {
+        let mut add = |Waiting { context, credential, run, .. }: &Waiting| {
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
                 if !context.fits() || context.hash() != run.context {
                     return Err(NotSaved::Malformed);
                 }
                 attached.insert(run.context);
                 call.contexts.push(context.clone());
+                call.credentials.push((context.session.client, *credential));
             }
             call.runs.push(run.clone());
             Ok(run.context)
@@ -163,7 +165,12 @@ impl Line {
     }
 
     /// A write that stores nothing, under the newest snapshot.
-    pub async fn trial(&self, client: Option<PublicKey>, opening: bool, patience: Duration) -> Result<(), NotSaved> {
+    pub async fn trial(
+        &self,
+        client: Option<(PublicKey, Credential)>,
+        opening: bool,
+        patience: Duration,
+    ) -> Result<(), NotSaved> {
         let trial = Trial { snapshot: self.directory.view().snapshot(), client, opening };
         self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_directory::Follower;
+use alibi_records::credential::Credential;
 use alibi_records::receipts::{Context, MAX_CLAIMS, NotSaved, Run, Saved};
 use alibi_replica::Witnesses;
 use alibi_rpc::Node;
@@ -85,6 +86,7 @@ struct Queue {
 
 struct Waiting {
     context: Arc<Context>,
+    credential: Credential,
     run: Run,
     answer: oneshot::Sender<Result<Saved, NotSaved>>,
 }
@@ -122,11 +124,9 @@ impl Submitter {
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
             // A shard that is cut off from the directory would not know of her revocation.
-            if !self.directory.view().roster.is_client(&context.session.client) {
-                return Err(NotSaved::NotEnrolled);
-            }
+            let credential = self.credential(context.session.client).await?;
             let (answer, answered) = oneshot::channel();
-            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), answer }, 1);
+            queue.runs.push(Waiting { context: context.clone(), credential, run: run.clone(), answer }, 1);
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
                 (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,
                 (Err(NotSaved::NeedContext), Some(_)) => {}
@@ -164,7 +164,13 @@ impl Submitter {
         }
     }
 
+    /// The log needs it with each new context. It is at hand if she has a circuit here, and is otherwise fetched.
+    pub async fn credential(&self, client: PublicKey) -> Result<Credential, NotSaved> {
+        self.directory.credential(client).await.or(Err(NotSaved::Lagging))?.ok_or(NotSaved::NotEnrolled)
+    }
+
     async fn try_all(&self, client: PublicKey) -> Result<(), NotSaved> {
+        let client = (client, self.credential(client).await?);
         let roster = self.directory.view().roster.clone();
         let own = self.lines.to(roster.shard_for(&self.instance, roster.open_shards().first().copied().unwrap_or(0)))?;
         let trials =

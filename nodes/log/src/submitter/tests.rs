@@ -6,6 +6,7 @@ use alibi_base::{Identity, Peer};
 use alibi_directory::calls::{Feed, Follow};
 use alibi_directory::{FOLLOW_WAIT, View};
 use alibi_proof::{Borders, Disc, Policy, Timing};
+use alibi_records::credential::Admission;
 use alibi_records::receipts::{Anchor, Basis, Hop, Link, Session};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
@@ -28,8 +29,7 @@ fn saving_replica() -> Node {
 
 /// Returns a directory that lists these, and a submitter that follows it.
 async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
-    let mut roster = Roster::default();
-    roster.insert(Member { key: client, name: "ana".into(), role: Role::Client });
+    let (mut roster, signer) = (Roster::default(), Identity::generate());
     for (shard, replicas) in (0..).zip(shards) {
         for Peer { key, address } in replicas.iter().map(Node::peer) {
             let role = Role::Log { shard, address, full: false, started: true };
@@ -47,13 +47,14 @@ async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
         format: 1,
         name: "test".into(),
         operator_keys: Vec::new(),
-        snapshot_keys: Vec::new(),
+        snapshot_keys: vec![signer.public()],
         log_keys: Vec::new(),
         directory: vec![DirectoryReplica { key, address, registry: address }],
         witnesses: Some(WitnessSet::first(&Identity::generate(), Vec::new())),
     };
     let follower = Follower::start(&endpoint, &network);
     follower.ready().await;
+    follower.admit(&client, Some(Admission::issue(&client, 0, &signer).credential)).unwrap();
     (directory, Submitter::new(endpoint.clone(), follower, Witnesses::new(&endpoint, &network).unwrap()))
 }
 

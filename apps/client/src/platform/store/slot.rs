@@ -26,6 +26,7 @@ pub enum Slot {
     Sightings,
     /// Guards and plans.
     Choices,
+    Credential,
 }
 
 impl Slot {

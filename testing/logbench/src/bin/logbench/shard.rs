@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::Identity;
+use alibi_directory::calls::LookUp;
 use alibi_log::Submitter;
 use alibi_log::calls::GetStatus;
 use alibi_logbench::{Rig, Signed};
@@ -11,6 +12,7 @@ use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Options, World};
 use anyhow::{Context, ensure};
+use tokio::task::JoinSet;
 
 use crate::Settings;
 use crate::workload::{Listed, point};
@@ -57,11 +59,18 @@ impl Shard {
 
     /// Enrols the clients that signed these runs.
     pub async fn enrol(&self, runs: impl IntoIterator<Item = &(usize, Signed)>) -> anyhow::Result<()> {
-        let clients: BTreeSet<_> = runs.into_iter().map(|(_, signed)| signed.context.session.client).collect();
-        let members = clients.into_iter().map(|key| Member { key, name: String::new(), role: Role::Client });
+        let circuits = BTreeSet::from_iter(runs.into_iter().map(|(at, signed)| (*at, signed.context.session.client)));
+        let clients = BTreeSet::from_iter(circuits.iter().map(|(_, client)| *client));
+        let members = clients.iter().map(|&key| Member { key, name: String::new(), role: Role::Client });
         self.rig.admin().enrol(members.collect()).await?;
-        // The log's replicas hear of the roster a moment after it changes.
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        // An endpoint has a client's credential from her hello, before any of her runs.
+        for some in Vec::from_iter(circuits).chunks(LookUp::MOST) {
+            let fetch = |&(endpoint, client): &(usize, _)| {
+                let submitter = self.submitters[endpoint].clone();
+                async move { submitter.credential(client).await.map(drop) }
+            };
+            JoinSet::from_iter(some.iter().map(fetch)).join_all().await.into_iter().collect::<Result<(), _>>()?;
+        }
         Ok(())
     }
 
