@@ -3,6 +3,7 @@
 mod closing;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowd;
 mod dates;
 mod doubting;
 mod forgetting;

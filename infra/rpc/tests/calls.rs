@@ -58,6 +58,26 @@ async fn a_large_reply_arrives_and_the_handler_knows_the_caller() {
 }
 
 #[tokio::test]
+async fn a_stranger_is_served_only_if_an_inquiry_finds_that_she_may_call() {
+    let [server, welcome, unwanted, unknown] = [1, 2, 3, 4].map(node);
+    let (found, hers, unanswered) = (Arc::new(AtomicBool::new(false)), welcome.peer().key, unknown.peer().key);
+    let is_found = found.clone();
+    serve_fill(&server, move |key| *key == hers && is_found.load(Ordering::SeqCst));
+    let finding = found.clone();
+    server.inquire_about_strangers(move |key| {
+        finding.fetch_or(key == hers, Ordering::SeqCst);
+        std::future::ready(key != unanswered)
+    });
+    let refusal = async |caller: &Node| caller.call(server.peer(), &Fill(1), PATIENCE).await.err();
+    assert_eq!([refusal(&unwanted).await, refusal(&unknown).await], [Some(Error::Denied), Some(Error::NotReady)]);
+    // The second time, the node has forgotten her while her connection is open.
+    for _ in 0..2 {
+        assert_eq!(refusal(&welcome).await, None);
+        assert!(found.swap(false, Ordering::SeqCst));
+    }
+}
+
+#[tokio::test]
 async fn a_call_is_passed_on_as_its_callers_but_only_among_fellows_and_past_both_gates() {
     let [server, helper, stranger, client, unwanted] = [1, 2, 3, 4, 5].map(node);
     let (to, fellow, refused) = (server.peer(), helper.peer(), unwanted.peer().key);

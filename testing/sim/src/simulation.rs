@@ -107,7 +107,9 @@ impl<'a> Simulation<'a> {
         let scored_ns = timeline.raw_ns(0.0)..timeline.raw_ns(world.settings.duration_s);
         let home = |index: usize| {
             let reporter = scenery.reporter(index);
-            let credential = crate::directory::admission(scenery, &reporter.identity.public()).credential;
+            let credential =
+                crate::directory::admission(scenery, &alibi_base::Identity::from_seed(reporter.key_seed).public())
+                    .credential;
             let disk = Kept::from_iter([(Slot::Credential, alibi_base::codec::encode(&credential))]);
             Home { reporter, disk, backup: Kept::default() }
         };
