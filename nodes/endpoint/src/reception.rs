@@ -25,6 +25,7 @@ use crate::lobby::Lobby;
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
 use crate::shares::Shares;
+use crate::tally::Tally;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
@@ -83,6 +84,7 @@ pub struct Reception {
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
     look_at: Stamp,
+    tally: Tally,
 }
 
 impl Reception {
@@ -106,6 +108,7 @@ impl Reception {
             running,
             retries,
             look_at,
+            tally: Tally::default(),
         }
     }
 
@@ -187,7 +190,9 @@ impl Reception {
                 Err(dismissal) => Err(dismissal),
             };
             let within_share = |it: (Caller, _)| self.shares.open(it.0.key).then_some(it).ok_or(Dismissal::OverShare);
-            match caller.and_then(within_share) {
+            let caller = caller.and_then(within_share);
+            self.tally.setups.count(caller.as_ref().err().map(Into::into));
+            match caller {
                 Ok((data, shown)) => {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
@@ -211,6 +216,15 @@ impl Reception {
         }
         self.keep_to_shares();
         is_taken
+    }
+
+    /// What it has done since the last call.
+    pub(crate) fn take_tally(&mut self) -> Tally {
+        let (mut tally, rejected) = (std::mem::take(&mut self.tally), self.circuits.take_rejected());
+        tally.setups.fail("busy", rejected.busy);
+        tally.setups.fail("stale_key", rejected.stale_key);
+        (tally.circuits, tally.buffered_bytes) = (self.circuits.circuit_count(), self.circuits.buffered_bytes());
+        tally
     }
 
     fn keep_to_shares(&mut self) {
@@ -256,6 +270,7 @@ impl Reception {
 
     /// If the circuit is gone or full, the reply is lost like a packet.
     pub fn reply(&mut self, asker @ (circuit, trip): Asker, reply: &Reply) {
+        self.tally.requests.count(if let Reply::Failed(why) = reply { Some(why.into()) } else { None });
         let reply = codec::encode(reply);
         self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
         let _lost = self.circuits.reply(circuit, trip, reply);
@@ -269,6 +284,7 @@ impl Reception {
 
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
+        self.tally.told(message);
         let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
         let in_need = match message {
             Down::Lease(lease) => Duration::from_millis(lease.read_age_ms.into()) > leases::OLD_READ,
