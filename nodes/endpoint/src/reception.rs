@@ -21,10 +21,10 @@ use rand::CryptoRng;
 use crate::caller::Caller;
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
-use crate::lobby::Lobby;
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
 use crate::shares::Shares;
+use crate::strangers::Strangers;
 use crate::tally::Tally;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
@@ -69,7 +69,7 @@ pub struct Reception {
     circuit_key: [u8; 32],
     circuits: Endpoint<Caller>,
     admissions: Admissions,
-    lobby: Lobby,
+    strangers: Strangers,
     services: ServiceList,
     /// While it is ailing, when it next tells its clients so.
     ailing: Option<Stamp>,
@@ -97,7 +97,7 @@ impl Reception {
             circuit_key,
             circuits,
             admissions,
-            lobby: Lobby::default(),
+            strangers: Strangers::default(),
             services: ServiceList::default(),
             ailing: None,
             date: Duration::ZERO,
@@ -167,7 +167,7 @@ impl Reception {
         directory: &impl Directory,
     ) {
         let word = found.map(|enrolment| enrolment.admission);
-        for mut create in self.lobby.release(key) {
+        for mut create in self.strangers.release(key) {
             self.take(now, create.packet(), Some(word), directory);
         }
     }
@@ -212,7 +212,7 @@ impl Reception {
         };
         let is_taken = self.circuits.receive(arrived, Incoming { bytes: &mut *packet.bytes, ..packet }, decide);
         if let Some(key) = stranger {
-            self.lobby.hold(key, packet);
+            self.strangers.hold(key, packet);
         }
         self.keep_to_shares();
         is_taken
@@ -249,7 +249,7 @@ impl Reception {
 
     /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
     pub fn next_errand(&mut self, now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        if let Some(stranger) = self.lobby.next_unasked() {
+        if let Some(stranger) = self.strangers.next_unasked() {
             return Some(Errand::LookUp(stranger));
         }
         loop {

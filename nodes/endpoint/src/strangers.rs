@@ -8,12 +8,12 @@ use std::net::SocketAddr;
 use alibi_base::PublicKey;
 use alibi_onion::Incoming;
 
-/// Anyone can make a key, so the lobby is bounded: at 10 MB, if each has all its creates here.
+/// Anyone can make a key, so they are bounded: at 10 MB, if each has all its creates here.
 const MOST_CALLERS: usize = 2048;
 const CREATES_A_CALLER: usize = 4;
 
 #[derive(Default)]
-pub struct Lobby {
+pub struct Strangers {
     waiting: HashMap<PublicKey, Vec<Create>>,
     unasked: Vec<PublicKey>,
 }
@@ -30,7 +30,7 @@ impl Create {
     }
 }
 
-impl Lobby {
+impl Strangers {
     /// A create for which there is no room is lost like a packet, and its client sends it again.
     pub fn hold(&mut self, caller: PublicKey, Incoming { from, bytes, tag }: Incoming<'_>) {
         if !self.waiting.contains_key(&caller) && self.waiting.len() < MOST_CALLERS {
@@ -61,18 +61,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_is_asked_about_once_each_and_fills_no_more_than_the_lobby() {
-        let (mut lobby, from) = (Lobby::default(), ([192, 0, 2, 1], 7400).into());
+    fn a_crowd_is_asked_about_once_each_and_takes_bounded_room() {
+        let (mut strangers, from) = (Strangers::default(), ([192, 0, 2, 1], 7400).into());
         for caller in (0..2 * MOST_CALLERS).map(|number| PublicKey(Hash::of("key", &number).0)) {
             [1, 2, 3, 4, 5, 5, 4]
                 .into_iter()
-                .for_each(|it| lobby.hold(caller, Incoming { from, bytes: &mut [it], tag: 0 }));
+                .for_each(|it| strangers.hold(caller, Incoming { from, bytes: &mut [it], tag: 0 }));
         }
-        let asked = Vec::from_iter(std::iter::from_fn(|| lobby.next_unasked()));
+        let asked = Vec::from_iter(std::iter::from_fn(|| strangers.next_unasked()));
         assert_eq!(asked.len(), MOST_CALLERS);
         for caller in asked {
-            assert!(lobby.release(&caller).iter().map(|create| create.bytes[0]).eq([5, 4, 3, 2]));
+            assert!(strangers.release(&caller).iter().map(|create| create.bytes[0]).eq([5, 4, 3, 2]));
         }
-        assert!(lobby.waiting.is_empty());
+        assert!(strangers.waiting.is_empty());
     }
 }
