@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use alibi_base::{Hash, PublicKey, codec, files};
-use alibi_directory::calls::Account;
+use alibi_directory::calls::Extract;
 use alibi_directory::{Book, Seen};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ pub(crate) fn unseal(sealed: &[u8]) -> Option<&[u8]> {
 
 impl Orders {
     /// Another command may have seen something newer meanwhile.
-    pub fn see(&mut self, Account { view, ledger, book, .. }: &Account) {
+    pub fn see(&mut self, Extract { view, ledger, book, .. }: &Extract) {
         self.directory.orders.extend(&ledger.done);
         if view.position > self.directory.position {
             let nodes = self.directory.members.iter().filter(|member| member.role.is_node());

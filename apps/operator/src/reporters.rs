@@ -20,8 +20,8 @@ const PAGES_AT_ONCE: usize = 8;
 impl Session {
     /// Every member, in no order.
     pub async fn members(&self) -> anyhow::Result<Vec<Member>> {
-        let account = self.account().await?;
-        Ok(account.view.roster.members().cloned().chain(self.folder.table(&account.book)?.members()).collect())
+        let extract = self.extract().await?;
+        Ok(extract.view.roster.members().cloned().chain(self.folder.table(&extract.book)?.members()).collect())
     }
 
     /// Fetches those that the folder lacks.

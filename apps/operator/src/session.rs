@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, PublicKey};
-use alibi_directory::calls::Account;
+use alibi_directory::calls::Extract;
 use alibi_directory::surveys::Boot;
 use alibi_directory::{Admin, Ledger, Order, View};
 use alibi_records::roster::{Member, Role, Roster, names_key};
@@ -64,36 +64,36 @@ impl Session {
     }
 
     pub(crate) async fn read_and_record(&self) -> anyhow::Result<(View, Ledger)> {
-        self.account().await.map(|account| (account.view, account.ledger))
+        self.extract().await.map(|extract| (extract.view, extract.ledger))
     }
 
     /// Reads the directory, and has the folder keep what it says.
-    pub(crate) async fn account(&self) -> anyhow::Result<Account> {
-        let account = self.read(self.folder.orders()?).await?;
-        self.keep(&account).await.map(|()| account)
+    pub(crate) async fn extract(&self) -> anyhow::Result<Extract> {
+        let extract = self.read(self.folder.orders()?).await?;
+        self.keep(&extract).await.map(|()| extract)
     }
 
-    pub(crate) async fn keep(&self, account: &Account) -> anyhow::Result<()> {
-        self.keep_pages(&account.book).await?;
-        self.folder.record(|orders| orders.see(account))
+    pub(crate) async fn keep(&self, extract: &Extract) -> anyhow::Result<()> {
+        self.keep_pages(&extract.book).await?;
+        self.folder.record(|orders| orders.see(extract))
     }
 
     /// A directory that lacks anything of what was last seen is refused.
-    pub(crate) async fn read(&self, Orders { directory: last, book, .. }: Orders) -> anyhow::Result<Account> {
-        let account = tokio::time::timeout(READ_TIME, self.directory.account(book.open.joinings)).await;
-        let account = account.context(UNREAD)?.context(UNREAD)?;
-        let Account { view, ledger, restored_at, has_joinings, .. } = &account;
+    pub(crate) async fn read(&self, Orders { directory: last, book, .. }: Orders) -> anyhow::Result<Extract> {
+        let extract = tokio::time::timeout(READ_TIME, self.directory.extract(book.open.joinings)).await;
+        let extract = extract.context(UNREAD)?.context(UNREAD)?;
+        let Extract { view, ledger, restored_at, has_joinings, .. } = &extract;
         let mut gone_back = view.position < last.position || !last.orders.is_subset(&ledger.done) || !has_joinings;
         // A restore keeps the snapshots and pages of its copy, whichever those were.
         if *restored_at <= last.position {
-            gone_back |= !account.book.sealed.starts_with(&book.sealed);
+            gone_back |= !extract.book.sealed.starts_with(&book.sealed);
             if let Some(id) = last.snapshot {
                 let same_number = self.directory.head(id.number).await?;
                 gone_back |= view.number() < id.number || same_number.is_some_and(|signed| !id.names(&signed.head));
             }
         }
         ensure!(!gone_back, GoneBack);
-        Ok(account)
+        Ok(extract)
     }
 
     /// Makes the change that `plan` works out from the directory. If another order, or a reporter's joining, has come

@@ -65,9 +65,11 @@ impl Newsroom {
         Self { rig, endpoint, landmarks: vec![landmark], editor, submitter, snapshot }
     }
 
-    /// A newly enrolled reporter, on a circuit through the landmark.
+    /// A newly enrolled reporter, on a circuit through the landmark. So the endpoint has her credential.
     async fn reporter(&self, story: &str, policy: Policy) -> Reporter {
-        self.session(self.rig.enrol("reporter", Role::Client).await.unwrap(), 0, story, policy)
+        let identity = self.rig.enrol("reporter", Role::Client).await.unwrap();
+        eventually("her credential", async || self.submitter.credential(identity.public()).await.ok()).await.unwrap();
+        self.session(identity, 0, story, policy)
     }
 
     fn session(&self, identity: Identity, shard: u16, story: &str, policy: Policy) -> Reporter {

@@ -12,7 +12,7 @@ use alibi_replica::Group;
 use alibi_rpc::Node;
 
 use crate::calls::{
-    Account, Confirm, FindReporters, GetAccount, GetDisowned, GetLedger, GetLogShards, GetOperators, GetPage,
+    Confirm, Extract, FindReporters, GetDisowned, GetExtract, GetLedger, GetLogShards, GetOperators, GetPage,
     GetSnapshot, GetStandings, GetSurveys, IsClosed, Resurvey,
 };
 use crate::surveys::{Boot, Surveys};
@@ -77,8 +77,8 @@ impl Admin {
     }
 
     /// The directory as of now, and whether it has these joinings.
-    pub async fn account(&self, joinings: BTreeSet<u64>) -> Result<Account, Error> {
-        self.0.call_any(&GetAccount { joinings }, TIMEOUT).await.map(|account| *account)
+    pub async fn extract(&self, joinings: BTreeSet<u64>) -> Result<Extract, Error> {
+        self.0.call_any(&GetExtract { joinings }, TIMEOUT).await.map(|extract| *extract)
     }
 
     /// The bytes of a sealed page of reporters.

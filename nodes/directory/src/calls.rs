@@ -214,14 +214,14 @@ call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
 
 /// From the operator, who has seen these joinings.
 #[derive(Serialize, Deserialize)]
-pub struct GetAccount {
+pub struct GetExtract {
     pub joinings: BTreeSet<u64>,
 }
-call!(GetAccount, "directory.account", Box<Account>, 1 << 20);
+call!(GetExtract, "directory.extract", Box<Extract>, 1 << 20);
 
 /// All that the operator's folder keeps of the directory, as of one moment.
 #[derive(Serialize, Deserialize)]
-pub struct Account {
+pub struct Extract {
     pub view: View,
     pub ledger: Ledger,
     /// The position from which the last restore counted on.

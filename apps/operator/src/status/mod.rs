@@ -10,7 +10,7 @@ mod witnesses;
 use std::fmt;
 use std::time::Duration;
 
-use alibi_directory::calls::Account;
+use alibi_directory::calls::Extract;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -86,9 +86,9 @@ impl Session {
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
         let registers = self.registers().await;
-        let account = self.read(self.folder.orders().unwrap_or_default()).await?;
-        *folder_fault = self.keep(&account).await.err();
-        let Account { view, headcount, .. } = account;
+        let extract = self.read(self.folder.orders().unwrap_or_default()).await?;
+        *folder_fault = self.keep(&extract).await.err();
+        let Extract { view, headcount, .. } = extract;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
         let saving = async {

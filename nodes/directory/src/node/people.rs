@@ -7,14 +7,14 @@ use alibi_replica::Unavailable;
 use tokio::task::spawn_blocking;
 
 use super::{Callers, Server};
-use crate::calls::{Account, Enrolment, FindReporters, GetAccount, GetPage, LookUp};
+use crate::calls::{Enrolment, Extract, FindReporters, GetExtract, GetPage, LookUp};
 use crate::reporters::read_page;
 use crate::state::State;
 
 impl Server {
     pub(super) fn serve_people(&self) {
         self.serve(Callers::Gatekeepers, Self::look_up);
-        self.serve(Callers::Operator, Self::account);
+        self.serve(Callers::Operator, Self::extract);
         self.serve(Callers::Operator, Self::find_reporters);
         self.serve(Callers::Operator, Self::page);
     }
@@ -32,12 +32,12 @@ impl Server {
         spawn_blocking(sign).await.or(Err(Unavailable::CatchingUp))
     }
 
-    async fn account(
+    async fn extract(
         self,
         caller: PublicKey,
-        GetAccount { joinings }: GetAccount,
-    ) -> Result<Box<Account>, Unavailable> {
-        let account = |state: &State| Account {
+        GetExtract { joinings }: GetExtract,
+    ) -> Result<Box<Extract>, Unavailable> {
+        let extract = |state: &State| Extract {
             view: state.view.clone(),
             ledger: state.ledger.for_operator(),
             restored_at: state.leapt_to,
@@ -45,7 +45,7 @@ impl Server {
             headcount: state.reporters.table().headcount(),
             has_joinings: joinings.iter().all(|id| state.reporters.table().joinings().contains(id)),
         };
-        self.replica.read_witnessed(|state| self.if_open(state, &caller, account(state).into())).await?
+        self.replica.read_witnessed(|state| self.if_open(state, &caller, extract(state).into())).await?
     }
 
     async fn find_reporters(self, _: PublicKey, FindReporters(who): FindReporters) -> Result<Vec<Member>, Unavailable> {
