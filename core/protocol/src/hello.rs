@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 const HELLO_PURPOSE: &str = "alibi hello 1";
 const REDEEM_PURPOSE: &str = "alibi redemption 1";
+/// With an eighth, a hello that has a credential would not fit behind six relays.
+const SENDER_BYTES: usize = 7;
 
 /// Carried by a circuit's create. An invitation's key gets a circuit on which it can only be redeemed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,7 @@ pub struct Hello {
 impl Hello {
     /// `binding` comes from the handshake, so a hello is good for one circuit only.
     pub fn new(identity: &Identity, credential: Option<Credential>, binding: &[u8], sender: u64) -> Self {
+        let sender = sender % (1 << (8 * SENDER_BYTES));
         Self {
             key: identity.public(),
             signature: identity.sign(HELLO_PURPOSE, &codec::encode(&(binding, sender))),
@@ -32,15 +35,19 @@ impl Hello {
 
     /// The version of the client's messages follows the signature, where every release looks for it.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self.key, self.signature, MESSAGES, self.sender.to_le_bytes(), self.credential))
+        let mut bytes = codec::encode(&(self.key, self.signature, MESSAGES));
+        bytes.extend(&self.sender.to_le_bytes()[..SENDER_BYTES]);
+        bytes.extend(self.credential.iter().flat_map(|Credential(signature)| signature.0));
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Dismissal> {
         let ((key, signature), rest) = codec::decode_prefix(bytes).or(Err(Dismissal::NotEnrolled))?;
         let (&version, rest) = rest.split_first().unwrap_or((&1, &[]));
         Mismatch::check(MESSAGES, version).map_err(Dismissal::Version)?;
-        let (sender, credential) = codec::decode(rest).or(Err(Dismissal::NotEnrolled))?;
-        Ok(Self { key, signature, sender: u64::from_le_bytes(sender), credential })
+        let (sender, rest) = rest.split_at_checked(SENDER_BYTES).ok_or(Dismissal::NotEnrolled)?;
+        let sender = sender.iter().rfold(0, |sender, &byte| sender << 8 | u64::from(byte));
+        Ok(Self { key, signature, sender, credential: rest.try_into().ok().map(Signature).map(Credential) })
     }
 
     #[must_use]
@@ -96,7 +103,12 @@ mod tests {
 
     #[test]
     fn a_hello_of_another_version_is_told_which_side_is_older() {
-        let hello = Hello::new(&Identity::from_seed([1; 32]), Some(Credential(Signature([2; 64]))), b"binding", 7);
+        let hello = Hello::new(
+            &Identity::from_seed([1; 32]),
+            Some(Credential(Signature([2; 64]))),
+            b"binding",
+            0x0102_0304_0506_0708,
+        );
         assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
         for (version, told) in [(MESSAGES - 1, Mismatch::Newer), (MESSAGES + 1, Mismatch::Older)] {
             assert_eq!(
