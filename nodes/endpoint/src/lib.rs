@@ -25,6 +25,7 @@ mod reception;
 mod services;
 mod shares;
 mod stored;
+mod strangers;
 mod summary;
 mod tally;
 mod worker;
