@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Peer, PublicKey, files};
+use alibi_log::archiving::{Incomplete, back_up};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_replica::Admin;
@@ -21,6 +22,8 @@ use crate::strays::{advice, strays};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
+/// A store with all that the shards have dropped.
+const ARCHIVE: &str = "archive";
 const LOCK: &str = "lock";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
@@ -70,14 +73,22 @@ impl Session {
             let why = format!("holds {old}, which the network does not: back up into a new folder");
             ensure!(groups.iter().any(|group| group.shard == old.shard), "{} {why}", out.display());
         }
+        let (archive, mut incomplete) = (out.canonicalize()?.join(ARCHIVE), Ok(()));
         for group in &groups {
-            let copied = Admin::new(&self.node, &group.members).backup(&out.join(group.to_string())).await;
-            copied.with_context(|| format!("cannot back up {group}"))?;
+            let (node, folder) = (&self.node, out.join(group.to_string()));
+            let copied = match group.shard {
+                Some(shard) => back_up(node, &self.folder.network, (shard, &group.members), &folder, &archive).await,
+                None => Admin::new(node, &group.members).backup(&folder).await.map(drop).map_err(Into::into),
+            };
+            match copied.with_context(|| format!("cannot back up {group}")) {
+                Err(why) if why.is::<Incomplete>() => incomplete = Err(why),
+                copied => copied?,
+            }
         }
         let operator = self.folder.home().identity()?.public();
         files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, date, groups: groups.clone() })?;
         // The folder thus learns of holds that an older release placed.
-        self.retention().await?.look().await.map(|_| groups)
+        self.retention().await?.look().await.and(incomplete).map(|()| groups)
     }
 
     /// A day that has come, both by this machine's date and by that of most of the directory's replicas.

@@ -65,7 +65,7 @@ impl Folder {
         lists.into_iter().filter_map(|keys| in_use(keys)).all(|key| self.key_path(key).exists())
     }
 
-    /// Writes `network.toml` into a node's home, and the signing key in use if it needs one.
+    /// Writes `network.toml` into a node's home, and the signing key in use and `archive.toml` if it needs them.
     pub(crate) fn furnish(&self, home: &Home) -> anyhow::Result<()> {
         let blame = || home.path().display().to_string();
         files::write_toml(&home.network_path(), &self.network).with_context(blame)?;
@@ -77,7 +77,7 @@ impl Folder {
                 Identity::read(&self.key_path(in_use))?.write(&home.signing_key_path()).with_context(blame)?;
             }
         }
-        Ok(())
+        self.furnish_archive(home)
     }
 }
 

@@ -3,6 +3,7 @@
 //! The operator's folder holds every key. Nothing here reaches into another host: it writes a home folder for each
 //! node, for the operator to copy there, and makes calls under the operator's key.
 
+mod archive;
 mod backups;
 mod folder;
 mod homes;

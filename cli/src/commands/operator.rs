@@ -148,6 +148,11 @@ pub enum Action {
         #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
         new: Vec<SocketAddr>,
     },
+    /// Have the log move its old segments to folders or S3 buckets, or change those
+    Archive {
+        /// A TOML file that lists two or more stores
+        settings: PathBuf,
+    },
     /// Copy the directory and the log into a folder; a later backup there fetches only what is new
     Backup {
         /// The folder to copy into
@@ -314,6 +319,12 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("Stop the old witnesses for good. Audits of the days until now will fail.");
             to_start(&homes);
             println!("Then copy network.toml to every replica of the directory and the log.");
+        }
+        Action::Archive { settings } => {
+            let homes = folder.set_archive(&settings)?;
+            println!("Copy archive.toml from each of these homes to its host, and restart the replicas in turn:");
+            homes.iter().for_each(|home| println!("  {}", home.path().display()));
+            println!("If it lists a new folder, first run `alibi service` on those homes again.");
         }
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))

@@ -156,6 +156,16 @@ impl Admin {
     /// If the folder holds an earlier backup, its blocks are checked, and only what is new or damaged is fetched. Nobody
     /// else may use the folder meanwhile.
     pub async fn backup(&self, folder: &Path) -> Result<u64, AdminError> {
+        self.backup_with(folder, |_, _| Ok(Vec::new())).await
+    }
+
+    /// The same for a machine that moves files elsewhere. `take_over` is given its saved state and the files of the
+    /// earlier backup, and may block. It backs up what was moved, and names those of the files that this has made needless.
+    pub async fn backup_with(
+        &self,
+        folder: &Path,
+        take_over: impl Fn(&[u8], &crate::Files) -> std::io::Result<Vec<String>> + Clone + Send + 'static,
+    ) -> Result<u64, AdminError> {
         let disk = Arc::new(Disk::open(folder)?);
         if disk.wal().read_dir()?.next().is_some() {
             return Err(AdminError::Refused(format!("{} is a replica's own folder", folder.display())));
@@ -165,7 +175,7 @@ impl Admin {
         if held.is_none() && disk.manifest().exists() {
             return refused("has a damaged manifest, so it may hold what the group does not");
         }
-        let (held, mut tries) = (held.unwrap_or_default(), self.first.len());
+        let (held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
         let save = loop {
             let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
                 // Its disk is slow, and the next call goes to another.
@@ -175,8 +185,14 @@ impl Admin {
                 }
                 saved => saved?,
             };
+            let (take_over, blob, files) = (take_over.clone(), save.blob.clone(), crate::backup::files_of(disk.clone(), &held));
+            let moved = blocking(move || blob.map_or(Ok(Vec::new()), |blob| take_over(&blob, &files))).await;
+            let (moved, mut needed) = (moved.map_err(|why| AdminError::Refused(why.to_string()))?, held.clone());
+            needed.files.retain(|name, _| !moved.contains(name));
+            // A file that was removed under the last copy is no replica's failure.
+            tries += usize::from(removed.replace(save.removed.len()).is_some_and(|last| last < save.removed.len()));
             let copy = Copy { node: &self.node, from, disk: &disk, save: &save };
-            let copied = match copy.extends(&held).await {
+            let copied = match copy.extends(&needed).await {
                 Ok(false) => return refused("holds what the group does not, and may be its only copy"),
                 Ok(true) => copy.files(&Manifest::default()).await,
                 Err(error) => Err(error),

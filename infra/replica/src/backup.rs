@@ -133,7 +133,7 @@ pub fn replay<M: Machine>(source: &Path, config: &M::Config) -> io::Result<M> {
     Ok(machine)
 }
 
-fn files_of(disk: Arc<Disk>, save: &Manifest) -> Files {
+pub(crate) fn files_of(disk: Arc<Disk>, save: &Manifest) -> Files {
     let files = Files::new(disk, Box::new(|_, _| None));
     files.reset(save);
     files

@@ -116,7 +116,7 @@ impl Group {
     ) -> Result<T, GroupError> {
         let deadline = Instant::now() + timeout;
         let (mut view, mut hint, mut pause, mut denials) = (self.0.view.clone(), None, FIRST_PAUSE, 0);
-        let mut last_error = GroupError::Rpc(Error::TimedOut);
+        let (mut last_error, mut unarchived) = (GroupError::Rpc(Error::TimedOut), 0);
         while Instant::now() < deadline {
             let turn = self.0.turn.load(Relaxed);
             let (leader, next) = {
@@ -153,6 +153,8 @@ impl Group {
                     return Err(error);
                 }
                 _ if denials == DENIALS => return Err(error),
+                GroupError::Unavailable(Unavailable::Archived(_)) if unarchived >= self.members().len() => return Err(error),
+                GroupError::Unavailable(Unavailable::Archived(_)) => unarchived += 1,
                 GroupError::Unavailable(Unavailable::NotLeader(leader)) => hint = leader,
                 _ => {}
             }

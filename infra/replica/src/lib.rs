@@ -78,6 +78,9 @@ pub enum Unavailable {
     NoWitnesses,
     #[error("the directory may have lost orders, and admits nobody until the operator has confirmed its members")]
     Closed,
+    /// With words for what was asked for. A caller gives up once each replica has said so.
+    #[error("{0} are in the archive, which cannot give them just now: the operator's `alibi status` says why")]
+    Archived(String),
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

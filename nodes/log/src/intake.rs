@@ -193,7 +193,7 @@ impl Worker {
     async fn compare_snapshots(&self) -> anyhow::Result<()> {
         let compare = async || {
             let latest =
-                |log: &Log| log.segments().iter().rfind(|it| it.pruned.is_none() && it.heads_bytes > 0).cloned();
+                |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0).cloned();
             if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
                 && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
             {

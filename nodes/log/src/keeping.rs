@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use alibi_base::PublicKey;
 use alibi_records::receipts::{Day, SessionId};
-use alibi_replica::{Files, Unavailable};
 
 use crate::Filter;
 use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use crate::machine::{Command, Log, Outcome};
-use crate::reading::Reading;
-use crate::store::{Dictionaries, Segment, with_eve};
+use crate::reading::{Reading, unavailable};
+use crate::store::{Dictionaries, Segment, Source, with_eve};
 
 pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
     let command = match order {
@@ -72,16 +71,17 @@ pub async fn spare(log: Arc<Reading>, Spare { sessions, doomed }: Spare) -> Repl
 async fn search<A: Send + 'static, T: Send + 'static>(
     log: &Reading,
     also: fn(&Log) -> A,
-    find: impl FnOnce(&Files, &[Segment], A) -> io::Result<T> + Send + 'static,
+    find: impl FnOnce(&Source, &[Segment], A) -> io::Result<T> + Send + 'static,
 ) -> Reply<T> {
-    let now = move |state: &Log| (state.files().clone(), state.segments().to_vec(), also(state));
+    let now = move |state: &Log| (state.source(), state.segments().to_vec(), also(state));
     let (files, segments, also) = log.replica.read(now).await?;
+    let files = Source { archive: log.archive.clone(), ..files };
     let found = tokio::task::spawn_blocking(move || find(&files, &segments, also));
     match found.await.map_err(io::Error::other).flatten() {
         Ok(found) => Ok(Ok(found)),
         Err(why) => {
             tracing::warn!(%why, "cannot tell which segments are held, so none is pruned");
-            Err(Unavailable::CatchingUp)
+            Err(unavailable(&why))
         }
     }
 }
@@ -102,7 +102,7 @@ pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Ite
 /// That audit starts a day early, fails if any segment of those days is gone, and follows its sessions beyond them.
 /// It also fails for a label in another case, so those are kept too.
 pub fn unheld<'a>(
-    files: &Files,
+    files: &Source,
     segments: &[Segment],
     holds: &[Filter],
     candidates: impl Iterator<Item = &'a Segment>,
@@ -127,7 +127,7 @@ pub fn unheld<'a>(
 }
 
 /// The sessions of this shard that an audit of a hold's dates follows beyond them, here and in every other shard.
-fn followed(files: &Files, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
+fn followed(files: &Source, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
     let dated = Vec::from_iter(holds.iter().filter(|hold| hold.from.or(hold.to).is_some()).map(with_eve));
     let mut followed = BTreeSet::new();
     for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
@@ -144,7 +144,7 @@ fn followed(files: &Files, segments: &[Segment], holds: &[Filter]) -> io::Result
 
 /// Those of the `doomed` that are still kept, and have no record of those sessions.
 fn without(
-    files: &Files,
+    files: &Source,
     segments: &[Segment],
     doomed: Vec<Doomed>,
     sessions: &BTreeSet<SessionId>,

@@ -4,6 +4,7 @@
 //! result to the same files. What a receipt is, and how it is judged, is left to `alibi_records::receipts`; believing what
 //! is read back is left to `alibi-audit`.
 
+pub mod archiving;
 mod attempts;
 mod batch;
 mod calendar;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::archiving::{self, Configured};
 use crate::attempts::{Census, FindAttempts, Finder, Vouch};
 use crate::calendar::Calendar;
 use crate::calls::{
@@ -115,6 +116,7 @@ impl Server {
                 }
             }
         };
+        let configured = Configured::of(home, &network, shard)?;
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
         let (witnesses, group) = (Witnesses::new(&node, &network)?.following(home), GroupName::Shard(shard));
         let (data, signer) = (home.data(), signing_key.clone());
@@ -133,7 +135,10 @@ impl Server {
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        let archive = configured.as_ref().map(|it| it.archive.clone());
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
+        let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
+        archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));

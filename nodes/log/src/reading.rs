@@ -17,7 +17,7 @@ use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::released_mark::ReleasedMark;
-use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
+use crate::store::{Ahead, Archive, Dictionaries, READS_AT_ONCE, ReadError, View};
 use crate::{Filter, Loss};
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
@@ -30,6 +30,8 @@ pub struct Reading {
     pub directory: Follower,
     pub replica: Replica<Log>,
     pub calendar: Calendar,
+    pub archive: Option<Arc<Archive>>,
+    ahead: Arc<Ahead>,
     /// With the history that they were read from.
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
@@ -44,6 +46,7 @@ impl Reading {
         directory: Follower,
         replica: Replica<Log>,
         calendar: Calendar,
+        archive: Option<Arc<Archive>>,
     ) -> Self {
         let (dictionaries, turns) = (Mutex::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
         Self {
@@ -53,6 +56,8 @@ impl Reading {
             directory,
             replica,
             calendar,
+            archive,
+            ahead: Arc::default(),
             dictionaries,
             turns,
             shares: Mutex::default(),
@@ -84,7 +89,8 @@ impl Reading {
         let marks = self.directory.released_marks(self.shard).await.or(Err(Unavailable::CatchingUp))?;
         for mark in marks {
             let Ok(mark) = alibi_base::codec::decode::<ReleasedMark>(&mark) else { continue };
-            match self.with_view(size, move |view| mark.losses(size, view)).await? {
+            let days = days.clone();
+            match self.with_view(size, move |view| mark.losses(&days, size, view)).await? {
                 Ok(earlier) => losses.extend(earlier),
                 Err(refusal) => return Ok(Err(refusal)),
             }
@@ -158,7 +164,8 @@ impl Reading {
             Some(view) => Some(view),
             None => self.replica.read(view).await?,
         };
-        let Some(mut view) = view else { return Ok(Err(Refusal::OutOfRange)) };
+        let Some(view) = view else { return Ok(Err(Refusal::OutOfRange)) };
+        let mut view = view.with_archive(self.archive.clone(), self.ahead.clone());
         let work = move || (work(&mut view), turn).0;
         match self
             .replica
@@ -175,10 +182,15 @@ impl Reading {
             Err(ReadError::LacksSnapshots) => Err(Unavailable::CatchingUp),
             Err(ReadError::Io(why)) => {
                 tracing::warn!(%why, "could not read the log; the reader will try another replica");
-                Err(Unavailable::CatchingUp)
+                Err(unavailable(&why))
             }
         }
     }
+}
+
+/// What a caller is told of a read that failed.
+pub fn unavailable(why: &std::io::Error) -> Unavailable {
+    why.get_ref().and_then(|why| why.downcast_ref()).cloned().unwrap_or(Unavailable::CatchingUp)
 }
 
 fn given_to(role: &Role) -> Filter {

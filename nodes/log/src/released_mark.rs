@@ -14,9 +14,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::Loss;
 use crate::days::{Print, Span};
 use crate::store::{ReadError, View};
+use crate::{Filter, Loss};
 
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -54,11 +54,11 @@ fn read<T: Serialize + DeserializeOwned>(path: &Path) -> Option<T> {
 }
 
 impl ReleasedMark {
-    /// The days of which a log of this size lacks records that the mark knew of.
-    pub fn losses(self, size: u64, view: &mut View) -> Result<Vec<Loss>, ReadError> {
+    /// The days of which a log of this size lacks records that the mark knew of. It may leave out all but these `days`.
+    pub fn losses(self, days: &Filter, size: u64, view: &mut View) -> Result<Vec<Loss>, ReadError> {
         let mut losses = self.losses;
         for span in self.spans {
-            if !holds(&span, size, view)? {
+            if span.days().touches(days) && !holds(&span, size, view)? {
                 losses.push(span.days());
             }
         }

@@ -36,7 +36,7 @@ pub async fn run(replica: Replica<Log>, directory: Follower) {
     }
 }
 
-/// Tells the directory that the shard has started, when it is full, and when pruning has emptied half of it again.
+/// Tells the directory that the shard has started, when it is full, and when pruning or the archive has emptied half of it again.
 pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
     let Reading { replica, directory, .. } = &*log;
     loop {
@@ -47,7 +47,7 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
         if !roster.has_started(shard) && replica.witnessed().await.is_err() {
             continue;
         }
-        let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
+        let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::disk_bytes)) else { continue };
         // A replica that was enrolled later may be marked otherwise than the rest.
         let marks = || roster.log_replicas(shard).into_iter().map(|peer| roster.role(&peer.key));
         let was_full = marks().any(|role| matches!(role, Some(Role::Log { full: true, .. })));

@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::archive::ArchiveState;
 use super::{Cause, Problem, TIMEOUT};
 use crate::Session;
 use crate::replicas::Group;
@@ -31,6 +32,7 @@ pub struct GroupState {
     pub leader: Option<SocketAddr>,
     replicas: Vec<ReplicaState>,
     receipts: Option<Receipts>,
+    archive: Option<ArchiveState>,
 }
 
 #[derive(Serialize)]
@@ -76,9 +78,9 @@ impl Session {
                 replica.faults.push((Cause::ReplicaRemoved, REMOVED.into()));
             }
         }
-        let receipts = match leader.filter(|_| group.shard.is_some()) {
-            Some(leader) => self.receipts(leader).await,
-            None => None,
+        let (receipts, archive) = match leader.filter(|_| group.shard.is_some()) {
+            Some(leader) => tokio::join!(self.receipts(leader), self.archive_state(leader)),
+            None => (None, None),
         };
         GroupState {
             name: group.to_string(),
@@ -86,6 +88,7 @@ impl Session {
             leader: leader.map(|it| it.address),
             replicas,
             receipts,
+            archive,
         }
     }
 
@@ -214,7 +217,8 @@ impl GroupState {
         let each = self.replicas.iter().flat_map(|replica| {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
         });
-        self.leader.is_none().then_some(whole).into_iter().chain(each).collect()
+        let archive = self.archive.iter().flat_map(|archive| archive.problems(&self.name));
+        self.leader.is_none().then_some(whole).into_iter().chain(each).chain(archive).collect()
     }
 }
 
@@ -230,6 +234,7 @@ impl fmt::Display for GroupState {
             release.iter().try_for_each(|release| write!(f, ", release {release}"))?;
             writeln!(f)?;
         }
+        self.archive.iter().try_for_each(|archive| write!(f, "{archive}"))?;
         let Some(Receipts { proved, unproved }) = &self.receipts else { return Ok(()) };
         write!(f, "  receipts: {proved} Proved")?;
         unproved.iter().try_for_each(|(reason, count)| write!(f, ", {count} Unproved ({reason})"))?;

@@ -1,5 +1,6 @@
 //! `alibi status`: one look at the whole network.
 
+mod archive;
 mod bureaus;
 mod groups;
 pub(crate) mod landmarks;

@@ -47,7 +47,7 @@ struct Listed {
     #[serde(default)]
     folders: Vec<PathBuf>,
     #[serde(default)]
-    bucket: Vec<bucket::Settings>,
+    bucket: Vec<alibi_stores::Bucket>,
 }
 
 #[derive(Clone)]
@@ -59,9 +59,7 @@ pub fn listed_folders(list: &Path) -> Result<Vec<PathBuf>, BadInput> {
 }
 
 fn read_list(list: &Path) -> Result<Listed, BadInput> {
-    // The parser's whole message would quote a line, which may hold a secret key.
-    let mut listed: Listed =
-        toml::from_str(&files::read_text(list)?).map_err(|why| files::blame(list, why.message()))?;
+    let mut listed: Listed = alibi_stores::read_list(list)?;
     for folder in &mut listed.folders {
         *folder = std::path::absolute(files::folder_of(list).join(&folder)).map_err(|why| files::blame(list, why))?;
     }

@@ -114,8 +114,9 @@ impl Log {
     }
 
     fn store(&mut self, record: Record, context: u32) -> Verdicts {
+        let cut = self.state.cut();
         let State { tree, segments, totals, .. } = &mut self.state;
-        tree.push(&self.files, record.leaf());
+        tree.push(&self.files, cut, record.leaf());
         totals.count(&record);
         let mut stored = Stored::new(record, context);
         self.writer.push(segments.last_mut().expect("a segment is open"), &mut stored);
@@ -132,7 +133,8 @@ impl Log {
     }
 
     pub(super) fn seal(&mut self) {
-        self.state.tree.pad(&self.files);
+        let cut = self.state.cut();
+        self.state.tree.pad(&self.files, cut);
         self.state.filed = self.state.filed_so_far();
         self.state.open = false;
         self.writer.begin_next();

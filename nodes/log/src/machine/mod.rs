@@ -1,6 +1,7 @@
 //! The replicated state of one shard.
 
 mod appending;
+mod archiving;
 mod descent;
 mod lineage;
 mod losing;
@@ -15,6 +16,7 @@ use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
+pub use archiving::{Archival, Inventory};
 use descent::Trail;
 pub use lineage::Branch;
 use losing::FirstLost;
@@ -81,6 +83,7 @@ pub enum Command {
     FirstRoll(Day),
     /// Written by a restore: the spans of the head that the witnesses held.
     Compare(Vec<Span>),
+    Archive(Archival),
 }
 
 #[derive(Debug)]
@@ -110,7 +113,7 @@ impl Machine for Log {
         state.file_old_days(&files)?;
         let open = state.segments.last().filter(|_| state.open);
         let writer = open.map(|segment| Writer::resume(&files, segment)).transpose()?.unwrap_or_default();
-        let recent = Recent::read(&files, &state.segments, limits.recent_leaves)?;
+        let recent = Self::read_recent(&files, &state, limits.recent_leaves)?;
         Ok(Self { limits: *limits, files, state, writer, recent, trail: Trail::default() })
     }
 
@@ -157,6 +160,7 @@ impl Machine for Log {
                 self.note_lacking(spans);
                 Ok(Outcome::Done)
             }
+            Command::Archive(archival) => self.archive(archival).map(|()| Outcome::Done),
             Command::Date(today) => {
                 self.state.date = Some(today);
                 self.state.losses.iter_mut().for_each(|loss| *loss = loss.dated(today));
@@ -226,7 +230,7 @@ impl Log {
     }
 
     pub fn view(&self, dictionaries: Arc<Dictionaries>) -> View {
-        View::new(self.files.clone(), self.state.segments.clone(), self.state.spared.clone(), dictionaries)
+        View::new(self.source(), self.state.segments.clone(), self.state.spared.clone(), dictionaries)
     }
 
     pub fn totals(&self) -> &Totals {

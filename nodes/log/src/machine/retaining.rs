@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Branch, Log, Outcome};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::older;
-use crate::store::{Dictionaries, Recent, Segment, with_eve};
+use crate::store::{Contents, Dictionaries, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
 const MOST_FIRST_HOLDS: usize = 200;
@@ -128,10 +128,11 @@ impl Log {
     }
 
     /// The holds may be later than the pruning, so the segment itself has to show which of them it has nothing of.
+    /// One that was dropped shows nothing.
     fn delete_again(&mut self, number: usize, gone: &Pruned) -> io::Result<()> {
         let segment = &self.state.segments[number];
         let mut holds = Vec::from_iter(self.state.holds.values().cloned());
-        if holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
+        if self.state.is_on_disk(segment) && holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
             let dictionary = Dictionaries::default().get(&self.files, segment)?;
             holds.retain(|hold| {
                 let hold = hold.caseless_matcher();
@@ -148,18 +149,19 @@ impl Log {
         }
         let segment = &mut self.state.segments[number];
         segment.pruned = Some(Box::new((operator, today)));
-        segment.files().iter().for_each(|name| self.files.remove(name));
-        // A replica that restarts cannot read these runs back, so none may remember them.
-        if segment.leaves.end > self.recent.start() {
-            self.recent = Recent::read(&self.files, &self.state.segments, self.limits.recent_leaves)?;
-        }
-        Ok(())
+        let contents = Contents::Segment(segment.clone());
+        self.entries().map(|entries| entries.remove(&contents.id()));
+        self.remove_files(&contents)
     }
 
+    /// One that was dropped counts as held by any hold on its day.
     fn is_held(&self, segment: &Segment) -> io::Result<bool> {
         let mut holds = self.state.holds.values().filter(|hold| hold.takes_day(segment.day)).peekable();
         if holds.peek().is_none() {
             return Ok(false);
+        }
+        if !self.state.is_on_disk(segment) {
+            return Ok(true);
         }
         let dictionary = Dictionaries::default().get(&self.files, segment)?;
         Ok(holds.any(|hold| dictionary.taken(hold).contains(&true)))

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
 use crate::days::{Filed, Missing};
-use crate::store::{Naming, Segment, Spared, StoredTree};
+use crate::store::{Catalogue, Naming, Segment, Spared, StoredTree};
 use crate::{Filter, Loss, Totals};
 
 pub const FORMAT: u32 = 5;
@@ -34,6 +34,9 @@ pub struct State {
     /// Of the sealed segments.
     pub filed: Filed,
     pub missing: Missing,
+    /// Once the shard has an archive. It is saved after the rest.
+    #[serde(skip)]
+    pub catalogue: Option<Arc<Catalogue>>,
 }
 
 /// A segment in format 1.
@@ -55,12 +58,18 @@ impl From<FirstSegment> for Segment {
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self))
+        let mut bytes = codec::encode(&(FORMAT, self));
+        self.catalogue.iter().for_each(|catalogue| codec::encode_into(&mut bytes, catalogue));
+        bytes
     }
 
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
-            (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
+            (FORMAT, state) => {
+                let (state, rest) = codec::decode_prefix(state).map_err(io::Error::other)?;
+                let catalogue = (!rest.is_empty()).then(|| codec::decode(rest)).transpose();
+                Ok(Self { catalogue: catalogue.map_err(io::Error::other)?, ..state })
+            }
             // It ends with a day that is of no more use.
             (4, state) => codec::decode(state).map(|(state, _): (_, Option<Day>)| state).map_err(io::Error::other),
             (3, state) => {

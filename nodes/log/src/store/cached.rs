@@ -2,17 +2,15 @@
 
 use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 use std::sync::OnceLock;
 
-use alibi_replica::Files;
-
-use super::invalid;
-
-const BLOCK_BYTES: u64 = 16 << 10;
+use super::object::BLOCK_BYTES;
+use super::{Source, invalid};
 
 /// The start of a file. Threads may share it.
 pub struct Cached {
-    files: Files,
+    files: Source,
     name: String,
     len: u64,
     blocks: Vec<OnceLock<Vec<u8>>>,
@@ -20,9 +18,9 @@ pub struct Cached {
 
 impl Cached {
     /// The first `len` bytes of a file. Nothing is read yet.
-    pub fn new(files: &Files, name: String, len: u64) -> Self {
+    pub fn new(files: impl Into<Source>, name: String, len: u64) -> Self {
         let blocks = (0..len.div_ceil(BLOCK_BYTES)).map(|_| OnceLock::new()).collect();
-        Self { files: files.clone(), name, len, blocks }
+        Self { files: files.into(), name, len, blocks }
     }
 
     pub fn read(&self, offset: u64, len: usize) -> io::Result<Cow<'_, [u8]>> {
@@ -40,6 +38,19 @@ impl Cached {
             }
         };
         Ok(Cow::Borrowed(&block[(offset - start) as usize..][..len]))
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.files.is_away(&self.name)
+    }
+
+    /// If the file is in the archive, fetches these ranges all at once, for reads that follow.
+    pub fn fetch(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> io::Result<()> {
+        if self.is_away() { self.files.prefetch(&self.name, ranges) } else { Ok(()) }
+    }
+
+    pub fn fetch_all(&self) -> io::Result<()> {
+        self.fetch(std::iter::once(0..self.len))
     }
 
     /// The number at this place in an array of them that starts at `offset`.

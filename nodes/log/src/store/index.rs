@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::parts::{Part, assemble};
-use super::{Cached, Dictionaries, Records, Segment, TILE_LEAVES, invalid};
+use super::{Cached, Dictionaries, Records, Segment, Source, TILE_LEAVES, invalid};
 use crate::Filter;
 
 /// The file begins with the offset of each of these, and of its own end.
@@ -119,7 +119,7 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn open(files: &Files, segment: &Segment) -> io::Result<Self> {
+    pub fn open(files: &Source, segment: &Segment) -> io::Result<Self> {
         let (index, mut offsets) = (Cached::new(files, segment.index_file(), segment.index_bytes), [0; SECTIONS + 1]);
         for (place, offset) in (0..).zip(&mut offsets) {
             *offset = index.number(0, place)?;
@@ -128,29 +128,48 @@ impl Index {
         Ok(Self { index, parts, offsets, first_leaf: segment.leaves.start })
     }
 
-    pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+    /// Those of the sessions that the filter may take.
+    pub fn rows(&self, filter: &Filter) -> io::Result<Vec<usize>> {
         let clients: Option<HashSet<_>> = filter.clients.as_ref().map(|all| all.iter().map(|it| key(&it.0)).collect());
         let ids: Option<HashSet<_>> = filter.sessions.as_ref().map(|all| all.iter().map(|it| key(&it.0)).collect());
         let may_take = |keys: &Option<HashSet<_>>, key| keys.as_ref().is_none_or(|keys| keys.contains(&key));
+        let (filter, mut stories) = (filter.matcher(), decode::<Stories>(&self.index, self.section(Section::Stories))?);
+        stories.retain(|(story, _)| filter.takes_story(story.as_deref()));
+        self.index.fetch(stories.iter().map(|(_, rows)| self.row_at(rows.start)..self.row_at(rows.end + 1)))?;
+        let mut rows = Vec::new();
+        for row in stories.into_iter().flat_map(|(_, rows)| rows) {
+            let keys = self.index.read(self.row_at(row), ROW_BYTES)?;
+            rows.extend((may_take(&clients, key(&keys)) && may_take(&ids, key(&keys[KEY_BYTES..]))).then_some(row));
+        }
+        Ok(rows)
+    }
+
+    fn row_at(&self, row: usize) -> u64 {
+        self.section(Section::Rows).start + (row * ROW_BYTES) as u64
+    }
+
+    fn entries(&self, rows: Vec<usize>) -> io::Result<Vec<Entry>> {
         let [rows_at, entries_at] = [Section::Rows, Section::Entries].map(|section| self.section(section));
-        let row_count = (rows_at.end - rows_at.start) as usize / ROW_BYTES;
-        let entry_at = |row: usize| match row < row_count {
-            true => self
-                .index
-                .number(rows_at.start + (row * ROW_BYTES + 2 * KEY_BYTES) as u64, 0)
-                .map(|it| entries_at.start + it),
+        let entry_at = |row: usize| match self.row_at(row) < rows_at.end {
+            true => self.index.number(self.row_at(row) + 2 * KEY_BYTES as u64, 0).map(|it| entries_at.start + it),
             false => Ok(entries_at.end),
         };
+        let places = rows.into_iter().map(|row| Ok(entry_at(row)?..entry_at(row + 1)?)).collect::<io::Result<Vec<_>>>()?;
+        self.index.fetch(places.iter().cloned())?;
+        places.into_iter().map(|place| decode(&self.index, place)).collect()
+    }
 
+    pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+        let entries = self.entries(self.rows(filter)?)?;
+        if self.parts.is_away() {
+            let own = BTreeSet::from_iter(entries.iter().flat_map(|it| it.contexts.iter().copied().chain([it.session])));
+            self.fetch_parts(&own)?;
+            let mut shared = BTreeSet::new();
+            own.iter().try_for_each(|&number| self.part(number).map(|part| shared.extend(part.refers_to())))?;
+            self.fetch_parts(&shared)?;
+        }
         let (filter, mut contexts, mut tiles) = (filter.matcher(), Vec::new(), Vec::new());
-        let stories: Stories = decode(&self.index, self.section(Section::Stories))?;
-        for row in stories.into_iter().filter(|(story, _)| filter.takes_story(story.as_deref())).flat_map(|it| it.1) {
-            let keys = self.index.read(rows_at.start + (row * ROW_BYTES) as u64, ROW_BYTES)?;
-            let keys = [key(&keys), key(&keys[KEY_BYTES..])];
-            if !(may_take(&clients, keys[0]) && may_take(&ids, keys[1])) {
-                continue;
-            }
-            let entry: Entry = decode(&self.index, entry_at(row)?..entry_at(row + 1)?)?;
+        for entry in entries {
             if matches!(self.part(entry.session)?, Part::Session(session) if filter.takes_session(&session)) {
                 entry.contexts.iter().for_each(|&number| mark(&mut contexts, number));
                 entry.steps.iter().fold(0, |last, step| {
@@ -178,9 +197,24 @@ impl Index {
         Ok(Hash(*self.index.read(offset, size_of::<Hash>())?.first_chunk().expect("so many were read")))
     }
 
+    /// Fetches from the archive all that [`Self::hash`] may need. Even one tile has contexts from all over it.
+    pub fn fetch_hashes(&self) -> io::Result<()> {
+        self.index.fetch([Section::Parts, Section::Hashes].map(|section| self.section(section)))
+    }
+
+    fn fetch_parts(&self, numbers: &BTreeSet<u32>) -> io::Result<()> {
+        let row_at = |number: u32| self.section(Section::Parts).start + u64::from(number) * 2 * size_of::<u32>() as u64;
+        self.index.fetch(numbers.iter().map(|&number| row_at(number.saturating_sub(1))..row_at(number + 1)))?;
+        self.parts.fetch(numbers.iter().map(|&number| self.place_of(number)).collect::<io::Result<Vec<_>>>()?)
+    }
+
     fn part(&self, number: u32) -> io::Result<Part> {
+        decode(&self.parts, self.place_of(number)?)
+    }
+
+    fn place_of(&self, part: u32) -> io::Result<Range<u64>> {
         let end = |number: u32| self.index.number(self.section(Section::Parts).start, 2 * u64::from(number));
-        decode(&self.parts, number.checked_sub(1).map_or(Ok(0), end)?..end(number)?)
+        Ok(part.checked_sub(1).map_or(Ok(0), end)?..end(part)?)
     }
 
     fn section(&self, section: Section) -> Range<u64> {

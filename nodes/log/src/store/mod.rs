@@ -1,17 +1,23 @@
-//! How a shard lies in a replica's append-only files.
+//! How a shard lies in a replica's append-only files, and in the archive.
 //!
-//! The log is cut into segments of one day at most, each of which can be read or deleted alone. The tree's hashes
+//! The log is cut into segments of one day at most, each of which can be read, archived or deleted alone. The tree's hashes
 //! are kept apart, for ever, and only from the level of a *tile* up: lower ones are worked out from the records.
 
+mod ahead;
+mod archive;
 mod cached;
+mod catalogue;
+mod cut;
 pub mod index;
 pub mod items;
+mod object;
 mod parts;
 mod recent;
 mod records;
 mod search;
 mod segment;
 mod snapshots;
+mod source;
 mod spared;
 mod tree;
 mod view;
@@ -22,13 +28,19 @@ use std::io;
 use alibi_base::codec;
 use serde::de::DeserializeOwned;
 
+pub use ahead::Ahead;
+pub use archive::{Archive, Mended, unreadable};
 use cached::Cached;
+pub use catalogue::{Catalogue, Custody, Entry};
+pub use cut::Cut;
+pub use object::{Contents, Key, Keyed, Object, ObjectId, Packer, SEALED_BYTES};
 pub use parts::Dictionaries;
 pub use recent::Recent;
 pub use records::Records;
 pub use segment::{Limits, Naming, Segment};
 use snapshots::Heads;
 pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};
+pub use source::Source;
 pub use spared::{Spared, with_eve};
 pub use tree::StoredTree;
 pub use view::{ReadError, View};

@@ -8,13 +8,12 @@ use std::sync::{Arc, OnceLock};
 use alibi_base::{Hash, Private, codec};
 use alibi_proof::{Disc, Policy};
 use alibi_records::receipts::{Anchor, Basis, Context, Hop, Session};
-use alibi_replica::Files;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use super::{Segment, invalid};
+use super::{Segment, Source, invalid};
 use crate::Filter;
 
 /// How many segments' contexts readers keep in memory.
@@ -63,7 +62,7 @@ struct Numbered {
 
 impl Dictionary {
     /// Reads whatever the segment has gained.
-    fn catch_up(&mut self, files: &Files, segment: &Segment) -> io::Result<()> {
+    fn catch_up(&mut self, files: &Source, segment: &Segment) -> io::Result<()> {
         self.extend(&files.read(&segment.parts_file(), self.bytes, (segment.parts_bytes - self.bytes) as usize)?)
     }
 
@@ -155,11 +154,11 @@ impl Default for Dictionaries {
 impl Dictionaries {
     /// A dictionary with at least this much of the segment. It holds no lock, since its reader will wait for shared
     /// threads: one that must grow while it is in use is cloned.
-    pub fn get(&self, files: &Files, segment: &Segment) -> io::Result<Arc<Dictionary>> {
+    pub fn get(&self, files: impl Into<Source>, segment: &Segment) -> io::Result<Arc<Dictionary>> {
         let shared = self.0.get_or_insert_with(&segment.leaves.start, || io::Result::Ok(Arc::default()))?;
         let mut newest = shared.lock();
         if newest.bytes < segment.parts_bytes {
-            Arc::make_mut(&mut newest).catch_up(files, segment)?;
+            Arc::make_mut(&mut newest).catch_up(&files.into(), segment)?;
         }
         Ok(newest.clone())
     }
@@ -224,6 +223,14 @@ impl Numbering {
 }
 
 impl Part {
+    pub fn refers_to(&self) -> Vec<u32> {
+        match self {
+            Self::Released { session, rule, endpoint, hops, .. } => [&[*session, *rule, *endpoint][..], hops].concat(),
+            Self::Context { session, rule, endpoint, hops, .. } => [&[*session, *rule, *endpoint][..], hops].concat(),
+            _ => Vec::new(),
+        }
+    }
+
     fn hash(&self) -> Hash {
         Hash::of("part", self)
     }

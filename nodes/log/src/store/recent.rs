@@ -21,12 +21,12 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// Reads it back from the end of a log whose generations have this many `leaves`.
-    pub fn read(files: &Files, segments: &[Segment], leaves: u64) -> io::Result<Self> {
+    /// Reads it back from the end of a log whose generations have this many `leaves`, as far as that is on the disk.
+    pub fn read(files: &Files, segments: &[Segment], is_on_disk: impl Fn(&Segment) -> bool, leaves: u64) -> io::Result<Self> {
         let generation = segments.last().map_or(0, |last| last.leaves.end.saturating_sub(1) / leaves);
         let mut recent = Self { leaves, generation, current: HashMap::default(), previous: HashMap::default() };
         let start = recent.start();
-        for segment in segments.iter().filter(|segment| segment.pruned.is_none() && segment.leaves.end > start) {
+        for segment in segments.iter().filter(|segment| segment.leaves.end > start && is_on_disk(segment)) {
             let dictionary = Dictionaries::default().get(files, segment)?;
             Records::new(files, segment).scan(
                 segment.leaves.start.max(start - start % TILE_LEAVES),

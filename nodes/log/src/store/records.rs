@@ -4,25 +4,25 @@ use std::io;
 use std::ops::Range;
 
 use alibi_records::receipts::SNAPSHOT_LOST;
-use alibi_replica::Files;
 
-use super::{Cached, Heads, Naming, Segment, TILE_LEAVES, decode_all};
+use super::{Cached, Heads, Naming, Segment, Source, TILE_LEAVES, decode_all};
 use crate::calls::Stored;
 
 const TILES_A_READ: u64 = 64;
 
 /// Threads may share it.
 pub struct Records<'a> {
-    pub files: &'a Files,
+    pub files: Source,
     pub segment: &'a Segment,
     pub heads: Heads,
     tile_ends: Cached,
 }
 
 impl<'a> Records<'a> {
-    pub fn new(files: &'a Files, segment: &'a Segment) -> Self {
-        let tile_ends = Cached::new(files, segment.tiles_file(), segment.tiles_bytes());
-        Self { files, segment, heads: Heads::new(files, segment), tile_ends }
+    pub fn new(files: impl Into<Source>, segment: &'a Segment) -> Self {
+        let files = files.into();
+        let tile_ends = Cached::new(&files, segment.tiles_file(), segment.tiles_bytes());
+        Self { heads: Heads::new(&files, segment), files, segment, tile_ends }
     }
 
     /// The records of `count` tiles from the one that starts at leaf `from`, or of as many as there are.
@@ -38,9 +38,10 @@ impl<'a> Records<'a> {
         decode_all(&self.files.read(&self.segment.runs_file(), start, (end - start) as usize)?, "records")
     }
 
-    /// Has the disk fetch the tiles that start at these leaves.
-    pub fn prefetch(&self, tiles: &[u64]) {
-        self.files.prefetch(&self.segment.runs_file(), tiles.iter().filter_map(|&first| self.bytes(first, 1).ok()));
+    /// Fetches the tiles that start at these leaves all at once, for reads that follow.
+    pub fn prefetch(&self, tiles: &[u64]) -> io::Result<()> {
+        self.tile_ends.fetch_all()?;
+        self.files.prefetch(&self.segment.runs_file(), tiles.iter().filter_map(|&first| self.bytes(first, 1).ok()))
     }
 
     /// Turns a record as it is stored back into what its client signed.

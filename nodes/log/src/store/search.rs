@@ -6,13 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
 use alibi_records::receipts::Context;
-use alibi_replica::Files;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::index::{Index, Taken};
 use super::parts::Dictionary;
-use super::{Dictionaries, READS_AT_ONCE, Records, Segment, TILE_LEAVES, tree};
+use super::{Dictionaries, READS_AT_ONCE, Records, Segment, Source, TILE_LEAVES, tree};
 use crate::Filter;
 use crate::calls::Stored;
 
@@ -46,7 +45,7 @@ pub struct Tile {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(files: &'a Files, segment: &'a Segment, dictionaries: &Dictionaries) -> io::Result<Self> {
+    pub fn new(files: &Source, segment: &'a Segment, dictionaries: &Dictionaries) -> io::Result<Self> {
         let contexts = match segment.indexed {
             true => {
                 dictionaries.forget(segment);
@@ -66,6 +65,29 @@ impl<'a> Search<'a> {
                 Ok(Taken { contexts, tiles: tiles.unwrap_or_default() })
             }
         }
+    }
+
+    /// How many sessions the filter may take, which is quickly known of a segment that has its index.
+    pub fn most_sessions(&self, filter: &Filter) -> io::Result<usize> {
+        match &self.contexts {
+            Contexts::Indexed(index) => index.rows(filter).map(|rows| rows.len()),
+            Contexts::Whole(dictionary) => Ok(dictionary.sessions().count()),
+        }
+    }
+
+    fn is_away(&self) -> bool {
+        self.records.files.is_away(&self.records.segment.runs_file())
+    }
+
+    /// If the segment is in the archive, fetches all that reading and proving these tiles takes. The threads that all
+    /// readers share then wait for no store.
+    pub fn fetch(&self, tiles: &[u64]) -> io::Result<()> {
+        let (Contexts::Indexed(index), true, [_, ..]) = (&self.contexts, self.is_away(), tiles) else { return Ok(()) };
+        let Records { files, segment, .. } = &self.records;
+        files.prefetch(&segment.heads_file(), std::iter::once(0..segment.heads_bytes))?;
+        index.fetch_hashes()?;
+        tree::prefetch(files, tiles)?;
+        self.records.prefetch(tiles)
     }
 
     /// The labels here that differ from one of the filter's only in case.
@@ -101,11 +123,12 @@ impl<'a> Search<'a> {
     /// Looks in the tiles that start at these leaves for records of the `contexts`, among the first `size` of the log.
     pub fn look(&self, tiles: &[u64], contexts: &[bool], size: u64) -> io::Result<Vec<Tile>> {
         let is_taken = |leaf: u64, stored: &Stored| leaf < size && contexts.get(stored.context as usize) == Some(&true);
+        self.fetch(tiles)?;
         let look = |some: &[u64]| {
             // Tiles that all adjoin are one read.
-            if some[some.len() - 1] - some[0] >= some.len() as u64 * TILE_LEAVES {
-                self.records.prefetch(some);
-                tree::prefetch(self.records.files, some);
+            if some[some.len() - 1] - some[0] >= some.len() as u64 * TILE_LEAVES && !self.is_away() {
+                self.records.prefetch(some)?;
+                tree::prefetch(&self.records.files, some)?;
             }
             let mut tiles = Vec::new();
             for adjoining in some.chunk_by(|one, next| one + TILE_LEAVES == *next) {

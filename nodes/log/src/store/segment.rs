@@ -85,14 +85,15 @@ impl Segment {
         format!("{}.index", self.leaves.start)
     }
 
-    pub fn files(&self) -> [String; 6] {
+    /// Each with its length.
+    pub fn files(&self) -> [(String, u64); 6] {
         [
-            self.runs_file(),
-            self.tiles_file(),
-            self.parts_file(),
-            self.heads_file(),
-            self.anchors_file(),
-            self.index_file(),
+            (self.runs_file(), self.runs_bytes),
+            (self.tiles_file(), self.tiles_bytes()),
+            (self.parts_file(), self.parts_bytes),
+            (self.heads_file(), self.heads_bytes),
+            (self.anchors_file(), self.anchors_bytes),
+            (self.index_file(), self.index_bytes),
         ]
     }
 

@@ -15,7 +15,7 @@ use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Cached, Naming, Segment, invalid};
+use super::{Cached, Naming, Segment, Source, invalid};
 
 /// The longest row takes 218.
 const ROW_BYTES: usize = 224;
@@ -80,7 +80,7 @@ pub struct Gathered {
 }
 
 impl Heads {
-    pub fn new(files: &Files, segment: &Segment) -> Self {
+    pub fn new(files: &Source, segment: &Segment) -> Self {
         Self {
             rows: Cached::new(files, segment.heads_file(), segment.heads_bytes),
             anchors: Cached::new(files, segment.anchors_file(), segment.anchors_bytes),
@@ -148,7 +148,7 @@ pub struct Rows {
 
 impl Rows {
     pub fn read(files: &Files, segment: &Segment) -> io::Result<Self> {
-        let (heads, mut rows) = (Heads::new(files, segment), Self::default());
+        let (heads, mut rows) = (Heads::new(&files.into(), segment), Self::default());
         (1..=heads.count).try_for_each(|row| heads.start_of(row).map(|row| rows.note(row)))?;
         Ok(rows)
     }

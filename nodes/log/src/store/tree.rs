@@ -1,4 +1,4 @@
-//! The file of the tree's upper hashes, each appended when its subtree is complete.
+//! Writing and reading the tree's upper hashes.
 
 use std::collections::hash_map::Entry;
 use std::io;
@@ -9,11 +9,10 @@ use alibi_replica::Files;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{TILE_LEAVES, TILE_LEVEL, invalid};
+use super::cut::{HASH_BYTES, TreeFile, hashes_before};
+use super::{Cut, Source, TILE_LEAVES, TILE_LEVEL, invalid};
 
-const FILE: &str = "tree";
 const BLOCK_BYTES: u64 = 4096;
-const HASH_BYTES: usize = size_of::<Hash>();
 
 /// The hash of the empty record, which pads a segment's last tile.
 pub fn padding() -> Hash {
@@ -33,20 +32,21 @@ impl StoredTree {
     }
 
     pub fn bytes(&self) -> u64 {
-        hashes_before(self.size() / TILE_LEAVES) * HASH_BYTES as u64
+        hashes_before(self.size() / TILE_LEAVES) * HASH_BYTES
     }
 
-    pub fn push(&mut self, files: &Files, leaf: Hash) {
+    pub fn push(&mut self, files: &Files, cut: Cut, leaf: Hash) {
+        let end = self.size() + 1;
         self.0.push(leaf, |level, hash| {
             if level >= TILE_LEVEL {
-                files.append(FILE, &hash.0);
+                files.append(&cut.place(end - (1 << level), level).0.name(), &hash.0);
             }
         });
     }
 
-    pub fn pad(&mut self, files: &Files) {
+    pub fn pad(&mut self, files: &Files, cut: Cut) {
         while !self.size().is_multiple_of(TILE_LEAVES) {
-            self.push(files, padding());
+            self.push(files, cut, padding());
         }
     }
 
@@ -61,45 +61,54 @@ impl StoredTree {
         self.0.head_above(TILE_LEVEL)
     }
 
-    /// The root of its first so many leaves, which must be whole tiles.
+    /// The root of its first so many leaves, which must be whole tiles from before any cut.
     pub fn root_of_tiles(files: &Files, size: u64) -> io::Result<Hash> {
-        Reader::new(files).root(0..size)
+        Reader::new(&files.into()).root(0..size)
     }
 }
 
-/// How many hashes are stored before this tile's own.
-fn hashes_before(tile: u64) -> u64 {
-    2 * tile - u64::from(tile.count_ones())
+/// Fetches the hashes beside those of the tiles that start at these leaves, which their proofs will need.
+pub fn prefetch(files: &Source, tiles: &[u64]) -> io::Result<()> {
+    prefetch_nodes(files, tiles.iter().map(|&first| (first, TILE_LEVEL)), |_| true)
 }
 
-/// Has the disk fetch the hashes beside those of the tiles that start at these leaves, which their proofs will need.
-pub fn prefetch(files: &Files, tiles: &[u64]) {
-    let block = |first: &u64| hashes_before(first / TILE_LEAVES) * HASH_BYTES as u64 / BLOCK_BYTES * BLOCK_BYTES;
-    let blocks = tiles.chunk_by(|one, next| block(one) == block(next)).map(|same| block(&same[0]));
-    files.prefetch(FILE, blocks.map(|start| start..start + BLOCK_BYTES));
+/// The same for any nodes, by first leaf and level, in the files that are `chosen`.
+pub fn prefetch_nodes(
+    files: &Source,
+    nodes: impl Iterator<Item = (u64, u32)>,
+    chosen: impl Fn(&str) -> bool,
+) -> io::Result<()> {
+    let places = nodes.map(|(start, level)| files.cut().place(start, level));
+    let mut blocks = Vec::from_iter(places.map(|(file, offset)| (file, offset - offset % BLOCK_BYTES)));
+    blocks.sort_unstable();
+    blocks.dedup();
+    let by_file = blocks.chunk_by(|one, next| one.0 == next.0).map(|same| (same[0].0.name(), same));
+    by_file
+        .filter(|(name, _)| chosen(name))
+        .try_for_each(|(name, same)| files.prefetch(&name, same.iter().map(|&(_, start)| start..start + BLOCK_BYTES)))
 }
 
 /// A proof's hashes lie close together, so it keeps the blocks that it has read.
 pub struct Reader {
-    files: Files,
-    len: u64,
-    blocks: HashMap<u64, Vec<u8>>,
+    files: Source,
+    blocks: HashMap<(TreeFile, u64), Vec<u8>>,
 }
 
 impl Reader {
-    pub fn new(files: &Files) -> Self {
-        Self { files: files.clone(), len: files.len(FILE), blocks: HashMap::default() }
+    pub fn new(files: &Source) -> Self {
+        Self { files: files.clone(), blocks: HashMap::default() }
     }
 
-    /// The root of the `2^level` leaves from `start`: a tile or more. It follows its last tile's hash, a level at a time.
+    /// The root of the `2^level` leaves from `start`: a tile or more.
     pub fn read(&mut self, start: u64, level: u32) -> io::Result<Hash> {
-        let last_tile = (start + (1 << level)) / TILE_LEAVES - 1;
-        let offset = (hashes_before(last_tile) + u64::from(level - TILE_LEVEL)) * HASH_BYTES as u64;
+        let (file, offset) = self.files.cut().place(start, level);
         let from = offset - offset % BLOCK_BYTES;
-        let block = match self.blocks.entry(from) {
+        let block = match self.blocks.entry((file, from)) {
             Entry::Occupied(block) => block.into_mut(),
             Entry::Vacant(place) => {
-                place.insert(self.files.read(FILE, from, BLOCK_BYTES.min(self.len.saturating_sub(from)) as usize)?)
+                let name = file.name();
+                let len = BLOCK_BYTES.min(self.files.len(&name).saturating_sub(from));
+                place.insert(self.files.read(&name, from, len as usize)?)
             }
         };
         let hash = block.get((offset - from) as usize..).and_then(|rest| rest.first_chunk());

@@ -12,14 +12,14 @@ use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Body, Context, Day, SessionId, with_encoding};
 use alibi_records::word::KeyStart;
-use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use super::ahead::SEGMENTS_AHEAD;
 use super::index::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
-use super::{Dictionaries, Naming, Segment, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
+use super::{Ahead, Archive, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
 use crate::calls::{Cursor, Page, Stored};
 
@@ -51,7 +51,8 @@ type TileHashes = HashMap<u64, Vec<Hash>>;
 
 /// The log as it was at one moment.
 pub struct View {
-    files: Files,
+    files: Source,
+    ahead: Arc<Ahead>,
     segments: Vec<Segment>,
     spared: Arc<Spared>,
     dictionaries: Arc<Dictionaries>,
@@ -60,8 +61,22 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(files: Files, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { files, segments, spared, dictionaries, given: Filter::default() }
+    pub fn new(files: Source, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
+        Self { files, ahead: Arc::default(), segments, spared, dictionaries, given: Filter::default() }
+    }
+
+    /// Lets it read what was dropped.
+    pub fn with_archive(self, archive: Option<Arc<Archive>>, ahead: Arc<Ahead>) -> Self {
+        Self { files: Source { archive, ..self.files }, ahead, ..self }
+    }
+
+    fn fetch_ahead(&self, in_hand: &Segment, filter: &Filter) {
+        let is_away = |segment: &Segment| self.files.is_away(&segment.runs_file());
+        if is_away(in_hand) {
+            let later = &self.segments[self.segments.partition_point(|it| it.leaves.start <= in_hand.leaves.start)..];
+            let next = later.iter().filter(|segment| filter.takes_day(segment.day) && segment.pruned.is_none());
+            self.ahead.arrive(&self.files, filter, in_hand, next.take(SEGMENTS_AHEAD).filter(|it| is_away(it)));
+        }
     }
 
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
@@ -79,6 +94,7 @@ impl View {
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
                 searched += 1;
                 if cursor.leaf == segment.leaves.start {
+                    self.fetch_ahead(segment, filter);
                     namesakes.extend(self.search(segment)?.namesakes(filter, &self.given)?);
                 }
                 let mut tiles = HashMap::default();
@@ -145,6 +161,7 @@ impl View {
         if segment.pruned.is_some() {
             return Ok(segment.end());
         }
+        self.fetch_ahead(segment, filter);
         let search = self.search(segment)?;
         let Taken { contexts, mut tiles } = search.taken(filter)?;
         tiles.retain(|first| leaves.contains(first));
@@ -176,8 +193,8 @@ impl View {
         // A story that has many tiles here is likely to in the next segment too, and will need most of both indexes.
         if tiles.len() >= MANY_TILES {
             for segment in [segment].into_iter().chain(self.segment_of(segment.end())) {
-                self.files.prefetch(&segment.index_file(), std::iter::once(0..segment.index_bytes));
-                self.files.prefetch(&segment.tiles_file(), std::iter::once(0..segment.tiles_bytes()));
+                self.files.disk.prefetch(&segment.index_file(), std::iter::once(0..segment.index_bytes));
+                self.files.disk.prefetch(&segment.tiles_file(), std::iter::once(0..segment.tiles_bytes()));
             }
         }
         let (mut page, mut gathered) = (Page { day: segment.day, next: from, ..Page::default() }, Gathered::default());
@@ -224,6 +241,8 @@ impl View {
             Hash::ZERO
         };
         let Ok(()) = NodesBy(list).inclusion(0..size, leaves, &mut Vec::new());
+        let stored = needed.iter().copied().filter(|(_, level)| *level >= TILE_LEVEL);
+        tree::prefetch_nodes(&self.files, stored, |name| self.files.is_away(name))?;
         let nodes =
             needed.par_iter().map_init(|| tree::Reader::new(&self.files), |tree, node| self.node(tree, tiles, *node));
         let mut nodes = THREADS.install(|| nodes.collect::<Result<Vec<_>, _>>())?.into_iter();

@@ -1,0 +1,146 @@
+//! Whole objects in a folder or a bucket. Every call blocks, but none for ever.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use alibi_base::{BadInput, files};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::bucket::plainly;
+use crate::{Bucket, Caller};
+
+/// A call may take this long, and more for its bytes.
+const PATIENCE: Duration = Duration::from_secs(5);
+const SLOWEST_BYTES_A_SECOND: u64 = 200_000;
+/// A listing is given as long as so many bytes.
+const LISTING_BYTES: u64 = 20 << 20;
+/// How long a store counts as failing, or as hung, unless it answers meanwhile.
+const GRUDGE: Duration = Duration::from_secs(20);
+/// A bucket far away needs many reads under way.
+const READS_AT_ONCE: usize = 128;
+
+/// Paths are relative to its root. A write is durable when it returns, and replaces the object whole or not at all.
+pub struct Store {
+    pub label: String,
+    objects: Box<dyn ObjectStore>,
+    root: Path,
+    folder: Option<PathBuf>,
+    caller: Caller,
+    reads: Semaphore,
+    /// How the last call failed, if it did.
+    failure: Mutex<Option<(ErrorKind, Instant)>>,
+}
+
+impl Store {
+    /// The path must be absolute. The first write makes the folder.
+    pub fn in_folder(folder: &std::path::Path) -> Result<Self, BadInput> {
+        let root = Path::from_absolute_path(folder).map_err(|why| files::blame(folder, why))?;
+        let store = Self::new(folder.display().to_string(), LocalFileSystem::new().with_fsync(true))?;
+        Ok(Self { root, folder: Some(folder.into()), ..store })
+    }
+
+    pub fn in_bucket(bucket: &Bucket) -> Result<Self, BadInput> {
+        Self::new(bucket.place(), bucket.open()?)
+    }
+
+    fn new(label: String, objects: impl ObjectStore) -> Result<Self, BadInput> {
+        let caller = Caller::new().map_err(|why| BadInput(format!("{label}: {why}")))?;
+        let (objects, reads) = (Box::new(objects), Semaphore::new(READS_AT_ONCE));
+        Ok(Self { label, objects, root: Path::default(), folder: None, caller, reads, failure: None.into() })
+    }
+
+    /// Whether its last call failed, a moment ago.
+    pub fn is_failing(&self) -> bool {
+        self.last_failure().is_some()
+    }
+
+    fn last_failure(&self) -> Option<ErrorKind> {
+        self.failure.lock().filter(|(_, at)| at.elapsed() < GRUDGE).map(|(kind, _)| kind)
+    }
+
+    fn key(&self, path: &str) -> io::Result<Path> {
+        Path::parse(format!("{}/{path}", self.root)).map_err(io::Error::other)
+    }
+
+    async fn attempt<T>(&self, bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        let outcome = match timeout(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND), call).await {
+            Ok(outcome) => outcome.map_err(plainly),
+            Err(_) => Err(silent()),
+        };
+        let failure = outcome.as_ref().err().map(io::Error::kind).filter(|kind| *kind != ErrorKind::NotFound);
+        *self.failure.lock() = failure.map(|kind| (kind, Instant::now()));
+        outcome
+    }
+
+    /// An object, or its first `most` bytes.
+    pub fn read(&self, path: &str, most: u64) -> io::Result<Vec<u8>> {
+        self.caller.wait_for(self.attempt(most, self.objects.get_range(&self.key(path)?, 0..most))).map(Vec::from)
+    }
+
+    /// Reads many spans at once, for somebody who is waiting: a store that has just hung is not asked.
+    pub fn read_spans(&self, spans: &[(String, Range<u64>)]) -> Vec<io::Result<Vec<u8>>> {
+        let read = async |(path, span): &(String, Range<u64>)| {
+            let (_turn, key) = (self.reads.acquire().await, self.key(path)?);
+            if self.last_failure() == Some(ErrorKind::TimedOut) {
+                return Err(silent());
+            }
+            self.attempt(span.end - span.start, self.objects.get_range(&key, span.clone())).await.map(Vec::from)
+        };
+        self.caller.wait_for(join_all(spans.iter().map(read)))
+    }
+
+    pub fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let (len, key) = (bytes.len() as u64, self.key(path)?);
+        self.caller.wait_for(self.attempt(len, self.objects.put(&key, bytes.into()))).map(drop)
+    }
+
+    /// The names of the folders directly under a path.
+    pub fn folders(&self, path: &str) -> io::Result<Vec<String>> {
+        let key = self.key(path)?;
+        let found = self.caller.wait_for(self.attempt(LISTING_BYTES, self.objects.list_with_delimiter(Some(&key))))?;
+        Ok(found.common_prefixes.iter().filter_map(Path::filename).map(str::to_owned).collect())
+    }
+
+    /// Every object at any depth under a path, with its size.
+    pub fn list(&self, path: &str) -> io::Result<Vec<(String, u64)>> {
+        let key = self.key(path)?;
+        let list = async { self.objects.list(Some(&key)).try_collect::<Vec<_>>().await };
+        let found = self.caller.wait_for(self.attempt(LISTING_BYTES, list))?;
+        let relative = |key: &Path| key.as_ref()[self.root.as_ref().len()..].trim_start_matches('/').to_owned();
+        Ok(found.iter().map(|object| (relative(&object.location), object.size)).collect())
+    }
+
+    /// Deletes everything under a path.
+    pub fn remove_all(&self, path: &str) -> io::Result<()> {
+        let (key, folder) = (self.key(path)?, self.folder.as_ref().map(|folder| folder.join(path)));
+        let remove = async {
+            let Some(folder) = folder else {
+                let delete = async |found: object_store::Result<object_store::ObjectMeta>| {
+                    self.objects.delete(&found?.location).await
+                };
+                return self.objects.list(Some(&key)).then(delete).try_collect().await;
+            };
+            // A crash can leave a draft there, which `object_store` neither lists nor deletes.
+            match tokio::task::spawn_blocking(|| std::fs::remove_dir_all(folder)).await? {
+                Err(why) if why.kind() != ErrorKind::NotFound => {
+                    Err(object_store::Error::Generic { store: "folder", source: why.into() })
+                }
+                _ => Ok(()),
+            }
+        };
+        self.caller.wait_for(self.attempt(LISTING_BYTES, remove))
+    }
+}
+
+fn silent() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "it does not answer")
+}

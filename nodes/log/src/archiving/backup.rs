@@ -1,0 +1,142 @@
+//! Backing a shard up, with what it has dropped.
+//!
+//! A backup keeps those objects in a folder that is laid out as a store is, so that it can refill one. They come through
+//! the replicas, so the operator's machine needs no way to the stores.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Peer};
+use alibi_records::Network;
+use alibi_replica::{Admin, Files, Group, Unavailable};
+use alibi_rpc::{Call, Node};
+use alibi_stores::Store;
+use anyhow::ensure;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use super::sweeping::sweep;
+use crate::machine::Inventory;
+use crate::reading::{Reading, unavailable};
+use crate::store::{Archive, Object, Packer, Source, unreadable};
+
+const CALL_TIME: Duration = Duration::from_secs(120);
+const COMPARED_BYTES: u64 = 4 << 20;
+
+/// From the operator to any replica: one chunk of an archived object, as the stores have it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetChunk(Object, u64);
+
+impl Call for GetChunk {
+    const NAME: &'static str = "log.chunk";
+    const MAX_REPLY: usize = 5 << 20;
+    type Reply = Result<ByteBuf, Unavailable>;
+}
+
+impl GetChunk {
+    pub async fn answer(self, log: Arc<Reading>) -> Result<ByteBuf, Unavailable> {
+        let Self(object, chunk) = self;
+        let catalogue = log.replica.read(|log| log.catalogue().cloned()).await?;
+        let read = move || {
+            let is_listed = |it: &Arc<crate::store::Catalogue>| {
+                it.entries.get(&object.contents.id()).is_some_and(|entry| entry.object == object)
+                    && object.contents.chunks().contains(&chunk)
+            };
+            let (catalogue, archive) = catalogue.filter(is_listed).zip(log.archive.as_ref()).ok_or_else(|| unreadable(&object))?;
+            archive.chunk(&catalogue.keyed(&object), chunk)
+        };
+        spawn_blocking(read).await.map_err(io::Error::other).flatten().map(ByteBuf::from).map_err(|why| unavailable(&why))
+    }
+}
+
+struct Copier {
+    shard: Group,
+    runtime: Handle,
+    /// Its one store is the backup's.
+    archive: Arc<Archive>,
+    /// The objects that this run has found whole there, and those that it could not get.
+    whole: BTreeSet<Hash>,
+    missed: BTreeSet<Hash>,
+    last: Option<(Inventory, Files)>,
+}
+
+/// Brings the copy of a shard in `folder` up to date, and puts what the shard has dropped into the store in `archive`.
+pub async fn back_up(
+    node: &Node,
+    network: &Network,
+    (shard, replicas): (u16, &[Peer]),
+    folder: &Path,
+    archive: &Path,
+) -> anyhow::Result<()> {
+    let archive = Archive::new(vec![Store::in_folder(archive)?], network, shard).into();
+    let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
+    let copier = Arc::new(Mutex::new(Copier { shard, runtime, archive, whole, missed, last: None }));
+    let it = copier.clone();
+    Admin::new(node, replicas).backup_with(folder, move |saved, held| it.lock().take_over(saved, held)).await?;
+    spawn_blocking(move || copier.lock().finish()).await?
+}
+
+impl Copier {
+    /// Fetches all that a saved state has dropped. Returns those of the backup's `held` files whose bytes that includes.
+    fn take_over(&mut self, saved: &[u8], held: &Files) -> io::Result<Vec<String>> {
+        let Some(inventory) = Inventory::in_saved(saved)? else { return Ok(Vec::new()) };
+        let (catalogue, mut covered) = (&inventory.catalogue, Vec::new());
+        let source = Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(self.archive.clone()) };
+        for object in catalogue.dropped() {
+            if !self.whole.contains(&object.hash) && !self.missed.contains(&object.hash) {
+                let (own, is_refused) = (Packer::when_needed(held, object, &catalogue.key), std::cell::Cell::new(false));
+                let fetch = |chunk| {
+                    let call = Some(GetChunk(object.clone(), chunk)).filter(|_| !is_refused.get())?;
+                    let reply = self.runtime.block_on(self.shard.call_any(&call, CALL_TIME));
+                    is_refused.set(reply.is_err());
+                    reply.ok().map(ByteBuf::into_vec)
+                };
+                let mended = self.archive.mend(&catalogue.keyed(object), &[0], |it| own(it).or_else(|| fetch(it)));
+                match mended.failed.into_values().next() {
+                    None => self.whole.insert(object.hash),
+                    Some(_) if mended.is_lost => self.missed.insert(object.hash),
+                    Some(why) => return Err(io::Error::other(why)),
+                };
+            }
+            for (name, len) in object.contents.files().into_iter().filter(|(name, _)| held.len(name) > 0) {
+                if !self.whole.contains(&object.hash) {
+                    let advice = "this backup may have their last copy, so it is left as it was";
+                    return Err(io::Error::other(format!("{}; {advice}", unreadable(object))));
+                }
+                // The replicas' own record vouches for a file that the backup has whole.
+                if held.len(&name) < len && begins_with(&source, held, &name) {
+                    covered.push(name);
+                }
+            }
+        }
+        self.last = Some((inventory, held.clone()));
+        Ok(covered)
+    }
+
+    fn finish(&self) -> anyhow::Result<()> {
+        let Some((inventory, files)) = &self.last else { return Ok(()) };
+        sweep(&self.archive, 0, self.archive.stock(&self.archive.stores[0])?.keys(), inventory, files)?;
+        let missed = inventory.catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
+        ensure!(missed == 0, Incomplete(missed));
+        Ok(())
+    }
+}
+
+/// The backup is sound, and has all else.
+#[derive(Debug, thiserror::Error)]
+#[error("the backup lacks {0} segments that cannot be read from the archive, and has all else: `alibi status` says why")]
+pub struct Incomplete(usize);
+
+/// Whether an archived file starts with all that the backup has of it.
+fn begins_with(archived: &Source, held: &Files, name: &str) -> bool {
+    (0..held.len(name)).step_by(COMPARED_BYTES as usize).all(|offset| {
+        let len = COMPARED_BYTES.min(held.len(name) - offset) as usize;
+        held.read(name, offset, len).is_ok_and(|old| archived.read(name, offset, len).is_ok_and(|new| new == old))
+    })
+}

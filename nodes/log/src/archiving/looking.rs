@@ -1,0 +1,109 @@
+//! Which stores can be relied on just now.
+//!
+//! The leader writes a different random *mark* to each, and then every replica reads them. A store counts only if a
+//! majority finds its mark. So a folder on the leader's own disk does not, and two names for one store count once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_rpc::Call;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::{Condition, Keeper};
+use crate::store::{Archive, ObjectId};
+
+const MARK: &str = "mark";
+const LOOK_EVERY: Duration = Duration::from_secs(3);
+const READ_TIME: Duration = Duration::from_secs(3);
+const CALL_TIME: Duration = Duration::from_secs(4);
+
+type Mark = [u8; 16];
+
+/// From the leader to another replica.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadMarks;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Marks {
+    /// In the order of that replica's stores.
+    marks: Vec<Option<Mark>>,
+    /// The objects of which its readers have met a bad copy since it was last asked.
+    suspects: BTreeSet<ObjectId>,
+}
+
+impl Call for ReadMarks {
+    const NAME: &'static str = "log.marks";
+    type Reply = Marks;
+}
+
+impl ReadMarks {
+    pub async fn answer(self, archive: Option<Arc<Archive>>) -> Marks {
+        let Some(archive) = archive else { return Marks::default() };
+        let read = |store: usize| {
+            let archive = archive.clone();
+            let read = move || archive.stores[store].read(&archive.path(MARK), size_of::<Mark>() as u64);
+            async { timeout(READ_TIME, spawn_blocking(read)).await.ok()?.ok()?.ok()?.try_into().ok() }
+        };
+        let marks = join_all((0..archive.stores.len()).map(read)).await;
+        Marks { marks, suspects: std::mem::take(&mut archive.suspects.lock()) }
+    }
+}
+
+impl Keeper {
+    pub(super) async fn watch_stores(&self) -> anyhow::Result<()> {
+        self.look().await?;
+        Condition::of(&self.log, Some(self))?.unwrap_or_default().publish();
+        sleep(LOOK_EVERY).await;
+        Ok(())
+    }
+
+    /// The stores that counted at the last look.
+    pub(super) fn sound_stores(&self) -> Vec<usize> {
+        self.found.lock().iter().enumerate().filter(|(_, found)| found.counts).map(|(store, _)| store).collect()
+    }
+
+    /// The same, by a look that begins after this call does.
+    pub(super) async fn look(&self) -> anyhow::Result<Vec<usize>> {
+        let _turn = self.looking.lock().await;
+        let write = |archive: &Arc<Archive>| {
+            archive.at_each(&Vec::from_iter(0..archive.stores.len()), |_, store| {
+                let mark: Mark = rand::random();
+                store.write(&archive.path(MARK), mark.into()).map(|()| mark)
+            })
+        };
+        let (written, voters) = (self.with_archive(write).await?, self.log.replica.status().voters);
+        let others = Vec::from_iter(voters.iter().copied().filter(|voter| voter.key != self.node.peer().key));
+        let calls = Vec::from_iter(others.iter().map(|&other| self.node.call(other, &ReadMarks, CALL_TIME)));
+        let (own, answers) = tokio::join!(ReadMarks.answer(Some(self.archive.clone())), join_all(calls));
+        let answers = Vec::from_iter(others.iter().zip(answers).filter_map(|(other, answer)| Some((other, answer.ok()?))));
+        self.archive.suspect(answers.iter().flat_map(|(_, answer)| &answer.suspects).chain(&own.suspects).copied());
+
+        let judge = |store: usize| {
+            let mark = match &written[store] {
+                Ok(mark) => Some(*mark),
+                Err(why) => return (false, Some(format!("cannot be written: {why}"))),
+            };
+            if own.marks[store] != mark {
+                let twin = written.iter().position(|it| it.as_ref().is_ok_and(|it| Some(*it) == own.marks[store]));
+                let same = twin.map(|twin| format!("is the same store as {}", self.archive.stores[twin].label));
+                return (false, Some(same.unwrap_or("does not give back what was written".into())));
+            }
+            let blind = answers.iter().filter(|(_, answer)| !answer.marks.contains(&mark));
+            let blind = Vec::from_iter(blind.map(|(other, _)| other.address.to_string()));
+            let why = format!("is out of reach of {}, or is not the store that is listed there", blind.join(" and "));
+            (2 * (1 + answers.len() - blind.len()) > voters.len(), (!blind.is_empty()).then_some(why))
+        };
+        for (store, found) in self.found.lock().iter_mut().enumerate() {
+            let (counts, trouble) = judge(store);
+            if let Some(trouble) = trouble.as_ref().filter(|_| found.trouble.is_none()) {
+                tracing::warn!(store = self.archive.stores[store].label, "a store of the archive {trouble}");
+            }
+            (found.counts, found.trouble) = (counts, trouble);
+        }
+        Ok(self.sound_stores())
+    }
+}

@@ -1,0 +1,159 @@
+//! The leader's care of the archive.
+//!
+//! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
+//! seen that those are two, and that a majority of the replicas reach both.
+//!
+//! Saving never waits for any of this, and no command reads the archive.
+
+mod backup;
+mod condition;
+mod looking;
+mod moving;
+mod settings;
+pub(crate) mod sweeping;
+mod tending;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Home, PublicKey};
+use alibi_records::Network;
+use alibi_replica::{Phase, Unavailable};
+use alibi_rpc::Node;
+pub use backup::{Incomplete, back_up};
+use condition::Found;
+pub use condition::{Condition, GetCondition, StoreCondition};
+use parking_lot::Mutex;
+pub use settings::Settings;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::machine::{Archival, Command, Log};
+use crate::reading::Reading;
+use crate::store::{Archive, Catalogue};
+
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// A piece of the tree then takes 4 MiB.
+const PIECE_LEVEL: u32 = 22;
+
+/// A replica's `archive.toml`, with its stores opened.
+pub(crate) struct Configured {
+    settings: Settings,
+    pub(crate) archive: Arc<Archive>,
+}
+
+impl Configured {
+    pub(crate) fn of(home: &Home, network: &Network, shard: u16) -> anyhow::Result<Option<Self>> {
+        let Some(settings) = Settings::of(home)? else { return Ok(None) };
+        Ok(Some(Self { archive: Archive::new(settings.open()?, network, shard).into(), settings }))
+    }
+}
+
+pub(crate) struct Keeper {
+    log: Arc<Reading>,
+    node: Node,
+    settings: Settings,
+    archive: Arc<Archive>,
+    /// By store, since this replica took the lead.
+    found: Mutex<Vec<Found>>,
+    /// Held while marks are written and read.
+    looking: tokio::sync::Mutex<()>,
+}
+
+/// Serves the calls about the archive, which a replica that has none answers too.
+pub(crate) fn serve(
+    node: &Node,
+    log: &Arc<Reading>,
+    configured: Option<Configured>,
+    is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
+) -> Option<Arc<Keeper>> {
+    let keeper = configured.map(|Configured { settings, archive }| {
+        let found = Mutex::new(archive.stores.iter().map(|_| Found::default()).collect());
+        Arc::new(Keeper { log: log.clone(), node: node.clone(), settings, archive, found, looking: ().into() })
+    });
+    let operators = log.network.operator_keys.clone();
+    let is_operator = move |key: &PublicKey| operators.contains(key);
+    let archive = log.archive.clone();
+    node.serve(is_replica, move |_, call: looking::ReadMarks| call.answer(archive.clone()));
+    let it = log.clone();
+    node.serve(is_operator.clone(), move |_, call: backup::GetChunk| call.answer(it.clone()));
+    let (it, own) = (log.clone(), keeper.clone());
+    node.serve(is_operator, move |_, GetCondition| std::future::ready(Condition::of(&it, own.as_deref())));
+    keeper
+}
+
+impl Keeper {
+    /// Works whenever this replica leads, even on a full disk, which dropping would relieve.
+    pub async fn keep(self: Arc<Self>) {
+        loop {
+            sleep(PAUSE).await;
+            let Some(lead) = self.lead() else { continue };
+            let work = async {
+                tokio::join!(
+                    repeat(|| self.watch_stores()),
+                    repeat(|| self.cut_segment()),
+                    repeat(|| self.copy_and_drop()),
+                    repeat(|| self.repair()),
+                    repeat(|| self.take_stock()),
+                    repeat(|| self.read_through()),
+                )
+            };
+            let deposed = async {
+                while self.lead() == Some(lead) {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                _ = work => {}
+                () = deposed => {}
+            }
+            self.found.lock().fill_with(Found::default);
+            Condition::default().publish();
+        }
+    }
+
+    fn lead(&self) -> Option<u64> {
+        Some(self.log.replica.status()).filter(|status| status.phase == Phase::Leading).map(|status| status.term)
+    }
+
+    /// The first key is made from the signing key, so the operator's folder can make it again.
+    async fn catalogue(&self) -> Result<Arc<Catalogue>, Unavailable> {
+        loop {
+            if let Some(catalogue) = self.log.replica.local(|log| log.catalogue().cloned())? {
+                return Ok(catalogue);
+            }
+            let key = Hash::of("alibi archive key", &(self.log.signing_key.seed(), self.log.shard)).into();
+            self.order(Archival::Begin { key, level: PIECE_LEVEL }).await?;
+        }
+    }
+
+    async fn order(&self, archival: Archival) -> Result<(), Unavailable> {
+        self.log.replica.propose_to_free(&Command::Archive(archival)).await.map(drop)
+    }
+
+    fn local<T>(&self, view: impl FnOnce(&Log) -> T) -> Result<T, Unavailable> {
+        self.log.replica.local(view)
+    }
+
+    /// Works off the async threads.
+    async fn with_archive<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Arc<Archive>) -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let archive = self.archive.clone();
+        Ok(spawn_blocking(move || work(&archive)).await?)
+    }
+}
+
+async fn repeat<F: Future<Output = anyhow::Result<()>>>(work: impl Fn() -> F) {
+    loop {
+        match work().await {
+            Err(why) if !why.is::<Unavailable>() => {
+                tracing::warn!(%why, "some work on the archive must wait");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            _ => sleep(PAUSE).await,
+        }
+    }
+}

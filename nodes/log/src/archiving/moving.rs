@@ -1,0 +1,77 @@
+//! Copying what is sealed to the archive, and dropping the oldest of it from the replicas.
+
+use anyhow::ensure;
+
+use super::Keeper;
+use super::settings::COPIES;
+use crate::machine::Archival;
+use crate::store::{Contents, Object, Packer};
+
+/// A segment is cut at this part of what a replica keeps, and as much is kept free for the next to grow into.
+const SEGMENTS_A_DISK: u64 = 8;
+/// Copying and dropping take turns after so many objects, so that a large log shrinks from the start.
+const AT_ONCE: usize = 8;
+
+impl Keeper {
+    pub(super) async fn cut_segment(&self) -> anyhow::Result<()> {
+        let most = self.settings.disk_bytes() / SEGMENTS_A_DISK;
+        if let Some(start) = self.local(|log| Some(log.open_segment().filter(|it| it.bytes() > most)?.leaves.start))? {
+            self.order(Archival::Seal(start)).await?;
+        }
+        Ok(())
+    }
+
+    /// An object that fails holds up no other.
+    pub(super) async fn copy_and_drop(&self) -> anyhow::Result<()> {
+        if self.sound_stores().len() < COPIES {
+            return Ok(());
+        }
+        self.catalogue().await?;
+        let mut outcome = Ok(());
+        for contents in self.local(|log| Vec::from_iter(log.uncopied().take(AT_ONCE)))? {
+            outcome = self.copy(contents).await.and(outcome);
+        }
+        let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
+        let mut surplus = self.local(|log| log.surplus(most))?;
+        surplus.truncate(AT_ONCE);
+        if !surplus.is_empty() {
+            self.drop_from_replicas(surplus).await?;
+        }
+        outcome
+    }
+
+    async fn copy(&self, contents: Contents) -> anyhow::Result<()> {
+        let (filling, key, stores) = (self.log.replica.fillings(), self.catalogue().await?.key, self.sound_stores());
+        let (files, to) = (self.local(|log| log.files().clone())?, stores.clone());
+        let (object, mut mended) = self
+            .with_archive(move |archive| {
+                let packer = Packer::new(&files, contents, &key)?;
+                let mended = archive.mend(&packer.keyed, &to, |chunk| packer.chunk(chunk));
+                anyhow::Ok((packer.keyed.object, mended))
+            })
+            .await??;
+        mended.written.clear();
+        let holders = self.note(&object, &stores, &mended);
+        ensure!(holders.len() >= COPIES, "too few stores took {}", object.contents);
+        ensure!(filling == self.log.replica.fillings(), "this replica was refilled meanwhile");
+        Ok(self.order(Archival::Copied(object)).await?)
+    }
+
+    async fn drop_from_replicas(&self, objects: Vec<Object>) -> anyhow::Result<()> {
+        let mut checked = Vec::new();
+        for object in objects {
+            checked.push((self.mend(&object).await?, object));
+        }
+        // A folder that was unmounted meanwhile has taken its copies onto this host's own disk.
+        let (sound, mut kept) = (self.look().await?, 0);
+        for (holders, object) in checked {
+            if holders.iter().filter(|store| sound.contains(store)).count() >= COPIES {
+                self.order(Archival::Drop(object)).await?;
+            } else {
+                kept += 1;
+            }
+        }
+        ensure!(kept == 0, "{kept} segments are in too few stores to be dropped");
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! Finding and repairing damage. A listing soon shows what is missing, a reader reports what it met, and the rest is
+//! found by reading everything through, slowly.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::sweeping::sweep;
+use super::{Keeper, PAUSE};
+use crate::machine::{Archival, Log};
+use crate::store::{Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
+
+const LISTING_GAP: Duration = Duration::from_secs(10);
+/// The pause after a listing is at least this many times as long as that took, since a cloud charges for each call.
+const LISTING_REST: u32 = 200;
+const LONGEST_LISTING_GAP: Duration = Duration::from_secs(3600);
+/// An object that could not be repaired is tried again after this many times as long as the attempt took.
+const REPAIR_REST: u32 = 10;
+const LONGEST_REPAIR_GAP: Duration = Duration::from_secs(60);
+
+impl Keeper {
+    /// Has every sound store hold an object whole, and returns those that then do.
+    pub(super) async fn mend(&self, object: &Object) -> anyhow::Result<Vec<usize>> {
+        let (catalogue, id) = (self.catalogue().await?, object.contents.id());
+        // It was pruned.
+        let Some(custody) = catalogue.entries.get(&id).map(|entry| entry.custody) else { return Ok(Vec::new()) };
+        let (files, stores, keyed) = (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
+        let among = stores.clone();
+        let mended = self
+            .with_archive(move |it| it.mend(&keyed, &among, Packer::when_needed(&files, &keyed.object, &catalogue.key)))
+            .await?;
+        let (holders, all) = (self.note(object, &stores, &mended), self.archive.stores.len());
+        match (custody, mended.is_lost) {
+            // A store that is down may have it.
+            (Custody::Dropped, true) if stores.len() == all && self.look().await?.len() == all => {
+                tracing::error!("no store of the archive has a sound copy of {}", object.path());
+                self.order(Archival::Checked(id, false)).await?
+            }
+            (Custody::Lost, false) => self.order(Archival::Checked(id, true)).await?,
+            _ => {}
+        }
+        Ok(holders)
+    }
+
+    /// Notes how these stores fared, and returns those that hold the object.
+    pub(super) fn note(&self, object: &Object, stores: &[usize], mended: &Mended) -> Vec<usize> {
+        let (mut found, id) = (self.found.lock(), object.contents.id());
+        for &store in stores {
+            match mended.failed.get(&store) {
+                Some(why) => found[store].lacking.insert(id, Some(why.clone())),
+                None => found[store].lacking.remove(&id),
+            };
+            if mended.written.contains(&store) && !mended.failed.contains_key(&store) {
+                tracing::warn!(store = self.archive.stores[store].label, "repaired {}", object.path());
+                metrics::counter!("alibi_archive_repairs_total").increment(1);
+                found[store].repaired += 1;
+            }
+        }
+        stores.iter().copied().filter(|store| !mended.failed.contains_key(store)).collect()
+    }
+
+    pub(super) async fn repair(&self) -> anyhow::Result<()> {
+        let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
+        let (stores, began) = (self.sound_stores(), Instant::now());
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let mut due: BTreeSet<ObjectId> = std::mem::take(&mut self.archive.suspects.lock());
+        due.extend(catalogue.in_custody(Custody::Lost).map(|object| object.contents.id()));
+        stores.iter().for_each(|&store| due.extend(self.found.lock()[store].lacking.keys()));
+        let mut failed = 0;
+        for entry in Vec::from_iter(due.iter().filter_map(|id| catalogue.entries.get(id))) {
+            failed += usize::from(self.mend(&entry.object).await?.len() < stores.len());
+        }
+        if failed > 0 {
+            sleep(LONGEST_REPAIR_GAP.min(began.elapsed() * REPAIR_REST)).await;
+        }
+        ensure!(failed == 0, "{failed} objects cannot be repaired");
+        Ok(())
+    }
+
+    /// Lists each store, notes what it lacks, and deletes what was pruned. It then rests until there is news.
+    pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
+        let pruned = |log: &Log| log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
+        let (news, began) = (|| (self.sound_stores(), self.local(pruned)), Instant::now());
+        let known = news();
+        for &store in &known.0 {
+            self.take_stock_of(store).await?;
+        }
+        let due = Instant::now() + (began.elapsed() * LISTING_REST).clamp(LISTING_GAP, LONGEST_LISTING_GAP);
+        let has_failed = self.found.lock().iter().any(|found| found.counts && found.unswept.is_some());
+        ensure!(!has_failed, "a store cannot be listed, or keeps what was pruned");
+        while Instant::now() < due && news() == known {
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    async fn take_stock_of(&self, store: usize) -> anyhow::Result<()> {
+        let before = self.catalogue().await?;
+        let stock = match self.with_archive(move |archive| archive.stock(&archive.stores[store])).await? {
+            Ok(stock) => stock,
+            Err(why) => {
+                self.found.lock()[store].unswept = Some(format!("cannot be listed: {why}"));
+                return Ok(());
+            }
+        };
+        // This state has every segment of this epoch that the listing shows, and no old disks can take back its prunings.
+        let (inventory, files) = self.log.replica.read_witnessed(|log| (log.inventory(), log.files().clone())).await?;
+        let Some(inventory) = inventory else { return Ok(()) };
+        let is_short = |object: &Object| stock.get(&object.path()) < Some(&(object.contents.blocks() * SEALED_BYTES));
+        let short = Vec::from_iter(before.entries.iter().filter(|(_, entry)| is_short(&entry.object)));
+        let is_pruned = |id: &ObjectId| match id {
+            ObjectId::Segment(start) => inventory.segment(*start).is_some_and(|segment| segment.pruned.is_some()),
+            ObjectId::Tree(_) => false,
+        };
+        {
+            let lacking = &mut self.found.lock()[store].lacking;
+            short.into_iter().for_each(|(id, _)| _ = lacking.entry(*id).or_default());
+            lacking.retain(|id, _| !is_pruned(id));
+        }
+        let swept = self.with_archive(move |archive| sweep(archive, store, stock.keys(), &inventory, &files)).await?;
+        self.found.lock()[store].unswept = swept.err().map(|why| format!("still has receipts that were pruned: {why}"));
+        Ok(())
+    }
+
+    /// In a random order, so that changes of leader starve no object.
+    pub(super) async fn read_through(&self) -> anyhow::Result<()> {
+        let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
+        let mut ids = Vec::from_iter(catalogue.entries.keys().copied());
+        ids.shuffle(&mut rand::rng());
+        drop(catalogue);
+        let pause = self.settings.check_time() / ids.len().max(1) as u32;
+        for id in ids {
+            sleep(pause).await;
+            if let Some(entry) = self.local(|log| log.catalogue()?.entries.get(&id).cloned())? {
+                self.mend(&entry.object).await?;
+            }
+        }
+        Ok(())
+    }
+}

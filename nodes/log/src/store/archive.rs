@@ -1,0 +1,199 @@
+//! One shard's part of the archive's stores. No store is trusted: a block counts only if its object's key opens it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use alibi_base::Hash;
+use alibi_records::Network;
+use alibi_replica::Unavailable;
+use alibi_stores::Store;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use super::object::{CHUNK_BLOCKS, SEALED_BYTES};
+use super::{Keyed, Object, ObjectId};
+
+/// 128 MiB.
+const CACHED_BLOCKS: usize = 8192;
+/// One read also takes the blocks between two that are this near.
+const NEAR_BLOCKS: u64 = 3;
+const MOST_SUSPECTS: usize = 64;
+
+pub type Block = Arc<Vec<u8>>;
+
+pub struct Archive {
+    pub stores: Vec<Store>,
+    prefix: String,
+    cache: Mutex<Cache>,
+    /// The objects of which a reader met a bad copy.
+    pub suspects: Mutex<BTreeSet<ObjectId>>,
+}
+
+/// The oldest block goes first. Most are fetched ahead of their one use, which a cleverer rule would not wait for.
+#[derive(Default)]
+struct Cache {
+    blocks: HashMap<(Hash, u64), Block>,
+    order: VecDeque<(Hash, u64)>,
+}
+
+/// What [`Archive::mend`] left.
+#[derive(Default)]
+pub struct Mended {
+    /// The stores that lack some of the object, and why. All of it was read from each of the others.
+    pub failed: BTreeMap<usize, String>,
+    /// Those that were given some of it.
+    pub written: BTreeSet<usize>,
+    /// Whether some of it was sound nowhere.
+    pub is_lost: bool,
+}
+
+impl Archive {
+    /// Networks may share a store, even if they share a name.
+    pub fn new(stores: Vec<Store>, network: &Network, shard: u16) -> Self {
+        let prefix = format!("alibi-{:.16}/log-{shard}", Hash::of("alibi archive", &network.log_keys.first()));
+        Self { stores, prefix, cache: Mutex::default(), suspects: Mutex::default() }
+    }
+
+    pub fn path(&self, within_shard: &str) -> String {
+        format!("{}/{within_shard}", self.prefix)
+    }
+
+    fn chunk_path(&self, object: &Object, chunk: u64) -> String {
+        self.path(&format!("{}/{chunk}", object.path()))
+    }
+
+    /// Each block comes from the first store that has it sound. The error holds an [`Unavailable`].
+    pub fn blocks(&self, keyed: &Keyed, mut wanted: BTreeSet<u64>) -> io::Result<BTreeMap<u64, Block>> {
+        let object = &keyed.object;
+        let mut found = {
+            let cache = self.cache.lock();
+            BTreeMap::from_iter(wanted.iter().filter_map(|&it| Some((it, cache.blocks.get(&(object.hash, it))?.clone()))))
+        };
+        wanted.retain(|number| !found.contains_key(number));
+        let mut stores = Vec::from_iter(&self.stores);
+        stores.sort_by_cached_key(|store| store.is_failing());
+        for store in stores {
+            if wanted.is_empty() {
+                break;
+            }
+            let fetched = self.fetch(store, keyed, &Vec::from_iter(wanted.iter().copied()));
+            let mut cache = self.cache.lock();
+            for (number, block) in fetched {
+                cache.insert((object.hash, number), block.clone());
+                wanted.remove(&number);
+                found.insert(number, block);
+            }
+        }
+        if wanted.is_empty() { Ok(found) } else { Err(unreadable(object)) }
+    }
+
+    fn fetch(&self, store: &Store, keyed: &Keyed, wanted: &[u64]) -> Vec<(u64, Block)> {
+        let is_near = |one: &u64, next: &u64| next - one <= NEAR_BLOCKS && one / CHUNK_BLOCKS == next / CHUNK_BLOCKS;
+        let offset = |number: u64| number % CHUNK_BLOCKS * SEALED_BYTES;
+        let span = |near: &[u64]| {
+            let bytes = offset(near[0])..offset(near[near.len() - 1]) + SEALED_BYTES;
+            metrics::counter!("alibi_archive_reads_total").increment(1);
+            metrics::counter!("alibi_archive_read_bytes_total").increment(bytes.end - bytes.start);
+            (self.chunk_path(&keyed.object, near[0] / CHUNK_BLOCKS), bytes)
+        };
+        let (replies, mut sound) = (store.read_spans(&Vec::from_iter(wanted.chunk_by(is_near).map(span))), Vec::new());
+        for (near, bytes) in wanted.chunk_by(is_near).zip(&replies) {
+            let open = |&number: &u64| {
+                let sealed = bytes.as_ref().ok()?.chunks(SEALED_BYTES as usize).nth((number - near[0]) as usize)?;
+                Some((number, keyed.open(number, sealed)?.into()))
+            };
+            sound.extend(near.iter().filter_map(open));
+        }
+        let is_silent = replies.iter().any(|reply| reply.as_ref().is_err_and(|why| why.kind() == ErrorKind::TimedOut));
+        if sound.len() < wanted.len() && !is_silent {
+            self.suspect([keyed.object.contents.id()]);
+        }
+        sound
+    }
+
+    pub fn suspect(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        let mut suspects = self.suspects.lock();
+        let room = MOST_SUSPECTS - suspects.len();
+        suspects.extend(objects.into_iter().take(room));
+    }
+
+    /// Sets these stores to work side by side.
+    pub fn at_each<T: Send>(&self, stores: &[usize], work: impl Fn(usize, &Store) -> T + Sync) -> Vec<T> {
+        std::thread::scope(|scope| {
+            let work = &work;
+            let threads = Vec::from_iter(stores.iter().map(|&it| scope.spawn(move || work(it, &self.stores[it]))));
+            threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
+        })
+    }
+
+    /// As a store would have it.
+    pub fn chunk(&self, keyed: &Keyed, chunk: u64) -> io::Result<Vec<u8>> {
+        let blocks = self.blocks(keyed, keyed.object.contents.blocks_of(chunk).collect())?;
+        Ok(keyed.seal(chunk, blocks.values().map(|block| &block[..])))
+    }
+
+    /// Reads all of an object from each of these stores. Whatever one lacks is written to it, and read back.
+    ///
+    /// This is how an object is archived, checked, repaired and backed up. A chunk that no store has comes from `elsewhere`.
+    pub fn mend(&self, keyed: &Keyed, stores: &[usize], elsewhere: impl Fn(u64) -> Option<Vec<u8>>) -> Mended {
+        let mut mended = Mended::default();
+        for chunk in keyed.object.contents.chunks() {
+            let path = self.chunk_path(&keyed.object, chunk);
+            let copies = self.at_each(stores, |_, store| read_whole(store, &path).ok());
+            let sound = keyed.piece_together(chunk, &Vec::from_iter(copies.iter().flatten().map(Vec::as_slice)));
+            let Some(sound) = sound.or_else(|| keyed.piece_together(chunk, &[&elsewhere(chunk)?])) else {
+                mended.is_lost = true;
+                continue;
+            };
+            let lacking = stores.iter().zip(copies).filter(|(_, copy)| copy.as_ref() != Some(&sound));
+            let lacking = Vec::from_iter(lacking.map(|(store, _)| *store).filter(|it| !mended.failed.contains_key(it)));
+            let give = |_, store: &Store| {
+                store.write(&path, sound.clone())?;
+                (read_whole(store, &path)? == sound).then_some(()).ok_or(io::Error::other("it changes what it is given"))
+            };
+            for (&store, given) in lacking.iter().zip(self.at_each(&lacking, give)) {
+                mended.written.insert(store);
+                mended.failed.extend(given.err().map(|why| (store, why.to_string())));
+            }
+        }
+        for &store in stores.iter().filter(|_| mended.is_lost) {
+            mended.failed.entry(store).or_insert_with(|| "no store that answers has a sound copy".into());
+        }
+        mended
+    }
+
+    /// The path of each object that a store has chunks of, with their bytes.
+    pub fn stock(&self, store: &Store) -> io::Result<BTreeMap<String, u64>> {
+        let mut stock = BTreeMap::new();
+        for day in store.folders(&self.prefix)? {
+            for (path, bytes) in store.list(&self.path(&day))? {
+                let within = path.strip_prefix(&self.path("")).and_then(|path| path.rsplit_once('/'));
+                if let Some((object, _)) = within.filter(|(_, chunk)| chunk.parse::<u64>().is_ok()) {
+                    *stock.entry(object.to_owned()).or_default() += bytes;
+                }
+            }
+        }
+        Ok(stock)
+    }
+}
+
+/// One byte more than any chunk has shows one that has grown.
+fn read_whole(store: &Store, path: &str) -> io::Result<Vec<u8>> {
+    store.read(path, CHUNK_BLOCKS * SEALED_BYTES + 1)
+}
+
+pub fn unreadable(object: &Object) -> io::Error {
+    io::Error::other(Unavailable::Archived(object.contents.to_string()))
+}
+
+impl Cache {
+    fn insert(&mut self, key: (Hash, u64), block: Block) {
+        if self.blocks.insert(key, block).is_none() {
+            self.order.push_back(key);
+        }
+        if self.order.len() > CACHED_BLOCKS {
+            self.order.pop_front().map(|oldest| self.blocks.remove(&oldest));
+        }
+    }
+}

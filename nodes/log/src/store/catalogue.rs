@@ -1,0 +1,56 @@
+//! What a shard has in its archive.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cut, Key, Keyed, Object, ObjectId};
+
+/// It is part of the replicated state, so every replica and every backup that names an object has its key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalogue {
+    pub key: Key,
+    pub cut: Cut,
+    /// A segment that is pruned has none.
+    pub entries: BTreeMap<ObjectId, Entry>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub object: Object,
+    pub custody: Custody,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Custody {
+    /// The replicas still have its files.
+    Copied,
+    Dropped,
+    /// It was dropped, and no store had a sound copy at the last check.
+    Lost,
+}
+
+impl Catalogue {
+    pub fn keyed(&self, object: &Object) -> Keyed {
+        Keyed::new(object.clone(), &self.key)
+    }
+
+    pub fn has_dropped(&self, id: ObjectId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.custody != Custody::Copied)
+    }
+
+    /// Those that no replica has.
+    pub fn dropped(&self) -> impl Iterator<Item = &Object> {
+        self.entries.values().filter(|entry| entry.custody != Custody::Copied).map(|entry| &entry.object)
+    }
+
+    pub fn in_custody(&self, custody: Custody) -> impl Iterator<Item = &Object> {
+        self.entries.values().filter(move |entry| entry.custody == custody).map(|entry| &entry.object)
+    }
+
+    pub fn holder_of(&self, file: &str) -> Option<&Entry> {
+        let (start, extension) = file.split_once('.')?;
+        let id = if extension == Cut::EXTENSION { ObjectId::Tree } else { ObjectId::Segment };
+        self.entries.get(&id(start.parse().ok()?))
+    }
+}
