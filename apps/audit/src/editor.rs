@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alibi_base::Identity;
 use alibi_log::calls::{AskScope, Latest, Losses};
-use alibi_log::{Filter, Shards};
+use alibi_log::{Filter, Shards, is_archived};
 use alibi_proof::Verdict;
 use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
 use alibi_records::{Disowned, Network};
@@ -137,6 +137,7 @@ impl Editor {
             }
         }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
+        let mut unread = None;
         // A session may begin before the first day, or end after the last. Even a closed one may have a later receipt.
         if filter.from.is_some() || filter.to.is_some() {
             let mut sessions = BTreeSet::from_iter(tally.sessions());
@@ -147,11 +148,20 @@ impl Editor {
                 for (from, to) in before.into_iter().chain(after) {
                     let rest =
                         Filter { sessions: Some(sessions.iter().copied().collect()), from, to, ..filter.clone() };
-                    self.read(&pinned, &rest, &mut tally, &mut show).await?;
+                    match self.read(&pinned, &rest, &mut tally, &mut show).await {
+                        // An archive that is down must not stop the audit of later days. Whatever it has of these
+                        // sessions came before the round trips that were read, and so shows as a gap.
+                        Err(why) if from.is_none() && is_archived(&why) => {
+                            unread = Some(why);
+                            self.read(&pinned, &Filter { from: to, ..rest }, &mut tally, &mut show).await?
+                        }
+                        read => read?,
+                    }
                 }
             }
         }
-        Ok(tally.report())
+        let report = tally.report();
+        unread.filter(|_| report.faults.contains_key(&Fault::Gap)).map_or(Ok(report), Err)
     }
 
     /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{Home, files};
 use alibi_log::calls::Consistency;
-use alibi_log::{Shards, TILE_LEAVES};
+use alibi_log::{Shards, TILE_LEAVES, is_archived};
 use alibi_records::Network;
 use alibi_records::receipts::Checkpoint;
 use alibi_records::receipts::tree::TreeHead;
@@ -30,6 +30,16 @@ struct Stored {
     format: u32,
     /// By shard.
     seen: Vec<Seen>,
+    /// Earlier ones whose last tile was in an archive that was down. Later audits check them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unchecked: Vec<Unchecked>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unchecked {
+    shard: u16,
+    seen: Seen,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,17 +66,28 @@ impl Memory {
         now: &[Pinned],
     ) -> anyhow::Result<Vec<String>> {
         let path = &self.path;
-        let mut rewritten = Vec::new();
-        for (shard, seen) in (0..).zip(read(path)?) {
+        let (mut rewritten, mut unchecked) = (Vec::new(), Vec::new());
+        for (shard, seen) in read(path)? {
             let before = seen.checkpoint.verify(network, shard).map_err(|why| files::blame(path, why))?;
-            match now.get(usize::from(shard)) {
-            Some(now) if extends(shards, network, now, before, seen.whole_tiles).await? => {}
-            Some(now) => rewritten.push(format!(
-                "shard {shard} had {} records with root {:.16}, and its {} now, with root {:.16}, do not start with those",
-                before.size, before.root, now.tree.size, now.tree.root
-            )),
-            None => rewritten.push(format!("shard {shard} had {} records, and is gone", before.size)),
-        }
+            let Some(now) = now.get(usize::from(shard)) else {
+                rewritten.push(format!("shard {shard} had {} records, and is gone", before.size));
+                continue;
+            };
+            let whole_tiles = seen.whole_tiles;
+            let has_grown = match extends(shards, network, now, before, whole_tiles).await {
+                Err(why) if is_archived(&why) => {
+                    unchecked.push(Unchecked { shard, seen });
+                    extends(shards, network, now, whole_tiles, whole_tiles).await?
+                }
+                other => other?,
+            };
+            if !has_grown {
+                rewritten.push(format!(
+                    "shard {shard} had {} records with root {:.16}, and its {} now, with root {:.16}, do not start with \
+                     those",
+                    before.size, before.root, now.tree.size, now.tree.root
+                ));
+            }
         }
         if rewritten.is_empty() {
             let mut seen = Vec::new();
@@ -77,19 +98,21 @@ impl Memory {
                 ensure!(tree.extends(&whole_tiles, &proof), "log shard {shard} contradicts its own checkpoint");
                 seen.push(Seen { checkpoint: checkpoint.clone(), whole_tiles });
             }
-            files::write_toml(path, &Stored { format: FORMAT, seen })
+            files::write_toml(path, &Stored { format: FORMAT, seen, unchecked })
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(rewritten)
     }
 }
 
-fn read(path: &Path) -> anyhow::Result<Vec<Seen>> {
+fn read(path: &Path) -> anyhow::Result<Vec<(u16, Seen)>> {
     if !path.try_exists()? {
         return Ok(Vec::new());
     }
     match files::read_toml(path)? {
-        Stored { format: FORMAT, seen } => Ok(seen),
+        Stored { format: FORMAT, seen, unchecked } => {
+            Ok((0..).zip(seen).chain(unchecked.into_iter().map(|it| (it.shard, it.seen))).collect())
+        }
         Stored { format, .. } => Err(files::blame(path, format!("format {format} is not {FORMAT}")).into()),
     }
 }

@@ -77,7 +77,7 @@ impl Session {
         for group in &groups {
             let (node, folder) = (&self.node, out.join(group.to_string()));
             let copied = match group.shard {
-                Some(shard) => back_up(node, &self.folder.network, (shard, &group.members), &folder, &archive).await,
+                Some(_) => back_up(node, &group.members, &folder, &archive).await,
                 None => Admin::new(node, &group.members).backup(&folder).await.map(drop).map_err(Into::into),
             };
             match copied.with_context(|| format!("cannot back up {group}")) {

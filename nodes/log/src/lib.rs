@@ -41,7 +41,7 @@ pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};
 pub use released_mark::pass_on_marks;
 pub use restoring::{Loss, Restoring};
 pub use retention::{Pruned, SignedPruned};
-pub use shards::Shards;
+pub use shards::{Shards, is_archived};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES};
 pub use submitter::{Haste, SHARD_SILENCE, Submitter};

@@ -96,6 +96,7 @@ impl Server {
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
         let cosigning = Cosigning::new(home.config::<Config>()?.cosigners)?;
+        let configured = Configured::of(home)?;
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -116,7 +117,6 @@ impl Server {
                 }
             }
         };
-        let configured = Configured::of(home, &network, shard)?;
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
         let (witnesses, group) = (Witnesses::new(&node, &network)?.following(home), GroupName::Shard(shard));
         let (data, signer) = (home.data(), signing_key.clone());

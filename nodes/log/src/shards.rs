@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Identity};
 use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
-use alibi_replica::{Group, Witnesses};
+use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
 use alibi_rpc::{Call, Node};
 use anyhow::{Context, bail};
 
@@ -77,6 +77,11 @@ impl Shards {
         let reply = self.shards[usize::from(shard)].0.call_any(call, CALL_TIME).await;
         Ok(reply.with_context(|| format!("cannot read log shard {shard}"))??)
     }
+}
+
+/// Whether [`Shards::read`] failed because no replica could read the archive.
+pub fn is_archived(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(GroupError::Unavailable(Unavailable::Archived(_))))
 }
 
 async fn read_registers(node: &Node, network: &Network) -> anyhow::Result<Reading> {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, Peer};
-use alibi_records::Network;
 use alibi_replica::{Admin, Files, Group, Unavailable};
 use alibi_rpc::{Call, Node};
 use alibi_stores::Store;
@@ -24,7 +23,7 @@ use tokio::task::spawn_blocking;
 use super::sweeping::sweep;
 use crate::machine::Inventory;
 use crate::reading::{Reading, unavailable};
-use crate::store::{Archive, Object, Packer, Source, unreadable};
+use crate::store::{Archive, Catalogue, Object, Packer, Source, unreadable};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 const COMPARED_BYTES: u64 = 4 << 20;
@@ -44,7 +43,7 @@ impl GetChunk {
         let Self(object, chunk) = self;
         let catalogue = log.replica.read(|log| log.catalogue().cloned()).await?;
         let read = move || {
-            let is_listed = |it: &Arc<crate::store::Catalogue>| {
+            let is_listed = |it: &Arc<Catalogue>| {
                 it.entries.get(&object.contents.id()).is_some_and(|entry| entry.object == object)
                     && object.contents.chunks().contains(&chunk)
             };
@@ -67,14 +66,8 @@ struct Copier {
 }
 
 /// Brings the copy of a shard in `folder` up to date, and puts what the shard has dropped into the store in `archive`.
-pub async fn back_up(
-    node: &Node,
-    network: &Network,
-    (shard, replicas): (u16, &[Peer]),
-    folder: &Path,
-    archive: &Path,
-) -> anyhow::Result<()> {
-    let archive = Archive::new(vec![Store::in_folder(archive)?], network, shard).into();
+pub async fn back_up(node: &Node, replicas: &[Peer], folder: &Path, archive: &Path) -> anyhow::Result<()> {
+    let archive = Archive::new(vec![Store::in_folder(archive)?]).into();
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, archive, whole, missed, last: None }));
     let it = copier.clone();
@@ -121,7 +114,7 @@ impl Copier {
 
     fn finish(&self) -> anyhow::Result<()> {
         let Some((inventory, files)) = &self.last else { return Ok(()) };
-        sweep(&self.archive, 0, self.archive.stock(&self.archive.stores[0])?.keys(), inventory, files)?;
+        sweep(&self.archive, 0, self.archive.stock(0, inventory.catalogue.key.folder)?.keys(), inventory, files)?;
         let missed = inventory.catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
         ensure!(missed == 0, Incomplete(missed));
         Ok(())

@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Condition, Keeper};
-use crate::store::{Archive, ObjectId};
+use crate::store::{Archive, Folder, ObjectId};
 
 const MARK: &str = "mark";
 const LOOK_EVERY: Duration = Duration::from_secs(3);
@@ -24,8 +24,8 @@ const CALL_TIME: Duration = Duration::from_secs(4);
 type Mark = [u8; 16];
 
 /// From the leader to another replica.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReadMarks;
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ReadMarks(Folder);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Marks {
@@ -45,7 +45,7 @@ impl ReadMarks {
         let Some(archive) = archive else { return Marks::default() };
         let read = |store: usize| {
             let archive = archive.clone();
-            let read = move || archive.stores[store].read(&archive.path(MARK), size_of::<Mark>() as u64);
+            let read = move || archive.stores[store].read(&self.0.path(MARK), size_of::<Mark>() as u64);
             async { timeout(READ_TIME, spawn_blocking(read)).await.ok()?.ok()?.ok()?.try_into().ok() }
         };
         let marks = join_all((0..archive.stores.len()).map(read)).await;
@@ -68,17 +68,17 @@ impl Keeper {
 
     /// The same, by a look that begins after this call does.
     pub(super) async fn look(&self) -> anyhow::Result<Vec<usize>> {
-        let _turn = self.looking.lock().await;
-        let write = |archive: &Arc<Archive>| {
+        let (_turn, call) = (self.looking.lock().await, ReadMarks(self.catalogue().await?.key.folder));
+        let write = move |archive: &Arc<Archive>| {
             archive.at_each(&Vec::from_iter(0..archive.stores.len()), |_, store| {
                 let mark: Mark = rand::random();
-                store.write(&archive.path(MARK), mark.into()).map(|()| mark)
+                store.write(&call.0.path(MARK), mark.into()).map(|()| mark)
             })
         };
         let (written, voters) = (self.with_archive(write).await?, self.log.replica.status().voters);
         let others = Vec::from_iter(voters.iter().copied().filter(|voter| voter.key != self.node.peer().key));
-        let calls = Vec::from_iter(others.iter().map(|&other| self.node.call(other, &ReadMarks, CALL_TIME)));
-        let (own, answers) = tokio::join!(ReadMarks.answer(Some(self.archive.clone())), join_all(calls));
+        let calls = Vec::from_iter(others.iter().map(|&other| self.node.call(other, &call, CALL_TIME)));
+        let (own, answers) = tokio::join!(call.answer(Some(self.archive.clone())), join_all(calls));
         let answers = Vec::from_iter(others.iter().zip(answers).filter_map(|(other, answer)| Some((other, answer.ok()?))));
         self.archive.suspect(answers.iter().flat_map(|(_, answer)| &answer.suspects).chain(&own.suspects).copied());
 

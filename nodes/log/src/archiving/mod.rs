@@ -16,8 +16,7 @@ mod tending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, Home, PublicKey};
-use alibi_records::Network;
+use alibi_base::{Home, PublicKey};
 use alibi_replica::{Phase, Unavailable};
 use alibi_rpc::Node;
 pub use backup::{Incomplete, back_up};
@@ -30,7 +29,7 @@ use tokio::time::sleep;
 
 use crate::machine::{Archival, Command, Log};
 use crate::reading::Reading;
-use crate::store::{Archive, Catalogue};
+use crate::store::{Archive, Catalogue, Key};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -44,9 +43,9 @@ pub(crate) struct Configured {
 }
 
 impl Configured {
-    pub(crate) fn of(home: &Home, network: &Network, shard: u16) -> anyhow::Result<Option<Self>> {
+    pub(crate) fn of(home: &Home) -> anyhow::Result<Option<Self>> {
         let Some(settings) = Settings::of(home)? else { return Ok(None) };
-        Ok(Some(Self { archive: Archive::new(settings.open()?, network, shard).into(), settings }))
+        Ok(Some(Self { archive: Archive::new(settings.open()?).into(), settings }))
     }
 }
 
@@ -117,13 +116,12 @@ impl Keeper {
         Some(self.log.replica.status()).filter(|status| status.phase == Phase::Leading).map(|status| status.term)
     }
 
-    /// The first key is made from the signing key, so the operator's folder can make it again.
     async fn catalogue(&self) -> Result<Arc<Catalogue>, Unavailable> {
         loop {
             if let Some(catalogue) = self.log.replica.local(|log| log.catalogue().cloned())? {
                 return Ok(catalogue);
             }
-            let key = Hash::of("alibi archive key", &(self.log.signing_key.seed(), self.log.shard)).into();
+            let key = Key::new(self.log.network.log_keys.first(), &self.log.signing_key, self.log.shard);
             self.order(Archival::Begin { key, level: PIECE_LEVEL }).await?;
         }
     }

@@ -26,7 +26,6 @@ impl Keeper {
         if self.sound_stores().len() < COPIES {
             return Ok(());
         }
-        self.catalogue().await?;
         let mut outcome = Ok(());
         for contents in self.local(|log| Vec::from_iter(log.uncopied().take(AT_ONCE)))? {
             outcome = self.copy(contents).await.and(outcome);

@@ -30,7 +30,7 @@ pub(crate) fn sweep<'a>(
             _ => Some(named.day) <= last_pruned && !may_be_held(archive, &object, inventory, files),
         };
         if is_pruned {
-            archive.stores[store].remove_all(&archive.path(path))?;
+            archive.stores[store].remove_all(&inventory.catalogue.key.folder.path(path))?;
         }
     }
     Ok(())

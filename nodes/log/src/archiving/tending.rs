@@ -63,8 +63,7 @@ impl Keeper {
     }
 
     pub(super) async fn repair(&self) -> anyhow::Result<()> {
-        let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
-        let (stores, began) = (self.sound_stores(), Instant::now());
+        let (catalogue, stores, began) = (self.catalogue().await?, self.sound_stores(), Instant::now());
         if stores.is_empty() {
             return Ok(());
         }
@@ -101,7 +100,8 @@ impl Keeper {
 
     async fn take_stock_of(&self, store: usize) -> anyhow::Result<()> {
         let before = self.catalogue().await?;
-        let stock = match self.with_archive(move |archive| archive.stock(&archive.stores[store])).await? {
+        let folder = before.key.folder;
+        let stock = match self.with_archive(move |archive| archive.stock(store, folder)).await? {
             Ok(stock) => stock,
             Err(why) => {
                 self.found.lock()[store].unswept = Some(format!("cannot be listed: {why}"));
@@ -129,16 +129,17 @@ impl Keeper {
 
     /// In a random order, so that changes of leader starve no object.
     pub(super) async fn read_through(&self) -> anyhow::Result<()> {
-        let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
-        let mut ids = Vec::from_iter(catalogue.entries.keys().copied());
+        if self.sound_stores().is_empty() {
+            return Ok(());
+        }
+        let mut ids = Vec::from_iter(self.catalogue().await?.entries.keys().copied());
         ids.shuffle(&mut rand::rng());
-        drop(catalogue);
         let pause = self.settings.check_time() / ids.len().max(1) as u32;
         for id in ids {
-            sleep(pause).await;
             if let Some(entry) = self.local(|log| log.catalogue()?.entries.get(&id).cloned())? {
                 self.mend(&entry.object).await?;
             }
+            sleep(pause).await;
         }
         Ok(())
     }

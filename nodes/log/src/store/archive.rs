@@ -1,18 +1,17 @@
-//! One shard's part of the archive's stores. No store is trusted: a block counts only if its object's key opens it.
+//! The archive's stores. No store is trusted: a block counts only if its object's key opens it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_records::Network;
 use alibi_replica::Unavailable;
 use alibi_stores::Store;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use super::object::{CHUNK_BLOCKS, SEALED_BYTES};
-use super::{Keyed, Object, ObjectId};
+use super::{Folder, Keyed, Object, ObjectId};
 
 /// 128 MiB.
 const CACHED_BLOCKS: usize = 8192;
@@ -24,7 +23,6 @@ pub type Block = Arc<Vec<u8>>;
 
 pub struct Archive {
     pub stores: Vec<Store>,
-    prefix: String,
     cache: Mutex<Cache>,
     /// The objects of which a reader met a bad copy.
     pub suspects: Mutex<BTreeSet<ObjectId>>,
@@ -49,18 +47,8 @@ pub struct Mended {
 }
 
 impl Archive {
-    /// Networks may share a store, even if they share a name.
-    pub fn new(stores: Vec<Store>, network: &Network, shard: u16) -> Self {
-        let prefix = format!("alibi-{:.16}/log-{shard}", Hash::of("alibi archive", &network.log_keys.first()));
-        Self { stores, prefix, cache: Mutex::default(), suspects: Mutex::default() }
-    }
-
-    pub fn path(&self, within_shard: &str) -> String {
-        format!("{}/{within_shard}", self.prefix)
-    }
-
-    fn chunk_path(&self, object: &Object, chunk: u64) -> String {
-        self.path(&format!("{}/{chunk}", object.path()))
+    pub fn new(stores: Vec<Store>) -> Self {
+        Self { stores, cache: Mutex::default(), suspects: Mutex::default() }
     }
 
     /// Each block comes from the first store that has it sound. The error holds an [`Unavailable`].
@@ -95,7 +83,7 @@ impl Archive {
             let bytes = offset(near[0])..offset(near[near.len() - 1]) + SEALED_BYTES;
             metrics::counter!("alibi_archive_reads_total").increment(1);
             metrics::counter!("alibi_archive_read_bytes_total").increment(bytes.end - bytes.start);
-            (self.chunk_path(&keyed.object, near[0] / CHUNK_BLOCKS), bytes)
+            (keyed.chunk_path(near[0] / CHUNK_BLOCKS), bytes)
         };
         let (replies, mut sound) = (store.read_spans(&Vec::from_iter(wanted.chunk_by(is_near).map(span))), Vec::new());
         for (near, bytes) in wanted.chunk_by(is_near).zip(&replies) {
@@ -139,7 +127,7 @@ impl Archive {
     pub fn mend(&self, keyed: &Keyed, stores: &[usize], elsewhere: impl Fn(u64) -> Option<Vec<u8>>) -> Mended {
         let mut mended = Mended::default();
         for chunk in keyed.object.contents.chunks() {
-            let path = self.chunk_path(&keyed.object, chunk);
+            let path = keyed.chunk_path(chunk);
             let copies = self.at_each(stores, |_, store| read_whole(store, &path).ok());
             let sound = keyed.piece_together(chunk, &Vec::from_iter(copies.iter().flatten().map(Vec::as_slice)));
             let Some(sound) = sound.or_else(|| keyed.piece_together(chunk, &[&elsewhere(chunk)?])) else {
@@ -164,11 +152,11 @@ impl Archive {
     }
 
     /// The path of each object that a store has chunks of, with their bytes.
-    pub fn stock(&self, store: &Store) -> io::Result<BTreeMap<String, u64>> {
-        let mut stock = BTreeMap::new();
-        for day in store.folders(&self.prefix)? {
-            for (path, bytes) in store.list(&self.path(&day))? {
-                let within = path.strip_prefix(&self.path("")).and_then(|path| path.rsplit_once('/'));
+    pub fn stock(&self, store: usize, folder: Folder) -> io::Result<BTreeMap<String, u64>> {
+        let (store, mut stock) = (&self.stores[store], BTreeMap::new());
+        for day in store.folders(&folder.path(""))? {
+            for (path, bytes) in store.list(&folder.path(&day))? {
+                let within = path.strip_prefix(&folder.path("")).and_then(|path| path.rsplit_once('/'));
                 if let Some((object, _)) = within.filter(|(_, chunk)| chunk.parse::<u64>().is_ok()) {
                     *stock.entry(object.to_owned()).or_default() += bytes;
                 }

@@ -33,7 +33,7 @@ pub use archive::{Archive, Mended, unreadable};
 use cached::Cached;
 pub use catalogue::{Catalogue, Custody, Entry};
 pub use cut::Cut;
-pub use object::{Contents, Key, Keyed, Object, ObjectId, Packer, SEALED_BYTES};
+pub use object::{Contents, Folder, Key, Keyed, Object, ObjectId, Packer, SEALED_BYTES};
 pub use parts::Dictionaries;
 pub use recent::Recent;
 pub use records::Records;

@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::{fmt, io};
 
-use alibi_base::{Hash, Private, codec};
+use alibi_base::{Hash, Identity, Private, PublicKey, codec};
 use alibi_records::receipts::Day;
 use alibi_replica::Files;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -23,7 +23,33 @@ pub const SEALED_BYTES: u64 = BLOCK_BYTES + 16;
 pub const CHUNK_BLOCKS: u64 = 256;
 const FORMAT: u32 = 1;
 
-pub type Key = Private<Hash>;
+/// What it takes to find a shard's objects in a store, and to open them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    pub folder: Folder,
+    secret: Private<Hash>,
+}
+
+/// A shard's own folder in each store. Networks may share a store, even if they share a name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folder {
+    network: Hash,
+    shard: u16,
+}
+
+impl Key {
+    /// The operator's folder keeps every signing key, so this can be made again although no replica or backup is left.
+    pub fn new(first_log_key: Option<&PublicKey>, signing_key: &Identity, shard: u16) -> Self {
+        let folder = Folder { network: Hash::of("alibi archive", &first_log_key), shard };
+        Self { folder, secret: Hash::of("alibi archive key", &(signing_key.seed(), shard)).into() }
+    }
+}
+
+impl Folder {
+    pub fn path(&self, within: &str) -> String {
+        format!("alibi-{:.16}/log-{}/{within}", self.network, self.shard)
+    }
+}
 
 /// By its first leaf.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -140,13 +166,18 @@ impl Object {
 /// An object with its key.
 pub struct Keyed {
     pub object: Object,
+    folder: Folder,
     key: LessSafeKey,
 }
 
 impl Keyed {
     pub fn new(object: Object, key: &Key) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, &Hash::of("alibi archived object", &(key, object.hash)).0);
-        Self { object, key: LessSafeKey::new(key.expect("a hash is as long as a key")) }
+        let own = UnboundKey::new(&AES_256_GCM, &Hash::of("alibi archived object", &(key.secret, object.hash)).0);
+        Self { object, folder: key.folder, key: LessSafeKey::new(own.expect("a hash is as long as a key")) }
+    }
+
+    pub fn chunk_path(&self, chunk: u64) -> String {
+        self.folder.path(&format!("{}/{chunk}", self.object.path()))
     }
 
     /// `None` if it is damaged.

@@ -1,0 +1,113 @@
+//! Replicas and stores fail while runs keep coming, and while the oldest are dropped.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use alibi_log::archiving::{Condition, GetCondition};
+use alibi_logbench::{Process, REPLICAS};
+use alibi_records::receipts::Day;
+
+use super::*;
+use crate::faults::Writers;
+
+impl Newsroom {
+    fn folders(&self, names: &[&str]) -> String {
+        format!("folders = {:?}\n", Vec::from_iter(names.iter().map(|name| self.rig.path().join(name))))
+    }
+
+    async fn await_archive(&self, what: &str, is_so: impl Fn(&Condition) -> bool) -> Condition {
+        let look = async || {
+            let leader = self.rig.log_peer(0, self.rig.leader(0).await.ok()?).ok()?;
+            self.rig.node.call(leader, &GetCondition, Duration::from_secs(3)).await.ok()?.ok()?.filter(&is_so)
+        };
+        eventually(what, look).await.unwrap()
+    }
+
+    async fn await_a_drop(&self) {
+        let before = self.await_archive("a leader", |_| true).await.dropped_bytes;
+        self.await_archive("a drop", |now| now.dropped_bytes > before).await;
+    }
+
+    /// Kills leaders and wipes their disks, and then stops all replicas at once. Returns all that was saved meanwhile.
+    async fn archive_under_faults(&mut self, stores: &str) -> BTreeMap<ClaimId, Verdict> {
+        let writers = Writers::start(self).await;
+        self.rig.set_archive(0, &format!("disk_gb = 2e-4\n{stores}")).await.unwrap();
+        for wipe in [false, true] {
+            self.await_a_drop().await;
+            let leader = self.rig.leader(0).await.unwrap();
+            self.rig.logs.remove(&(0, leader));
+            if wipe {
+                fs::remove_dir_all(self.rig.log_home(0, leader).data()).unwrap();
+            }
+            writers.progress().await;
+            self.rig.start_log(0, leader).unwrap();
+            assert!(!self.alibi("audit --home editor", 1).contains("rewritten"));
+        }
+        self.await_a_drop().await;
+        writers.finish().await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_saved_receipt_is_lost_when_leaders_die_while_they_archive_and_then_a_store_does() {
+    let mut room = Newsroom::start().await;
+    let told = room.archive_under_faults(&room.folders(&["a", "b"])).await;
+    room.rig.set_archive(0, &room.folders(&["new", "b"])).await.unwrap();
+    assert!(room.read(&room.editor, &Filter::default()).await.unwrap() == told);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS"]
+async fn a_bucket_alone_has_all_that_was_dropped() {
+    let mut room = Newsroom::start().await;
+    let weed = std::env::var_os("ALIBI_TEST_WEED").expect("ALIBI_TEST_WEED is set");
+    let (_server, bucket): (Process, _) = room.rig.start_s3(weed.as_ref()).unwrap();
+    let told = room.archive_under_faults(&(room.folders(&["a"]) + &bucket("log"))).await;
+    room.rig.set_archive(0, &(room.folders(&["new"]) + &bucket("log"))).await.unwrap();
+    assert!(room.read(&room.editor, &Filter::default()).await.unwrap() == told);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_that_each_replica_has_to_itself_are_no_archive() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.rig.logs.clear();
+    for number in 0..REPLICAS {
+        let settings = room.folders(&[&format!("a{number}"), &format!("b{number}")]) + "disk_gb = 1e-8";
+        fs::write(room.rig.log_home(0, number).path().join("archive.toml"), settings).unwrap();
+        room.rig.start_log(0, number).unwrap();
+    }
+    let is_named = |it: &Condition| it.stores.iter().all(|it| it.trouble.iter().any(|why| why.contains("out of reach")));
+    assert_eq!(room.await_archive("the stores to be named", is_named).await.archived_bytes, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
+    let mut room = Newsroom::start().await;
+    room.build_date_changer();
+    let (today, mut long) = (Day::of(SystemTime::now()), room.reporter("long", never(&["RU"])).await);
+    room.save_session(room.session(long.identity.clone(), 0, "story", never(&["RU"])), 2).await;
+    room.save(&long.open()).await;
+    room.save(&long.run(room.snapshot, [true])).await;
+    // She remembers a checkpoint that ends within a tile of this day.
+    room.alibi("audit --home editor --story story", 0);
+    room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
+
+    fs::write(room.rig.path().join("file"), "").unwrap();
+    room.rig.set_archive(0, &room.folders(&["file/a", "file/b"])).await.unwrap();
+    room.only_shards(&[0], 4).await;
+    room.save_session(room.session(long.identity.clone(), 0, "story", never(&["RU"])), 3).await;
+    room.save(&long.run(room.snapshot, [true])).await;
+    room.save(&long.close()).await;
+    let lately = |story: &str| format!("audit --home editor --story {story} --from {}", Day(today.0 + 3));
+    assert_says(&room.alibi(&lately("story"), 0), "3 Proved");
+    assert_says(&room.alibi(&lately("long"), 1), "are in the archive");
+    assert_says(&room.alibi("audit --home editor --story story", 1), "are in the archive");
+    let owes_a_check = || fs::read_to_string(room.rig.path().join("editor/data/checkpoints.toml")).unwrap().contains("unchecked");
+    assert!(owes_a_check());
+
+    room.rig.set_archive(0, &room.folders(&["file/a", "b"])).await.unwrap();
+    assert_says(&room.alibi("audit --home editor", 0), "7 Proved");
+    assert!(!fs::read_to_string(room.rig.path().join("editor/data/checkpoints.toml")).unwrap().contains("unchecked"));
+}

@@ -1,0 +1,126 @@
+//! A network that is given an archive, as its operator sees it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use super::*;
+
+fn chunks_in(folder: &Path) -> Vec<PathBuf> {
+    match folder.read_dir() {
+        Ok(entries) => entries.flatten().flat_map(|entry| chunks_in(&entry.path())).collect(),
+        Err(_) => Vec::from_iter(folder.ends_with("0").then(|| folder.into())),
+    }
+}
+
+impl Network {
+    /// Its replicas then keep no segment at all.
+    fn archive_in(&mut self, stores: [&str; 2]) {
+        stores.iter().for_each(|store| fs::create_dir_all(self.path(store)).unwrap());
+        let settings = format!("folders = {:?}\ndisk_gb = 1e-8\ncheck_days = 1e-5", stores.map(|store| self.path(store)));
+        fs::write(self.path("stores.toml"), settings).unwrap();
+        let told = self.run(&["admin", "archive", "stores.toml"]).ok();
+        self.stop("log");
+        self.start_listed(&told);
+    }
+
+    fn has_segments(&self) -> bool {
+        let files = |port| self.home_of(&format!("log-{port}")).join("data/files").read_dir().unwrap().flatten();
+        common::LOG_PORTS.into_iter().flat_map(files).any(|file| file.path().extension().is_some_and(|it| it == "runs"))
+    }
+
+    /// Sends a message, and waits until its receipt is in the archive alone.
+    #[tokio::main(flavor = "current_thread")]
+    async fn send_to_archive(&self, story: &str) {
+        eventually("a send", || Some(self.send("ana", story, "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+        let key = alibi_base::Home::new(self.path("alibi-network")).identity().unwrap();
+        let shards = Shards::find(&Folder::open(&self.path("alibi-network")).unwrap().network, &key).await.unwrap();
+        let saved = shards.read(0, &Retain::Look).await.unwrap().bytes;
+        // That has the tree, but the segments gain more by their indexes.
+        eventually("all is dropped", || {
+            let status: serde_json::Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
+            let [archived, dropped] = ["archived_bytes", "dropped_bytes"].map(|it| status["groups"][1]["archive"][it].as_u64());
+            (archived == dropped && dropped > Some(saved - saved / 16) && !self.has_segments()).then_some(()).ok_or(status)
+        });
+    }
+
+    #[track_caller]
+    fn await_problem(&self, cause: &str, words: &str) {
+        eventually(cause, || Some(self.run(&["status", "--json"]).out).filter(|it| it.contains(cause) && it.contains(words)).ok_or(()));
+    }
+
+    fn restart_log(&mut self) {
+        self.stop("log").iter().for_each(|name| self.start_node(name));
+    }
+}
+
+#[test]
+fn two_names_for_one_store_count_once_and_damage_is_named_and_repaired() {
+    let mut network = Network::start();
+    for (settings, why) in [
+        ("folders = ['/a']", "2 to 8 stores"),
+        ("folders = ['/a', '/a/b']", "lies in another"),
+        ("folders = ['/a', 'b']", "must start with /"),
+        ("folders = ['/a', '/b']\ndisk_gb = nan", "disk_gb"),
+    ] {
+        fs::write(network.path("stores.toml"), settings).unwrap();
+        network.run(&["admin", "archive", "stores.toml"]).fails(2, why);
+    }
+    network.join("ana");
+    network.await_send();
+    fs::create_dir(network.path("a")).and_then(|()| std::os::unix::fs::symlink("a", network.path("twin"))).unwrap();
+    network.archive_in(["a", "twin"]);
+    network.await_problem("archive_down", "is the same store as");
+    assert!(chunks_in(&network.path("a")).is_empty());
+
+    network.archive_in(["a", "b"]);
+    network.send_to_archive("harbour");
+    let chunk = chunks_in(&network.path("b")).pop().unwrap();
+    let sound = fs::read(&chunk).unwrap();
+    alibi_base::files::write_durably(&chunk, &[&[!sound[0]], &sound[1..]].concat()).unwrap();
+    eventually("the repair", || (fs::read(&chunk).unwrap() == sound).then_some(()).ok_or(()));
+
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.stop("log");
+    ["a", "b"].iter().for_each(|store| fs::remove_dir_all(network.path(store)).unwrap());
+    network.archive_in(["a", "b"]);
+    network.await_problem("archive_lost", "of a backup");
+    network.add_editor("editor");
+    network.run(&["audit", "--home", "editor", "--story", "harbour"]).fails(1, "are in the archive");
+    network.copy(&network.path("backup/archive/."), "a");
+    network.await_status("archive: ");
+    assert!(network.audit("harbour").1 >= 2 && chunk.exists());
+}
+
+#[test]
+fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.await_send();
+    // It has only the start of a segment that will be dropped.
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.await_send();
+    network.archive_in(["a", "b"]);
+    network.send_to_archive("harbour");
+    network.send_to_archive("sued");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("archive: ");
+    assert!(network.audit("harbour").1 >= 3);
+
+    let oldest = ["a", "b", "backup/archive"].map(|store| {
+        let is_first = |chunk: &PathBuf| chunk.parent().unwrap().file_name().unwrap().to_str().unwrap().starts_with("0-");
+        chunks_in(&network.path(store)).into_iter().find(is_first).unwrap()
+    });
+    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    let prune = async {
+        let session = Session::open(Folder::open(&network.path("alibi-network")).unwrap()).unwrap();
+        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(prune);
+    network.restart_log();
+    network.await_status("archive: ");
+    network.run(&["admin", "backup", "backup"]).ok();
+    eventually("the pruned segment goes", || oldest.iter().find(|chunk| chunk.exists()).map_or(Ok(()), Err));
+    assert!(network.audit("sued").1 >= 1);
+}

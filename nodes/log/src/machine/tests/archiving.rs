@@ -1,0 +1,251 @@
+//! The state machine with an archive of two folders. The tests play the leader's part.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use alibi_stores::Store;
+
+use super::*;
+use crate::archiving::sweeping::sweep;
+use crate::restoring::sparing;
+use crate::store::{Archive, Contents, Custody, Key, Object, Packer, SEALED_BYTES, Source};
+
+const BOTH: [usize; 2] = [0, 1];
+
+struct Stores(tempfile::TempDir);
+
+impl Stores {
+    /// The log's tree is cut into pieces of four tiles from here on.
+    fn given_to(log: &mut Log) -> Self {
+        log.apply(begin()).unwrap();
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn folder(&self, store: usize) -> PathBuf {
+        self.0.path().join(store.to_string())
+    }
+
+    /// With nothing in its cache.
+    fn open(&self) -> Arc<Archive> {
+        Archive::new(BOTH.map(|store| Store::in_folder(&self.folder(store)).unwrap()).into()).into()
+    }
+
+    /// Copies all that is ready, and returns the commands that say so.
+    fn copy(&self, log: &Log) -> Vec<Command> {
+        let archive = self.open();
+        let copy = |contents| {
+            let packer = Packer::new(&log.files, contents, &log.catalogue().unwrap().key).unwrap();
+            assert!(archive.mend(&packer.keyed, &BOTH, |chunk| packer.chunk(chunk)).failed.is_empty());
+            Command::Archive(Archival::Copied(packer.keyed.object))
+        };
+        log.uncopied().map(copy).collect()
+    }
+
+    /// Drops every sealed segment.
+    fn take_all(&self, log: &mut Log) -> Vec<Object> {
+        add_indexes(log, &mut StdRng::seed_from_u64(0));
+        self.copy(log).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+        let surplus = log.surplus(0);
+        surplus.iter().for_each(|object| drop(log.apply(Command::Archive(Archival::Drop(object.clone()))).unwrap()));
+        surplus
+    }
+
+    fn view(&self, log: &Log) -> View {
+        log.view(Arc::default()).with_archive(Some(self.open()), Arc::default())
+    }
+
+    fn source(&self, log: &Log) -> Source {
+        Source { archive: Some(self.open()), ..log.source() }
+    }
+
+    fn chunk(&self, store: usize, log: &Log, object: &Object) -> PathBuf {
+        self.folder(store).join(log.catalogue().unwrap().keyed(object).chunk_path(0))
+    }
+
+    fn prune(&self, log: &mut Log, before: Day) {
+        let (segments, holds) = (log.segments().to_vec(), Vec::from_iter(log.state.holds.values().cloned()));
+        for it in unheld(&self.source(log), &segments, &holds, older(&segments, before, Day(200))).unwrap() {
+            log.apply(order_to_prune(Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() })).unwrap();
+        }
+    }
+
+    /// Sweeps the first store, and returns the day of each segment that is left there.
+    fn swept(&self, log: &Log) -> Vec<u16> {
+        let (archive, inventory) = (self.open(), log.inventory().unwrap());
+        let stock = || archive.stock(0, inventory.catalogue.key.folder).unwrap();
+        sweep(&archive, 0, stock().keys(), &inventory, &log.files).unwrap();
+        stock().keys().filter_map(|path| path.split('/').next()?.parse().ok()).map(|Day(day)| day).collect()
+    }
+}
+
+fn begin() -> Command {
+    Command::Archive(Archival::Begin { key: Key::new(None, &Identity::from_seed([1; 32]), 0), level: 8 })
+}
+
+fn flip(path: &Path, offset: u64) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset as usize] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_log_that_drops_segments_and_restarts_serves_and_proves_what_one_without_an_archive_does() {
+    const DISK_BYTES: u64 = 2_000;
+    for seed in 0..4 {
+        let limits = Limits { recent_leaves: 2_000, parts_bytes: 9_000, ..SMALL };
+        let (mut plain, mut log) = (new_log(limits).await, new_log(limits).await);
+        let test = move || {
+            let (mut rng, mut day, mut heads) = (StdRng::seed_from_u64(seed), Day(100), Vec::new());
+            let stores = Stores(tempfile::tempdir().unwrap());
+            for step in 0..150 {
+                day.0 += u16::from(rng.random_bool(0.05));
+                let mut new = |_| Some(context(rng.random_range(0..30), rng.random_range(0..3))).map(|it| (it.clone(), run(&it, &mut rng)));
+                let batch = Vec::from_iter((0..step % 70 + 1).filter_map(&mut new));
+                for log in [&mut plain, &mut log] {
+                    log.apply(append(log, day, &batch)).unwrap();
+                    add_indexes(log, &mut rng);
+                }
+                heads.push(plain.tree());
+                let mut commands = if step == 10 * seed { vec![begin()] } else { stores.copy(&log) };
+                commands.extend(log.surplus(DISK_BYTES).into_iter().map(Archival::Drop).map(Command::Archive));
+                commands.iter().chain(&commands).for_each(|command| drop(log.apply(command.clone()).unwrap()));
+                if rng.random_bool(0.2) {
+                    log = Log::open(&limits, Some(&log.save()), log.files.clone()).unwrap();
+                }
+                assert_eq!(log.disk_bytes(), files(&log).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
+            }
+            let pieces = log.catalogue().unwrap().dropped().filter(|it| matches!(it.contents, Contents::Tree(_)));
+            assert!(pieces.count() > 5 && log.disk_bytes() < plain.disk_bytes() / 4, "seed {seed}");
+            let client = Filter { clients: Some([PublicKey([7; 32])].into()), ..Filter::default() };
+            for (filter, tree) in [(Filter::default(), log.tree()), (story(2), heads[70]), (client, log.tree())] {
+                assert!(read_in(stores.view(&log), &filter, tree) == read(&plain, &filter, tree), "seed {seed}");
+            }
+            let mut view = stores.view(&log);
+            assert!(heads.iter().all(|old| log.tree().extends(old, &view.consistency(old.size, log.tree().size).unwrap())));
+            // The open segment is served and proved with no archive at all.
+            let (open, size) = (log.open_segment().unwrap().leaves.start, log.tree().size);
+            let page = |log: &Log| log.view(Arc::default()).page(&story(1), size, Cursor { leaf: open, contexts_from: 0 });
+            assert_eq!(page(&log).unwrap().proof, page(&plain).unwrap().proof);
+        };
+        tokio::task::spawn_blocking(test).await.unwrap();
+    }
+}
+
+/// Runs a test on [`log_of_days`], all of whose sealed segments are dropped.
+async fn with_archived_days(days: &[(u8, u16)], test: impl FnOnce(Log, Stores, Vec<Object>) + Send + 'static) {
+    let mut log = log_of_days(days).await;
+    let test = move || {
+        let stores = Stores::given_to(&mut log);
+        let dropped = stores.take_all(&mut log);
+        test(log, stores, dropped)
+    };
+    tokio::task::spawn_blocking(test).await.unwrap();
+}
+
+#[tokio::test]
+async fn damaged_copies_are_read_around_and_mended_and_never_served() {
+    with_archived_days(&[(1, 1), (2, 2), (3, 3)], |log, stores, dropped| {
+        let ([first, second], keyed) = (BOTH.map(|it| stores.chunk(it, &log, &dropped[0])), log.catalogue().unwrap().keyed(&dropped[0]));
+        let (sound, other) = (fs::read(&first).unwrap(), fs::read(stores.chunk(0, &log, &dropped[1])).unwrap());
+        assert!(!sound.windows(5).any(|bytes| bytes == b"story" || bytes == b"paris"));
+        let swapped = [&sound[SEALED_BYTES as usize..], &sound[..SEALED_BYTES as usize]].concat();
+        let mend = || stores.open().mend(&keyed, &BOTH, |_| None);
+        let is_mended = || mend().failed.is_empty() && [&first, &second].iter().all(|it| fs::read(it).unwrap() == sound);
+        for damaged in [Vec::new(), sound[..20_000].to_vec(), [&sound[..], b"more"].concat(), swapped, other] {
+            fs::write(&first, damaged).unwrap();
+            assert_eq!(read_in(stores.view(&log), &Filter::default(), log.tree()).len(), 3);
+            assert!(is_mended());
+        }
+        flip(&first, SEALED_BYTES);
+        flip(&second, 3 * SEALED_BYTES);
+        assert_eq!(read_in(stores.view(&log), &story(1), log.tree()).len(), 1);
+        assert!(is_mended());
+
+        [&first, &second].into_iter().for_each(|copy| flip(copy, SEALED_BYTES));
+        assert!(mend().is_lost && mend().failed.len() == 2);
+        let refused = stores.view(&log).page(&story(1), log.tree().size, Cursor::default()).unwrap_err();
+        assert!(refused.to_string().contains(&format!("receipts of {} are in the archive", Day(1))), "{refused}");
+        let later = Filter { from: Some(Day(2)), ..Filter::default() };
+        assert_eq!(read_in(stores.view(&log), &later, log.tree()).len(), 2);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_late_or_foreign_command_drops_nothing() {
+    with_archived_days(&[(1, 1), (2, 2), (3, 3)], |mut log, stores, dropped| {
+        stores.prune(&mut log, Day(2));
+        let open = Object { contents: Contents::Segment(log.open_segment().unwrap().clone()), hash: Hash::ZERO };
+        for late in [dropped[0].clone(), open.clone()].into_iter().flat_map(|it| [Archival::Copied(it.clone()), Archival::Drop(it)]) {
+            log.apply(Command::Archive(late)).unwrap();
+        }
+        assert!(log.catalogue().unwrap().entries.values().map(|entry| &entry.object).eq([&dropped[1]]));
+        log.seal();
+        add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
+        stores.copy(&log).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+        let copied = log.catalogue().unwrap().in_custody(Custody::Copied).next().unwrap().clone();
+        log.apply(Command::Archive(Archival::Drop(Object { hash: Hash::ZERO, ..copied }))).unwrap();
+        assert_eq!(log.on_disk().count(), 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_is_pruned_leaves_the_stores_with_its_drafts_and_what_is_held_stays() {
+    with_archived_days(&[(4, 1), (1, 2), (2, 6), (9, 9)], |mut log, stores, dropped| {
+        let draft = stores.chunk(0, &log, &dropped[0]).with_file_name("0#1");
+        fs::write(&draft, "left by a crash").unwrap();
+        hold(&mut log, "case", 1, Some(story(1)));
+        assert_eq!(stores.swept(&log), [1, 2, 6]);
+        stores.prune(&mut log, Day(5));
+        assert!(stores.swept(&log) == [2, 6] && !draft.exists());
+        assert_eq!(read_in(stores.view(&log), &story(1), log.tree()).len(), 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_hold_needs_it() {
+    let mut restored = log_of_days(&[(4, 1), (3, 4), (9, 9)]).await;
+    with_archived_days(&[(4, 1), (1, 2), (2, 3), (2, 6), (9, 9)], move |_, stores, _| {
+        restored.apply(begin()).unwrap();
+        hold(&mut restored, "case", 1, Some(story(1)));
+        assert_eq!(stores.swept(&restored), [1, 2, 3, 6]);
+        stores.prune(&mut restored, Day(5));
+        assert_eq!(stores.swept(&restored), [2, 6]);
+        hold(&mut restored, "case", 2, None);
+        assert_eq!(stores.swept(&restored), [6]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_that_repeats_the_prune_of_a_dropped_segment_knows_which_held_stories_it_spared() {
+    let days = [(4, 1), (1, 2), (9, 9)];
+    let (mut pruned, mut orders) = (log_of_days(&days).await, Orders::default());
+    hold(&mut pruned, "case", 1, Some(story(1)));
+    prunable(&pruned, Day(5)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
+    hold(&mut pruned, "too late", 1, Some(story(4)));
+    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
+    with_archived_days(&days, move |mut copy, stores, _| {
+        let commands = [sparing(&copy, stores.open(), &orders, 0), carrying_out(&orders, 0, Vec::new())].concat();
+        commands.into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+        let is_whole = |filter| stores.view(&copy).page(&filter, copy.tree().size, Cursor::default()).is_ok();
+        assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
+        assert_eq!(stores.swept(&copy), [2]);
+    })
+    .await;
+}
+
+#[test]
+fn no_name_in_a_store_causes_a_panic_or_passes_for_another() {
+    let object = Object { contents: Contents::Segment(Segment::new(640, Day(9))), hash: Hash([0xab; 32]) };
+    assert_eq!(Object::of_path(&object.path()), Some(object.clone()));
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..20_000 {
+        let (mut path, odd) = (object.path(), ["", "/", "-", "+", "0", "A", "..", "é", "99999999999999999999"]);
+        let at = rng.random_range(0..path.len());
+        path.replace_range(at..at + rng.random_range(0..2), odd.choose(&mut rng).unwrap());
+        assert!(Object::of_path(&path) != Some(object.clone()) || path == object.path(), "{path}");
+    }
+}
