@@ -23,7 +23,7 @@ use crate::strays::{advice, strays};
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
 /// A store with all that the shards have dropped.
-const ARCHIVE: &str = "archive";
+pub(crate) const ARCHIVE: &str = "archive";
 const LOCK: &str = "lock";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 

@@ -10,18 +10,10 @@ use crate::load::{Load, file, noise};
 use crate::{PORT, await_copies, await_whole, bucket_at, call_roll, lose, site, start};
 
 const S3_PORT: u16 = 8333;
-const USERS: &str = r#"{"identities": [{"name": "inbox", "actions": ["Admin", "Read", "Write", "List"],
-    "credentials": [{"accessKey": "inbox", "secretKey": "only-for-tests"}]}]}"#;
 
 /// The first write makes the bucket.
 fn start_server(site: &mut Network) {
-    fs::create_dir_all(site.path("weed")).and_then(|()| fs::write(site.path("users.json"), USERS)).unwrap();
-    let ip = site.ip;
-    let options = format!(
-        "server -dir=weed -ip={ip} -ip.bind={ip} -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=40 \
-         -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.ip.bind={ip} -s3.port={S3_PORT} \
-         -s3.localSocket=s3.sock -s3.config=users.json"
-    );
+    let options = alibi_logbench::weed_options(&site.path(""), (site.ip, S3_PORT).into(), "inbox").unwrap();
     site.program = std::env::var_os("ALIBI_TEST_WEED").expect("ALIBI_TEST_WEED is set").into();
     site.spawn("weed", &Vec::from_iter(options.split(' ')));
     site.program = THIS_BUILD.into();

@@ -28,7 +28,7 @@ impl Newsroom {
         self.await_archive("a drop", |now| now.dropped_bytes > before).await;
     }
 
-    /// Kills leaders and wipes their disks, and then stops all replicas at once. Returns all that was saved meanwhile.
+    /// Kills leaders, and wipes the disk of one. Returns all that was saved meanwhile.
     async fn archive_under_faults(&mut self, stores: &str) -> BTreeMap<ClaimId, Verdict> {
         let writers = Writers::start(self).await;
         self.rig.set_archive(0, &format!("disk_gb = 2e-4\n{stores}")).await.unwrap();
@@ -77,7 +77,8 @@ async fn folders_that_each_replica_has_to_itself_are_no_archive() {
         fs::write(room.rig.log_home(0, number).path().join("archive.toml"), settings).unwrap();
         room.rig.start_log(0, number).unwrap();
     }
-    let is_named = |it: &Condition| it.stores.iter().all(|it| it.trouble.iter().any(|why| why.contains("out of reach")));
+    let is_named =
+        |it: &Condition| it.stores.iter().all(|it| it.trouble.iter().any(|why| why.contains("out of reach")));
     assert_eq!(room.await_archive("the stores to be named", is_named).await.archived_bytes, 0);
 }
 
@@ -104,10 +105,12 @@ async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
     assert_says(&room.alibi(&lately("story"), 0), "3 Proved");
     assert_says(&room.alibi(&lately("long"), 1), "are in the archive");
     assert_says(&room.alibi("audit --home editor --story story", 1), "are in the archive");
-    let owes_a_check = || fs::read_to_string(room.rig.path().join("editor/data/checkpoints.toml")).unwrap().contains("unchecked");
-    assert!(owes_a_check());
+    let owes_a_check = |room: &Newsroom| {
+        fs::read_to_string(room.rig.path().join("editor/data/checkpoints.toml")).unwrap().contains("unchecked")
+    };
+    assert!(owes_a_check(&room));
 
     room.rig.set_archive(0, &room.folders(&["file/a", "b"])).await.unwrap();
     assert_says(&room.alibi("audit --home editor", 0), "7 Proved");
-    assert!(!fs::read_to_string(room.rig.path().join("editor/data/checkpoints.toml")).unwrap().contains("unchecked"));
+    assert!(!owes_a_check(&room));
 }

@@ -16,14 +16,14 @@ use super::*;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Clients that each keep one run under way.
-struct Writers {
+pub struct Writers {
     saved: Arc<AtomicUsize>,
     stop: Arc<AtomicBool>,
     tasks: JoinSet<Vec<(ClaimId, Verdict)>>,
 }
 
 impl Writers {
-    async fn start(room: &Newsroom) -> Self {
+    pub async fn start(room: &Newsroom) -> Self {
         let mut writers = Self { saved: Arc::default(), stop: Arc::default(), tasks: JoinSet::new() };
         for number in 1..=16 {
             let mut reporter = room.reporter("story", never(&["RU"])).await;
@@ -43,12 +43,12 @@ impl Writers {
         writers
     }
 
-    async fn progress(&self) {
+    pub async fn progress(&self) {
         let target = self.saved.load(Relaxed) + 200;
         eventually("more runs to be saved", async || (self.saved.load(Relaxed) >= target).then_some(())).await.unwrap();
     }
 
-    async fn finish(self) -> BTreeMap<ClaimId, Verdict> {
+    pub async fn finish(self) -> BTreeMap<ClaimId, Verdict> {
         self.stop.store(true, Relaxed);
         self.tasks.join_all().await.into_iter().flatten().collect()
     }

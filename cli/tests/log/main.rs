@@ -1,5 +1,6 @@
 //! The receipt log and the editor's commands, against real directory and log processes.
 
+mod archiving;
 mod auditing;
 mod cosigning;
 mod counting;

@@ -51,8 +51,17 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
 }
 
 impl Newsroom {
+    pub fn build_date_changer(&self) {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/log/date.c");
+        let built = Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([self.rig.path().join("date.so"), source])
+            .status();
+        assert!(built.unwrap().success());
+    }
+
     /// Stops the log, and starts those shards with a date that many days ahead.
-    async fn only_shards(&mut self, shards: &[u16], days_ahead: u16) {
+    pub async fn only_shards(&mut self, shards: &[u16], days_ahead: u16) {
         self.rig.logs.clear();
         for &shard in shards {
             for number in 0..REPLICAS {
@@ -70,10 +79,7 @@ impl Newsroom {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_prune_keeps_the_rest_of_a_held_session_in_a_shard_that_stood_in() {
     let mut room = Newsroom::start().await;
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/log/date.c");
-    let built =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([room.rig.path().join("date.so"), source]).status();
-    assert!(built.unwrap().success());
+    room.build_date_changer();
     room.rig.home("operator", &room.rig.operator).unwrap();
     room.rig.add_shard(1).await.unwrap();
     room.submitter = room.rig.submitter(&room.endpoint.0).await.unwrap();

@@ -16,7 +16,8 @@ impl Network {
     /// Its replicas then keep no segment at all.
     fn archive_in(&mut self, stores: [&str; 2]) {
         stores.iter().for_each(|store| fs::create_dir_all(self.path(store)).unwrap());
-        let settings = format!("folders = {:?}\ndisk_gb = 1e-8\ncheck_days = 1e-5", stores.map(|store| self.path(store)));
+        let settings =
+            format!("folders = {:?}\ndisk_gb = 1e-8\ncheck_days = 1e-5", stores.map(|store| self.path(store)));
         fs::write(self.path("stores.toml"), settings).unwrap();
         let told = self.run(&["admin", "archive", "stores.toml"]).ok();
         self.stop("log");
@@ -38,14 +39,19 @@ impl Network {
         // That has the tree, but the segments gain more by their indexes.
         eventually("all is dropped", || {
             let status: serde_json::Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
-            let [archived, dropped] = ["archived_bytes", "dropped_bytes"].map(|it| status["groups"][1]["archive"][it].as_u64());
-            (archived == dropped && dropped > Some(saved - saved / 16) && !self.has_segments()).then_some(()).ok_or(status)
+            let [archived, dropped] =
+                ["archived_bytes", "dropped_bytes"].map(|it| status["groups"][1]["archive"][it].as_u64());
+            (archived == dropped && dropped > Some(saved - saved / 16) && !self.has_segments())
+                .then_some(())
+                .ok_or(status)
         });
     }
 
     #[track_caller]
     fn await_problem(&self, cause: &str, words: &str) {
-        eventually(cause, || Some(self.run(&["status", "--json"]).out).filter(|it| it.contains(cause) && it.contains(words)).ok_or(()));
+        eventually(cause, || {
+            Some(self.run(&["status", "--json"]).out).filter(|it| it.contains(cause) && it.contains(words)).ok_or(())
+        });
     }
 
     fn restart_log(&mut self) {
@@ -109,7 +115,8 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
     assert!(network.audit("harbour").1 >= 3);
 
     let oldest = ["a", "b", "backup/archive"].map(|store| {
-        let is_first = |chunk: &PathBuf| chunk.parent().unwrap().file_name().unwrap().to_str().unwrap().starts_with("0-");
+        let is_first =
+            |chunk: &PathBuf| chunk.parent().unwrap().file_name().unwrap().to_str().unwrap().starts_with("0-");
         chunks_in(&network.path(store)).into_iter().find(is_first).unwrap()
     });
     network.run(&["retention", "hold", "case", "--story", "sued"]).ok();

@@ -1,5 +1,6 @@
 //! Whatever is restored, the operator's orders stand, reporters carry on, and saved receipts can be rechecked.
 
+mod archived;
 mod closing;
 #[path = "../common/mod.rs"]
 mod common;

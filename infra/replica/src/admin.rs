@@ -185,7 +185,8 @@ impl Admin {
                 }
                 saved => saved?,
             };
-            let (take_over, blob, files) = (take_over.clone(), save.blob.clone(), crate::backup::files_of(disk.clone(), &held));
+            let (take_over, blob, files) =
+                (take_over.clone(), save.blob.clone(), crate::backup::files_of(disk.clone(), &held));
             let moved = blocking(move || blob.map_or(Ok(Vec::new()), |blob| take_over(&blob, &files))).await;
             let (moved, mut needed) = (moved.map_err(|why| AdminError::Refused(why.to_string()))?, held.clone());
             needed.files.retain(|name, _| !moved.contains(name));

@@ -153,7 +153,9 @@ impl Group {
                     return Err(error);
                 }
                 _ if denials == DENIALS => return Err(error),
-                GroupError::Unavailable(Unavailable::Archived(_)) if unarchived >= self.members().len() => return Err(error),
+                GroupError::Unavailable(Unavailable::Archived(_)) if unarchived >= self.members().len() => {
+                    return Err(error);
+                }
                 GroupError::Unavailable(Unavailable::Archived(_)) => unarchived += 1,
                 GroupError::Unavailable(Unavailable::NotLeader(leader)) => hint = leader,
                 _ => {}

@@ -36,7 +36,8 @@ impl Bucket {
         }
         let region = self.region.as_deref().unwrap_or("us-east-1");
         // These go into a request's address and headers, where the client would panic at any other character.
-        let sent = [("endpoint", endpoint), ("name", &self.name), ("region", region), ("access_key_id", &self.access_key_id)];
+        let sent =
+            [("endpoint", endpoint), ("name", &self.name), ("region", region), ("access_key_id", &self.access_key_id)];
         let is_plain = |text: &str| text.chars().all(|c| c.is_ascii_graphic() && !"\"<>\\^`{|}?#".contains(c));
         if let Some((field, _)) = sent.iter().find(|(_, text)| text.is_empty() || !is_plain(text)) {
             return Err(BadInput(format!("a bucket's {field} is empty, or has a space or another odd character")));

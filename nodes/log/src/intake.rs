@@ -192,8 +192,7 @@ impl Worker {
     /// one memory of it which outlasts a power cut, beside its own disks and its witnesses'.
     async fn compare_snapshots(&self) -> anyhow::Result<()> {
         let compare = async || {
-            let latest =
-                |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0).cloned();
+            let latest = |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0).cloned();
             if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
                 && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
             {

@@ -126,6 +126,16 @@ pub fn unheld<'a>(
     Ok(unheld)
 }
 
+/// Those of the holds that take no session of the segment.
+pub fn foreign_to(files: &Source, segment: &Segment, mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+    let dictionary = Dictionaries::default().get(files, segment)?;
+    holds.retain(|hold| {
+        let hold = hold.caseless_matcher();
+        !dictionary.sessions().any(|session| hold.takes_session(session))
+    });
+    Ok(holds)
+}
+
 /// The sessions of this shard that an audit of a hold's dates follows beyond them, here and in every other shard.
 fn followed(files: &Source, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
     let dated = Vec::from_iter(holds.iter().filter(|hold| hold.from.or(hold.to).is_some()).map(with_eve));

@@ -1,17 +1,21 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use alibi_base::Peer;
 use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
+use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Retained;
 use crate::days::Span;
-use crate::machine::{Command, Log};
-use crate::store::Limits;
+use crate::keeping::foreign_to;
+use crate::machine::{Archival, Command, Log};
+use crate::store::{Archive, Limits, Source};
 use crate::{Filter, FirstOrders, Head, Orders, Pruning};
 
 /// A shard was restored, so it may lack receipts that it had saved on these days.
@@ -62,6 +66,8 @@ impl fmt::Display for Loss {
 pub struct Restoring<'a> {
     /// A backup or a stopped replica's folder.
     pub source: &'a Path,
+    /// A backup's store of what the shards have dropped.
+    pub archive: Option<&'a Path>,
     pub shard: u16,
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
@@ -74,8 +80,13 @@ impl Restoring<'_> {
     /// Formats one of the `replicas`. `start` is as for [`alibi_replica::restore`].
     pub async fn fill(&self, data: &Path, replicas: &[Peer], start: u64) -> io::Result<()> {
         let spans = self.last_head().map(|head| head.spans).unwrap_or_default();
-        let then = self.absent_on.map(Command::Date).into_iter().chain(carrying_out(self.orders, self.shard, spans));
-        alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &Vec::from_iter(then)).await
+        let mut then = Vec::from_iter(self.absent_on.map(Command::Date));
+        if let Some(folder) = self.archive {
+            let copy = alibi_replica::replay(self.source, &Limits::FORMAT_1)?;
+            then.extend(sparing(&copy, Archive::new(vec![Store::in_folder(folder)?]).into(), self.orders, self.shard));
+        }
+        then.extend(carrying_out(self.orders, self.shard, spans));
+        alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &then).await
     }
 
     /// Whether a hold was placed or released that neither the source nor the orders have.
@@ -92,6 +103,22 @@ impl Restoring<'_> {
         let with_heads = self.moved.before.iter().filter(|register| !register.head.is_empty());
         Head::decode(&with_heads.max_by_key(|register| (register.epoch, register.committed))?.head)
     }
+}
+
+/// The commands that say which holds a dropped segment has nothing of, for each that the copy must prune again.
+///
+/// One that cannot be read gets none, so that audits of its day fail.
+pub(crate) fn sparing(copy: &Log, archive: Arc<Archive>, orders: &Orders, shard: u16) -> Vec<Command> {
+    let files = Source { archive: Some(archive), ..copy.source() };
+    let holds = BTreeMap::from_iter(copy.holds().into_iter().chain(orders.holds.clone()));
+    let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
+    let pruned = orders.pruned.iter().filter(|it| it.record.shard == shard && !holds.is_empty());
+    let spare = |gone: &Pruning| {
+        let segment = copy.segments().iter().find(|segment| segment.leaves.start == gone.record.leaves.start)?;
+        let spared = files.is_away(&segment.runs_file()).then(|| foreign_to(&files, segment, holds.clone()))?;
+        Some(Command::Archive(Archival::Spare(segment.leaves.start, spared.ok()?)))
+    };
+    pruned.filter_map(spare).collect()
 }
 
 /// The commands by which a copy goes on, in the place of a shard that had these spans.

@@ -3,10 +3,12 @@
 //! A [`Rig`] is a directory and log replicas, as real processes on loopback. A [`Reporter`] signs claims that no
 //! round trip stands behind, and knows which verdict each should get. None of this is part of the `alibi` program.
 
+mod archive;
 mod process;
 mod reporter;
 mod rig;
 
+pub use archive::weed_options;
 pub use process::{Process, cpu_seconds_of_ended_children};
 pub use reporter::{Reporter, Signed};
 pub use rig::{REPLICAS, Rig, WITNESSES, eventually};

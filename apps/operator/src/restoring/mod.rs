@@ -21,7 +21,7 @@ use anyhow::{Context, ensure};
 
 use self::directory::legacy_in;
 use self::heard::Heard;
-use crate::backups::{Contents, contents_of, hold_still};
+use crate::backups::{ARCHIVE, Contents, contents_of, hold_still};
 use crate::replicas::Group;
 use crate::{Folder, Session};
 
@@ -145,7 +145,8 @@ impl Session {
             copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
             orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
         })?;
-        folder.fill_homes(&copies, &moves, start + rand::random_range(0..SPREAD), tell).await
+        let archive = asked.source.join(ARCHIVE).canonicalize().ok();
+        folder.fill_homes(&copies, &moves, archive.as_deref(), start + rand::random_range(0..SPREAD), tell).await
     }
 
     /// A folder that lacks a shard's voter is old, and must not move the shard to replicas that were removed. Only a
@@ -273,6 +274,7 @@ impl Folder {
         &self,
         copies: &[Copy],
         moves: &[Held],
+        archive: Option<&Path>,
         start: u64,
         tell: impl Fn(String),
     ) -> anyhow::Result<Vec<Home>> {
@@ -284,7 +286,8 @@ impl Folder {
             if held.is_none() {
                 clear(&nothing).and_then(|()| alibi_replica::create(&nothing, &group.members))?;
             }
-            let shard = |shard| Restoring { source: copy, shard, absent_on: *absent_on, orders: &orders.log, moved };
+            let shard =
+                |shard| Restoring { source: copy, archive, shard, absent_on: *absent_on, orders: &orders.log, moved };
             let shard = group.shard.map(shard);
             if shard.as_ref().map_or(Ok(false), Restoring::lacks_a_hold)? {
                 tell(format!(

@@ -25,9 +25,11 @@ impl ArchiveState {
         let unset = "its leader has no archive.toml: copy that from its home in your folder, and restart it";
         let mut problems = Vec::from_iter(stores.is_empty().then(|| Cause::ArchiveUnset.of(&subject, unset)));
         for StoreCondition { store, trouble, lacking, refusal, .. } in stores {
-            problems.extend(trouble.iter().map(|trouble| Cause::ArchiveDown.of(&subject, format!("{store} {trouble}"))));
+            problems
+                .extend(trouble.iter().map(|trouble| Cause::ArchiveDown.of(&subject, format!("{store} {trouble}"))));
             if *lacking > 0 {
-                let outlook = refusal.as_ref().map_or("is being repaired".into(), |why| format!("cannot be given them: {why}"));
+                let outlook =
+                    refusal.as_ref().map_or("is being repaired".into(), |why| format!("cannot be given them: {why}"));
                 let why = format!("{store} has no sound copy of {lacking} segments, and {outlook}");
                 problems.push(Cause::ArchiveDamaged.of(&subject, why));
             }

@@ -103,7 +103,8 @@ impl Read for Parts<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.part.position() == self.part.get_ref().len() as u64 && !self.unread.is_empty() {
             let span = self.unread.start..self.unread.end.min(self.unread.start + PART_BYTES);
-            self.part = Cursor::new(self.bucket.caller.call(self.bucket.client.get_range(&self.key, span.clone()))?.into());
+            self.part =
+                Cursor::new(self.bucket.caller.call(self.bucket.client.get_range(&self.key, span.clone()))?.into());
             self.unread.start = span.end;
         }
         self.part.read(buffer)

@@ -47,10 +47,16 @@ impl GetChunk {
                 it.entries.get(&object.contents.id()).is_some_and(|entry| entry.object == object)
                     && object.contents.chunks().contains(&chunk)
             };
-            let (catalogue, archive) = catalogue.filter(is_listed).zip(log.archive.as_ref()).ok_or_else(|| unreadable(&object))?;
+            let (catalogue, archive) =
+                catalogue.filter(is_listed).zip(log.archive.as_ref()).ok_or_else(|| unreadable(&object))?;
             archive.chunk(&catalogue.keyed(&object), chunk)
         };
-        spawn_blocking(read).await.map_err(io::Error::other).flatten().map(ByteBuf::from).map_err(|why| unavailable(&why))
+        spawn_blocking(read)
+            .await
+            .map_err(io::Error::other)
+            .flatten()
+            .map(ByteBuf::from)
+            .map_err(|why| unavailable(&why))
     }
 }
 
@@ -80,10 +86,12 @@ impl Copier {
     fn take_over(&mut self, saved: &[u8], held: &Files) -> io::Result<Vec<String>> {
         let Some(inventory) = Inventory::in_saved(saved)? else { return Ok(Vec::new()) };
         let (catalogue, mut covered) = (&inventory.catalogue, Vec::new());
-        let source = Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(self.archive.clone()) };
+        let source =
+            Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(self.archive.clone()) };
         for object in catalogue.dropped() {
             if !self.whole.contains(&object.hash) && !self.missed.contains(&object.hash) {
-                let (own, is_refused) = (Packer::when_needed(held, object, &catalogue.key), std::cell::Cell::new(false));
+                let (own, is_refused) =
+                    (Packer::when_needed(held, object, &catalogue.key), std::cell::Cell::new(false));
                 let fetch = |chunk| {
                     let call = Some(GetChunk(object.clone(), chunk)).filter(|_| !is_refused.get())?;
                     let reply = self.runtime.block_on(self.shard.call_any(&call, CALL_TIME));
@@ -123,7 +131,9 @@ impl Copier {
 
 /// The backup is sound, and has all else.
 #[derive(Debug, thiserror::Error)]
-#[error("the backup lacks {0} segments that cannot be read from the archive, and has all else: `alibi status` says why")]
+#[error(
+    "the backup lacks {0} segments that cannot be read from the archive, and has all else: `alibi status` says why"
+)]
 pub struct Incomplete(usize);
 
 /// Whether an archived file starts with all that the backup has of it.

@@ -79,7 +79,8 @@ impl Keeper {
         let others = Vec::from_iter(voters.iter().copied().filter(|voter| voter.key != self.node.peer().key));
         let calls = Vec::from_iter(others.iter().map(|&other| self.node.call(other, &call, CALL_TIME)));
         let (own, answers) = tokio::join!(call.answer(Some(self.archive.clone())), join_all(calls));
-        let answers = Vec::from_iter(others.iter().zip(answers).filter_map(|(other, answer)| Some((other, answer.ok()?))));
+        let answers =
+            Vec::from_iter(others.iter().zip(answers).filter_map(|(other, answer)| Some((other, answer.ok()?))));
         self.archive.suspect(answers.iter().flat_map(|(_, answer)| &answer.suspects).chain(&own.suspects).copied());
 
         let judge = |store: usize| {

@@ -36,7 +36,12 @@ pub(crate) fn sweep<'a>(
     Ok(())
 }
 
-fn may_be_held(archive: &Arc<Archive>, stray: &Object, Inventory { catalogue, holds, .. }: &Inventory, files: &Files) -> bool {
+fn may_be_held(
+    archive: &Arc<Archive>,
+    stray: &Object,
+    Inventory { catalogue, holds, .. }: &Inventory,
+    files: &Files,
+) -> bool {
     let is_unheld = || {
         let first = archive.blocks(&catalogue.keyed(stray), [0].into()).ok()?;
         let object = Object { contents: Contents::in_block(first.get(&0)?)?, hash: stray.hash };

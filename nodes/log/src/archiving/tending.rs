@@ -27,7 +27,8 @@ impl Keeper {
         let (catalogue, id) = (self.catalogue().await?, object.contents.id());
         // It was pruned.
         let Some(custody) = catalogue.entries.get(&id).map(|entry| entry.custody) else { return Ok(Vec::new()) };
-        let (files, stores, keyed) = (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
+        let (files, stores, keyed) =
+            (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
         let among = stores.clone();
         let mended = self
             .with_archive(move |it| it.mend(&keyed, &among, Packer::when_needed(&files, &keyed.object, &catalogue.key)))

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, State};
@@ -14,7 +15,10 @@ use crate::store::{Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Archival {
     /// From here on the tree is cut into pieces of this level.
-    Begin { key: Key, level: u32 },
+    Begin {
+        key: Key,
+        level: u32,
+    },
     /// Seals the open segment, if it starts at this leaf.
     Seal(u64),
     Copied(Object),
@@ -22,6 +26,8 @@ pub enum Archival {
     Drop(Object),
     /// Whether some store has a sound copy of an object that was dropped.
     Checked(ObjectId, bool),
+    /// Written by a restore, which is about to prune the dropped segment at this leaf again: it has nothing of these holds.
+    Spare(u64, Vec<Filter>),
 }
 
 /// What a shard keeps and has pruned, at one moment.
@@ -82,6 +88,11 @@ impl Log {
                     return self.remove_files(&object.contents);
                 }
             }
+            Archival::Spare(start, holds) => {
+                if let Some(number) = self.kept_segment(start) {
+                    Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
+                }
+            }
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));
                 if let Some(entry) = entry.filter(|entry| entry.custody != Custody::Copied) {
@@ -106,7 +117,7 @@ impl Log {
         Ok(())
     }
 
-    pub(super) fn read_recent(files: &alibi_replica::Files, state: &State, leaves: u64) -> io::Result<Recent> {
+    pub(super) fn read_recent(files: &Files, state: &State, leaves: u64) -> io::Result<Recent> {
         Recent::read(files, &state.segments, |segment| state.is_on_disk(segment), leaves)
     }
 

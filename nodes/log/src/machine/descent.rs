@@ -48,7 +48,9 @@ impl Log {
         let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
         match has(head.tree) {
             Err(ReadError::Pruned(_)) => has(head.whole_tiles),
-            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => has(head.whole_tiles),
+            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => {
+                has(head.whole_tiles)
+            }
             other => other,
         }
         .map_err(io::Error::other)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Branch, Log, Outcome};
 use crate::calls::{Doomed, Refusal};
-use crate::keeping::older;
+use crate::keeping::{foreign_to, older};
 use crate::store::{Contents, Dictionaries, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
@@ -128,16 +128,12 @@ impl Log {
     }
 
     /// The holds may be later than the pruning, so the segment itself has to show which of them it has nothing of.
-    /// One that was dropped shows nothing.
+    /// For one that was dropped, the restore has said that.
     fn delete_again(&mut self, number: usize, gone: &Pruned) -> io::Result<()> {
         let segment = &self.state.segments[number];
-        let mut holds = Vec::from_iter(self.state.holds.values().cloned());
+        let holds = Vec::from_iter(self.state.holds.values().cloned());
         if self.state.is_on_disk(segment) && holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
-            let dictionary = Dictionaries::default().get(&self.files, segment)?;
-            holds.retain(|hold| {
-                let hold = hold.caseless_matcher();
-                !dictionary.sessions().any(|session| hold.takes_session(session))
-            });
+            let holds = foreign_to(&self.source(), segment, holds)?;
             Arc::make_mut(&mut self.state.spared).note(segment, holds);
         }
         self.delete(number, gone.ordered_by, gone.ordered_on)

@@ -1,5 +1,6 @@
 //! The state machine on seeded commands, with segments and generations small enough to turn over often.
 
+mod archiving;
 mod items;
 mod losing;
 
@@ -119,8 +120,11 @@ fn snapshot(SnapshotId { number, .. }: SnapshotId) -> Snapshot {
 
 /// Reads as an editor does, checking each page's proof, and stepping over pruned segments.
 fn read(log: &Log, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record)> {
-    let (mut view, mut cursor) = (log.view(Arc::default()), Cursor::default());
-    let (mut contexts, mut found) = (BTreeMap::new(), Vec::new());
+    read_in(log.view(Arc::default()), filter, tree)
+}
+
+fn read_in(mut view: View, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record)> {
+    let (mut cursor, mut contexts, mut found) = (Cursor::default(), BTreeMap::new(), Vec::new());
     while cursor.leaf < tree.size {
         let page = match view.page(filter, tree.size, cursor) {
             Err(ReadError::Pruned(gone)) => {
@@ -343,7 +347,7 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
 
 fn prunable(log: &Log, before: Day) -> Vec<Doomed> {
     let (segments, holds) = (log.segments(), Vec::from_iter(log.state.holds.values().cloned()));
-    let found = unheld(&log.files, segments, &holds, older(segments, before, Day(200))).unwrap();
+    let found = unheld(&log.source(), segments, &holds, older(segments, before, Day(200))).unwrap();
     found.iter().map(|it| Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() }).collect()
 }
 

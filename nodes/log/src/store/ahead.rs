@@ -29,7 +29,13 @@ pub struct Ahead(Mutex<VecDeque<(Sought, Arc<OnceLock<()>>)>>);
 
 impl Ahead {
     /// Begins on the `next` segments that the reader will come to, and waits for what was begun for the one `in_hand`.
-    pub fn arrive<'a>(&self, source: &Source, filter: &Filter, in_hand: &Segment, next: impl Iterator<Item = &'a Segment>) {
+    pub fn arrive<'a>(
+        &self,
+        source: &Source,
+        filter: &Filter,
+        in_hand: &Segment,
+        next: impl Iterator<Item = &'a Segment>,
+    ) {
         let (asked, filter, mut begun) = (Hash::of("alibi filter", filter), Arc::new(filter.clone()), self.0.lock());
         for segment in next {
             let sought = (asked, segment.leaves.start);

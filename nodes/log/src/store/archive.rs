@@ -56,7 +56,9 @@ impl Archive {
         let object = &keyed.object;
         let mut found = {
             let cache = self.cache.lock();
-            BTreeMap::from_iter(wanted.iter().filter_map(|&it| Some((it, cache.blocks.get(&(object.hash, it))?.clone()))))
+            BTreeMap::from_iter(
+                wanted.iter().filter_map(|&it| Some((it, cache.blocks.get(&(object.hash, it))?.clone()))),
+            )
         };
         wanted.retain(|number| !found.contains_key(number));
         let mut stores = Vec::from_iter(&self.stores);
@@ -138,7 +140,9 @@ impl Archive {
             let lacking = Vec::from_iter(lacking.map(|(store, _)| *store).filter(|it| !mended.failed.contains_key(it)));
             let give = |_, store: &Store| {
                 store.write(&path, sound.clone())?;
-                (read_whole(store, &path)? == sound).then_some(()).ok_or(io::Error::other("it changes what it is given"))
+                (read_whole(store, &path)? == sound)
+                    .then_some(())
+                    .ok_or(io::Error::other("it changes what it is given"))
             };
             for (&store, given) in lacking.iter().zip(self.at_each(&lacking, give)) {
                 mended.written.insert(store);

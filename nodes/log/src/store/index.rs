@@ -154,7 +154,8 @@ impl Index {
             true => self.index.number(self.row_at(row) + 2 * KEY_BYTES as u64, 0).map(|it| entries_at.start + it),
             false => Ok(entries_at.end),
         };
-        let places = rows.into_iter().map(|row| Ok(entry_at(row)?..entry_at(row + 1)?)).collect::<io::Result<Vec<_>>>()?;
+        let places =
+            rows.into_iter().map(|row| Ok(entry_at(row)?..entry_at(row + 1)?)).collect::<io::Result<Vec<_>>>()?;
         self.index.fetch(places.iter().cloned())?;
         places.into_iter().map(|place| decode(&self.index, place)).collect()
     }
@@ -162,7 +163,8 @@ impl Index {
     pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
         let entries = self.entries(self.rows(filter)?)?;
         if self.parts.is_away() {
-            let own = BTreeSet::from_iter(entries.iter().flat_map(|it| it.contexts.iter().copied().chain([it.session])));
+            let own =
+                BTreeSet::from_iter(entries.iter().flat_map(|it| it.contexts.iter().copied().chain([it.session])));
             self.fetch_parts(&own)?;
             let mut shared = BTreeSet::new();
             own.iter().try_for_each(|&number| self.part(number).map(|part| shared.extend(part.refers_to())))?;

@@ -148,7 +148,9 @@ impl Object {
     /// The folder of its chunks, within its shard's.
     pub fn path(&self) -> String {
         match &self.contents {
-            Contents::Segment(Segment { day, leaves, .. }) => format!("{day}/{}-{}-{}", leaves.start, leaves.end, self.hash),
+            Contents::Segment(Segment { day, leaves, .. }) => {
+                format!("{day}/{}-{}-{}", leaves.start, leaves.end, self.hash)
+            }
             Contents::Tree(leaves) => format!("tree/{}-{}-{}", leaves.start, leaves.end, self.hash),
         }
     }

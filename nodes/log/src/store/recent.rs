@@ -22,7 +22,12 @@ pub struct Recent {
 
 impl Recent {
     /// Reads it back from the end of a log whose generations have this many `leaves`, as far as that is on the disk.
-    pub fn read(files: &Files, segments: &[Segment], is_on_disk: impl Fn(&Segment) -> bool, leaves: u64) -> io::Result<Self> {
+    pub fn read(
+        files: &Files,
+        segments: &[Segment],
+        is_on_disk: impl Fn(&Segment) -> bool,
+        leaves: u64,
+    ) -> io::Result<Self> {
         let generation = segments.last().map_or(0, |last| last.leaves.end.saturating_sub(1) / leaves);
         let mut recent = Self { leaves, generation, current: HashMap::default(), previous: HashMap::default() };
         let start = recent.start();

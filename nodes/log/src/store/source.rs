@@ -51,7 +51,8 @@ impl Source {
 
     /// A file that is dropped under its reader is read on from the archive too.
     pub fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let on_disk = if self.is_away(name) { Err(ErrorKind::NotFound.into()) } else { self.disk.read(name, offset, len) };
+        let on_disk =
+            if self.is_away(name) { Err(ErrorKind::NotFound.into()) } else { self.disk.read(name, offset, len) };
         let (keyed, place) = match on_disk {
             Err(why) if why.kind() == ErrorKind::NotFound => self.find(name).ok_or(why)?,
             read => return read,

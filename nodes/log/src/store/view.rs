@@ -19,7 +19,9 @@ use super::ahead::SEGMENTS_AHEAD;
 use super::index::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
-use super::{Ahead, Archive, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
+use super::{
+    Ahead, Archive, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree,
+};
 use crate::Filter;
 use crate::calls::{Cursor, Page, Stored};
 

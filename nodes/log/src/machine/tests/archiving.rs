@@ -65,7 +65,8 @@ impl Stores {
     fn prune(&self, log: &mut Log, before: Day) {
         let (segments, holds) = (log.segments().to_vec(), Vec::from_iter(log.state.holds.values().cloned()));
         for it in unheld(&self.source(log), &segments, &holds, older(&segments, before, Day(200))).unwrap() {
-            log.apply(order_to_prune(Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() })).unwrap();
+            log.apply(order_to_prune(Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() }))
+                .unwrap();
         }
     }
 
@@ -99,7 +100,10 @@ async fn a_log_that_drops_segments_and_restarts_serves_and_proves_what_one_witho
             let stores = Stores(tempfile::tempdir().unwrap());
             for step in 0..150 {
                 day.0 += u16::from(rng.random_bool(0.05));
-                let mut new = |_| Some(context(rng.random_range(0..30), rng.random_range(0..3))).map(|it| (it.clone(), run(&it, &mut rng)));
+                let mut new = |_| {
+                    Some(context(rng.random_range(0..30), rng.random_range(0..3)))
+                        .map(|it| (it.clone(), run(&it, &mut rng)))
+                };
                 let batch = Vec::from_iter((0..step % 70 + 1).filter_map(&mut new));
                 for log in [&mut plain, &mut log] {
                     log.apply(append(log, day, &batch)).unwrap();
@@ -121,10 +125,13 @@ async fn a_log_that_drops_segments_and_restarts_serves_and_proves_what_one_witho
                 assert!(read_in(stores.view(&log), &filter, tree) == read(&plain, &filter, tree), "seed {seed}");
             }
             let mut view = stores.view(&log);
-            assert!(heads.iter().all(|old| log.tree().extends(old, &view.consistency(old.size, log.tree().size).unwrap())));
+            assert!(
+                heads.iter().all(|old| log.tree().extends(old, &view.consistency(old.size, log.tree().size).unwrap()))
+            );
             // The open segment is served and proved with no archive at all.
             let (open, size) = (log.open_segment().unwrap().leaves.start, log.tree().size);
-            let page = |log: &Log| log.view(Arc::default()).page(&story(1), size, Cursor { leaf: open, contexts_from: 0 });
+            let page =
+                |log: &Log| log.view(Arc::default()).page(&story(1), size, Cursor { leaf: open, contexts_from: 0 });
             assert_eq!(page(&log).unwrap().proof, page(&plain).unwrap().proof);
         };
         tokio::task::spawn_blocking(test).await.unwrap();
@@ -145,12 +152,14 @@ async fn with_archived_days(days: &[(u8, u16)], test: impl FnOnce(Log, Stores, V
 #[tokio::test]
 async fn damaged_copies_are_read_around_and_mended_and_never_served() {
     with_archived_days(&[(1, 1), (2, 2), (3, 3)], |log, stores, dropped| {
-        let ([first, second], keyed) = (BOTH.map(|it| stores.chunk(it, &log, &dropped[0])), log.catalogue().unwrap().keyed(&dropped[0]));
+        let ([first, second], keyed) =
+            (BOTH.map(|it| stores.chunk(it, &log, &dropped[0])), log.catalogue().unwrap().keyed(&dropped[0]));
         let (sound, other) = (fs::read(&first).unwrap(), fs::read(stores.chunk(0, &log, &dropped[1])).unwrap());
         assert!(!sound.windows(5).any(|bytes| bytes == b"story" || bytes == b"paris"));
         let swapped = [&sound[SEALED_BYTES as usize..], &sound[..SEALED_BYTES as usize]].concat();
         let mend = || stores.open().mend(&keyed, &BOTH, |_| None);
-        let is_mended = || mend().failed.is_empty() && [&first, &second].iter().all(|it| fs::read(it).unwrap() == sound);
+        let is_mended =
+            || mend().failed.is_empty() && [&first, &second].iter().all(|it| fs::read(it).unwrap() == sound);
         for damaged in [Vec::new(), sound[..20_000].to_vec(), [&sound[..], b"more"].concat(), swapped, other] {
             fs::write(&first, damaged).unwrap();
             assert_eq!(read_in(stores.view(&log), &Filter::default(), log.tree()).len(), 3);
@@ -176,7 +185,10 @@ async fn a_late_or_foreign_command_drops_nothing() {
     with_archived_days(&[(1, 1), (2, 2), (3, 3)], |mut log, stores, dropped| {
         stores.prune(&mut log, Day(2));
         let open = Object { contents: Contents::Segment(log.open_segment().unwrap().clone()), hash: Hash::ZERO };
-        for late in [dropped[0].clone(), open.clone()].into_iter().flat_map(|it| [Archival::Copied(it.clone()), Archival::Drop(it)]) {
+        for late in [dropped[0].clone(), open.clone()]
+            .into_iter()
+            .flat_map(|it| [Archival::Copied(it.clone()), Archival::Drop(it)])
+        {
             log.apply(Command::Archive(late)).unwrap();
         }
         assert!(log.catalogue().unwrap().entries.values().map(|entry| &entry.object).eq([&dropped[1]]));

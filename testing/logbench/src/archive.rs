@@ -1,0 +1,51 @@
+//! Giving a rig's log an archive, and an S3 server for it.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::{fs, io};
+
+use alibi_log::archiving::Settings;
+
+use crate::{Process, Rig};
+
+const S3_PORT: u16 = 8333;
+const SECRET: &str = "only-for-tests";
+
+/// Prepares a folder for SeaweedFS to run in, and returns its options. The first write to a bucket makes it.
+pub fn weed_options(folder: &Path, s3: SocketAddr, user: &str) -> io::Result<String> {
+    let users = format!(
+        r#"{{"identities": [{{"name": "{user}", "actions": ["Admin", "Read", "Write", "List"],
+            "credentials": [{{"accessKey": "{user}", "secretKey": "{SECRET}"}}]}}]}}"#
+    );
+    fs::create_dir_all(folder.join("weed")).and_then(|()| fs::write(folder.join("users.json"), users))?;
+    let (ip, port) = (s3.ip(), s3.port());
+    Ok(format!(
+        "server -dir=weed -ip={ip} -ip.bind={ip} -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=200 \
+         -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.ip.bind={ip} -s3.port={port} \
+         -s3.localSocket=s3.sock -s3.config=users.json"
+    ))
+}
+
+impl Rig {
+    /// Stops all the running replicas of a shard, and starts them with this `archive.toml`.
+    pub async fn set_archive(&mut self, shard: u16, settings: &str) -> anyhow::Result<()> {
+        let numbers = Vec::from_iter(self.logs.keys().filter(|(of, _)| *of == shard).map(|(_, number)| *number));
+        self.logs.retain(|(of, _), _| *of != shard);
+        for number in numbers {
+            fs::write(Settings::path_in(&self.log_home(shard, number)), settings)?;
+            self.start_log(shard, number)?;
+        }
+        self.leader(shard).await.map(drop)
+    }
+
+    /// Returns the server, and what gives the lines of `archive.toml` for a bucket in it.
+    pub fn start_s3(&self, weed: &Path) -> io::Result<(Process, impl Fn(&str) -> String + use<>)> {
+        let s3 = SocketAddr::new(self.network.directory[0].address.ip(), S3_PORT);
+        let mut command = Command::new(weed);
+        command.args(weed_options(self.path(), s3, "log")?.split(' ')).current_dir(self.path());
+        let keys = format!("access_key_id = 'log'\nsecret_access_key = '{SECRET}'");
+        let bucket = move |name: &str| format!("[[bucket]]\nendpoint = 'http://{s3}'\nname = '{name}'\n{keys}\n");
+        Ok((Process::start(&mut command, &self.path().join("weed.log"))?, bucket))
+    }
+}
