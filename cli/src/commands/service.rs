@@ -136,25 +136,30 @@ impl Unit {
         let metrics = port.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         let option = metrics.map(|address| format!(" --metrics {address}")).unwrap_or_default();
         let arguments = format!("{} --home {folder}{option}", node.map_or("relay", |(program, _)| program));
-        Ok(Self { name, folder, stores: String::new(), arguments, metrics })
+        let archive = alibi_log::archiving::Settings::of(&Home::new(home))?;
+        let stores = writable(&archive.map(|archive| archive.folders).unwrap_or_default())?;
+        Ok(Self { name, folder, stores, arguments, metrics })
     }
 
     fn of_inbox(folder: &Path, Service { stores, listen, guests, .. }: &Service) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
         let list = stores.as_deref().map(lasting_path).transpose()?.map(|list| format!(" --stores {list}"));
         let others = stores.as_deref().map(alibi_inbox::listed_folders).transpose()?.unwrap_or_default();
-        let writable = others.iter().map(|other| Ok(format!("\nReadWritePaths=-{}", lasting_path(other)?)));
         let (list, guests) = (list.unwrap_or_default(), guests.typed());
         // To systemd, the % before an IPv6 zone would start a specifier.
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
         Ok(Self {
             name: "inbox".into(),
             arguments: format!("inbox --folder {folder}{list}{listen}{guests}"),
-            stores: writable.collect::<Result<_, BadInput>>()?,
+            stores: writable(&others)?,
             folder,
             metrics: None,
         })
     }
+}
+
+fn writable(folders: &[PathBuf]) -> Result<String, BadInput> {
+    folders.iter().map(|folder| Ok(format!("\nReadWritePaths=-{}", lasting_path(folder)?))).collect()
 }
 
 /// A folder's whole path, if a unit can name it without quoting, and its node can see it.

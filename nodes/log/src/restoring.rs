@@ -83,7 +83,8 @@ impl Restoring<'_> {
         let mut then = Vec::from_iter(self.absent_on.map(Command::Date));
         if let Some(folder) = self.archive {
             let copy = alibi_replica::replay(self.source, &Limits::FORMAT_1)?;
-            then.extend(sparing(&copy, Archive::new(vec![Store::in_folder(folder)?]).into(), self.orders, self.shard));
+            let store = Store::in_folder(folder).map_err(io::Error::other)?;
+            then.extend(sparing(&copy, Archive::new(vec![store]).into(), self.orders, self.shard));
         }
         then.extend(carrying_out(self.orders, self.shard, spans));
         alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &then).await

@@ -28,11 +28,17 @@ pub async fn measure(settings: &Settings, sizes: &[usize]) -> anyhow::Result<()>
     let stories: Vec<_> = sizes.iter().map(story).collect();
     shard.enrol(stories.iter().flatten().chain(&others)).await?;
 
-    println!("Seconds to audit {STORY_RECEIPTS} receipts. Cold means that none of the log is in the page cache.\n");
-    println!("| Receipts | GB | Cold | Warm | Cold, with dates | Warm, with dates |\n|---|---|---|---|---|---|");
+    println!(
+        "Seconds to audit {STORY_RECEIPTS} receipts. Cold means that none of the log is in the page cache, or the replica's.\n"
+    );
+    println!(
+        "| Receipts | Saved/s | GB | On the disk | At most | MB of memory | Cold | Warm | Cold, with dates | Warm, with dates | MB after audits |"
+    );
+    println!("{}|", "|---".repeat(11));
     let first_day = Day::of(SystemTime::now());
     let (mut others, mut saved, mut told) = (others.iter().cycle(), 0, vec![0; sizes.len()]);
     for &size in sizes {
+        let (began, before, mut most_bytes) = (Instant::now(), saved, 0);
         let next = || {
             let is_due =
                 |&number: &usize| told[number] < STORY_RECEIPTS.min(1 + saved * STORY_RECEIPTS / sizes[number]);
@@ -48,8 +54,14 @@ pub async fn measure(settings: &Settings, sizes: &[usize]) -> anyhow::Result<()>
         };
         let mut writes = std::iter::from_fn(next).peekable();
         while writes.peek().is_some() {
-            drive(&[], Load::Writers(log::WRITERS), writes.by_ref().take(ROUND)).await?;
+            drive(&[], Load::Writers(log::WRITERS), writes.by_ref().take(ROUND / 4)).await?;
+            most_bytes = shard.stored_bytes().await?.max(most_bytes);
         }
+        drop(writes);
+        shard.dropped_bytes(settings).await?;
+        let rate = (saved - before) as f64 / began.elapsed().as_secs_f64();
+        let memory = |shard: &Shard| shard.rig.logs[&(0, 0)].resident_bytes().map(|bytes| bytes / 1_000_000);
+        let saving_mb = memory(&shard)?;
         let held = shard.receipts().await?;
         ensure!(held == saved as u64, "{saved} receipts were saved, and the log holds {held}");
         tokio::time::sleep(SETTLING).await;
@@ -58,13 +70,19 @@ pub async fn measure(settings: &Settings, sizes: &[usize]) -> anyhow::Result<()>
         for options in [&["--story", &story][..], &["--story", &story, "--from", &from, "--to", &to]] {
             let (mut cold, mut warm) = (Vec::new(), Vec::new());
             for _ in 0..settings.repeats {
-                uncache(&shard.rig.log_home(0, 0).data().join("files"))?;
+                shard.rig.logs.clear();
+                shard.rig.start_log(0, 0)?;
+                shard.rig.leader(0).await?;
+                uncache(shard.rig.path());
                 cold.push(time_audit(&shard, options)?);
                 warm.push(time_audit(&shard, options)?);
             }
             columns.extend([cold.join(", "), warm.join(", ")]);
         }
-        println!("| {saved} | {:.1} | {} |", shard.stored_bytes().await? as f64 / 1e9, columns.join(" | "));
+        let (dropped, stored) = (shard.dropped_bytes(settings).await?, shard.stored_bytes().await?);
+        let sizes =
+            [dropped + stored, stored, most_bytes].map(|bytes| format!("{:.2}", bytes as f64 / 1e9)).join(" | ");
+        println!("| {saved} | {rate:.0} | {sizes} | {saving_mb} | {} | {} |", columns.join(" | "), memory(&shard)?);
     }
     if let Some(address) = settings.refill {
         refill::measure(&shard, address, others).await?;
@@ -81,9 +99,11 @@ fn time_audit(shard: &Shard, options: &[&str]) -> anyhow::Result<String> {
     Ok(format!("{:.2}", start.elapsed().as_secs_f64()))
 }
 
-fn uncache(folder: &Path) -> std::io::Result<()> {
-    for file in folder.read_dir()? {
-        fadvise(File::open(file?.path())?, 0, None, Advice::DontNeed)?;
+fn uncache(folder: &Path) {
+    for path in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if let Some(Ok(file)) = path.is_file().then(|| File::open(&path)) {
+            let _only_advice = fadvise(file, 0, None, Advice::DontNeed);
+        }
+        uncache(&path);
     }
-    Ok(())
 }

@@ -44,7 +44,7 @@ pub async fn measure(
     let writes = runs.into_iter().map(|run| shard.write(run));
     let measured = drive(&Vec::from_iter(shard.rig.logs.values()), load, writes).await?;
 
-    let bytes_a_receipt = shard.stored_bytes().await? as f64 / all as f64;
+    let bytes_a_receipt = (shard.dropped_bytes(settings).await? + shard.stored_bytes().await?) as f64 / all as f64;
     Ok((measured, Kept { bytes_a_receipt, audited_per_cpu_second: all as f64 / audit(&shard, all, proved)? }))
 }
 

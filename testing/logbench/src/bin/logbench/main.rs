@@ -34,7 +34,7 @@ struct Settings {
     /// How many receipts each flat-out load saves
     #[arg(long, default_value_t = 2_000_000)]
     receipts: usize,
-    /// How long each load at `fenwater`'s own rate lasts
+    /// How long each load at a set rate lasts
     #[arg(long, default_value_t = 10.0)]
     paced_s: f64,
     /// Leave out the loads at a set rate, and the lone writer
@@ -57,6 +57,15 @@ struct Settings {
     /// An address of this machine that the new replica can reach, if it is on another
     #[arg(long, value_name = "IP")]
     listen: Option<Ipv4Addr>,
+    /// Give the shard an archive of two folders, and have its replicas keep this much
+    #[arg(long, value_name = "GB")]
+    disk_gb: Option<f64>,
+    /// Make those two buckets of this SeaweedFS program
+    #[arg(long, requires = "disk_gb")]
+    weed: Option<PathBuf>,
+    /// The receipts a second of the loads at a set rate [default: `fenwater`'s]
+    #[arg(long, default_value_t = FULL_RATE, hide_default_value = true)]
+    rate: f64,
 }
 
 /// `fenwater` at full size.
@@ -75,8 +84,8 @@ async fn main() -> anyhow::Result<()> {
     println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
     for seed in settings.seed..settings.seed + settings.repeats {
         let flat_out = settings.mixes.iter().map(|&mix| (mix, Load::Writers(log::WRITERS), settings.receipts));
-        let paced = [Load::Rate(FULL_RATE), Load::LosingLeader(FULL_RATE)];
-        let paced = paced.map(|load| (Mix::Fenwater, load, (FULL_RATE * settings.paced_s) as usize));
+        let paced = [Load::Rate(settings.rate), Load::LosingLeader(settings.rate)];
+        let paced = paced.map(|load| (Mix::Fenwater, load, (settings.rate * settings.paced_s) as usize));
         let others = paced.into_iter().chain([(Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]);
         for (mix, load, receipts) in flat_out.chain(others.filter(|_| !settings.only_flat_out)) {
             let (measured, kept) = log::measure(&settings, seed, mix, load, receipts).await?;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_log::Submitter;
+use alibi_log::archiving::GetCondition;
 use alibi_log::calls::GetStatus;
-use alibi_logbench::{Rig, Signed};
+use alibi_logbench::{Process, Rig, Signed};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Options, World};
@@ -15,9 +16,11 @@ use anyhow::{Context, ensure};
 use crate::Settings;
 use crate::workload::{Listed, point};
 
+const STORES: [&str; 2] = ["first", "second"];
 const SNAPSHOTS: usize = 8;
 
 pub struct Shard {
+    _s3: Option<Process>,
     pub rig: Rig,
     pub world: World,
     /// The endpoints, and then the landmarks.
@@ -31,7 +34,13 @@ impl Shard {
     pub async fn start(settings: &Settings, seed: u64, replicas: usize) -> anyhow::Result<Self> {
         let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
         let (program, folder) = (settings.alibi.canonicalize().context("--alibi")?, settings.folder.canonicalize()?);
-        let rig = Rig::with_replicas(&program, &folder, 1, replicas, settings.listen).await?;
+        let mut rig = Rig::with_replicas(&program, &folder, 1, replicas, settings.listen).await?;
+        let (s3, bucket) = settings.weed.as_deref().map(|weed| rig.start_s3(weed)).transpose()?.unzip();
+        if let Some(disk_gb) = settings.disk_gb {
+            let folders = format!("folders = {:?}", STORES.map(|name| rig.path().join(name)));
+            let stores = bucket.map_or(folders, |bucket| STORES.map(bucket).concat());
+            rig.set_archive(0, &format!("disk_gb = {disk_gb:?}\n{stores}")).await?;
+        }
         let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
         let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
         let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
@@ -47,7 +56,7 @@ impl Shard {
         for key in &keys[..world.endpoints.len()] {
             submitters.push(rig.submitter(key).await?);
         }
-        Ok(Self { rig, world, anchors, snapshots, submitters })
+        Ok(Self { _s3: s3, rig, world, anchors, snapshots, submitters })
     }
 
     pub fn listed(&self) -> Listed<'_> {
@@ -88,6 +97,15 @@ impl Shard {
     pub async fn receipts(&self) -> anyhow::Result<u64> {
         let leader = self.rig.log_peer(0, self.rig.leader(0).await?)?;
         Ok(self.rig.node.call(leader, &GetStatus, Duration::from_secs(3)).await??.totals.receipts())
+    }
+
+    /// Waits until the replicas are within their bound, and returns how much they have dropped.
+    pub async fn dropped_bytes(&self, settings: &Settings) -> anyhow::Result<u64> {
+        while self.stored_bytes().await? as f64 > settings.disk_gb.unwrap_or(f64::INFINITY) * 1e9 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let leader = self.rig.log_peer(0, self.rig.leader(0).await?)?;
+        Ok(self.rig.node.call(leader, &GetCondition, Duration::from_secs(3)).await??.unwrap_or_default().dropped_bytes)
     }
 
     pub async fn stored_bytes(&self) -> anyhow::Result<u64> {
