@@ -24,26 +24,14 @@ impl Network {
         self.start_listed(&told);
     }
 
-    fn has_segments(&self) -> bool {
-        let files = |port| self.home_of(&format!("log-{port}")).join("data/files").read_dir().unwrap().flatten();
-        common::LOG_PORTS.into_iter().flat_map(files).any(|file| file.path().extension().is_some_and(|it| it == "runs"))
-    }
-
-    /// Sends a message, and waits until its receipt is in the archive alone.
-    #[tokio::main(flavor = "current_thread")]
-    async fn send_to_archive(&self, story: &str) {
+    /// Sends a message, and waits until the replicas have nothing but the tree.
+    fn send_to_archive(&self, story: &str) {
         eventually("a send", || Some(self.send("ana", story, "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
-        let key = alibi_base::Home::new(self.path("alibi-network")).identity().unwrap();
-        let shards = Shards::find(&Folder::open(&self.path("alibi-network")).unwrap().network, &key).await.unwrap();
-        let saved = shards.read(0, &Retain::Look).await.unwrap().bytes;
-        // That has the tree, but the segments gain more by their indexes.
         eventually("all is dropped", || {
             let status: serde_json::Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
-            let [archived, dropped] =
-                ["archived_bytes", "dropped_bytes"].map(|it| status["groups"][1]["archive"][it].as_u64());
-            (archived == dropped && dropped > Some(saved - saved / 16) && !self.has_segments())
-                .then_some(())
-                .ok_or(status)
+            let tree = self.home_of("log-7100").join("data/files/tree").metadata().map_or(0, |tree| tree.len());
+            let has_no_more = |replica: usize| status["groups"][1]["replicas"][replica]["stored_bytes"] == tree;
+            (tree > 0 && (0..common::LOG_PORTS.len()).all(has_no_more)).then_some(()).ok_or(status)
         });
     }
 
@@ -94,7 +82,8 @@ fn two_names_for_one_store_count_once_and_damage_is_named_and_repaired() {
     network.run(&["audit", "--home", "editor", "--story", "harbour"]).fails(1, "are in the archive");
     network.copy(&network.path("backup/archive/."), "a");
     network.await_status("archive: ");
-    assert!(network.audit("harbour").1 >= 2 && chunk.exists());
+    assert!(network.audit("harbour").1 >= 2);
+    eventually("the other store is refilled", || chunk.metadata());
 }
 
 #[test]
