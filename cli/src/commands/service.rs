@@ -152,13 +152,8 @@ impl Unit {
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
         Ok(Self {
             name: "inbox".into(),
-<<<<<<< HEAD
-            arguments: format!("inbox --folder {folder}{list}{listen}{guests}"),
-            stores: writable(&others)?,
-=======
             arguments: format!("inbox --folder {folder}{list}{listen}{guests} --metrics {INBOX_METRICS}"),
-            stores: writable.collect::<Result<_, BadInput>>()?,
->>>>>>> trunk
+            stores: writable(&others)?,
             folder,
             metrics: Some(INBOX_METRICS),
         })
