@@ -222,7 +222,9 @@ impl Listing {
             let why = "it cannot read the directory, so it plans with an old list of relays";
             Cause::CutOffFromDirectory.of(format!("planner {}", planner.address), why)
         });
-        let full = self.is_log_full.then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one, or an archive"));
+        let full = self
+            .is_log_full
+            .then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one, or an archive"));
         let unheard = (self.unheard > 0).then(|| {
             let why =
                 "they have not registered since the restore, and any that restarted after the copy are out until then";

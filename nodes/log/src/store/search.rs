@@ -31,7 +31,7 @@ pub struct Search<'a> {
 }
 
 enum Contexts {
-    Indexed(Index),
+    Indexed(Box<Index>),
     Whole(Arc<Dictionary>),
 }
 
@@ -49,7 +49,7 @@ impl<'a> Search<'a> {
         let contexts = match segment.indexed {
             true => {
                 dictionaries.forget(segment);
-                Contexts::Indexed(Index::open(files, segment)?)
+                Contexts::Indexed(Index::open(files, segment)?.into())
             }
             false => Contexts::Whole(dictionaries.get(files, segment)?),
         };
