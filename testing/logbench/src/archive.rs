@@ -9,10 +9,11 @@ use alibi_log::archiving::Settings;
 
 use crate::{Process, Rig};
 
-const S3_PORT: u16 = 8333;
 const SECRET: &str = "only-for-tests";
 
 /// Prepares a folder for SeaweedFS to run in, and returns its options. The first write to a bucket makes it.
+///
+/// It names sockets in `/tmp` after four ports, so two servers at once need ports that are four apart, whatever their addresses.
 pub fn weed_options(folder: &Path, s3: SocketAddr, user: &str) -> io::Result<String> {
     let users = format!(
         r#"{{"identities": [{{"name": "{user}", "actions": ["Admin", "Read", "Write", "List"],
@@ -20,10 +21,12 @@ pub fn weed_options(folder: &Path, s3: SocketAddr, user: &str) -> io::Result<Str
     );
     fs::create_dir_all(folder.join("weed")).and_then(|()| fs::write(folder.join("users.json"), users))?;
     let (ip, port) = (s3.ip(), s3.port());
+    let [master, volume, filer, own] = [10_000, 10_001, 10_002, 10_003].map(|above| port + above);
     Ok(format!(
         "server -dir=weed -ip={ip} -ip.bind={ip} -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=200 \
          -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.ip.bind={ip} -s3.port={port} \
-         -s3.localSocket=s3.sock -s3.config=users.json"
+         -s3.localSocket=s3.sock -s3.config=users.json -master.port.grpc={master} -volume.port.grpc={volume} \
+         -filer.port.grpc={filer} -s3.port.grpc={own}"
     ))
 }
 
@@ -41,7 +44,7 @@ impl Rig {
 
     /// Returns the server, and what gives the lines of `archive.toml` for a bucket in it.
     pub fn start_s3(&self, weed: &Path) -> io::Result<(Process, impl Fn(&str) -> String + use<>)> {
-        let s3 = SocketAddr::new(self.network.directory[0].address.ip(), S3_PORT);
+        let s3 = SocketAddr::new(self.network.directory[0].address.ip(), 10_000 + 4 * rand::random_range(0..1500));
         let mut command = Command::new(weed);
         command.args(weed_options(self.path(), s3, "log")?.split(' ')).current_dir(self.path());
         let keys = format!("access_key_id = 'log'\nsecret_access_key = '{SECRET}'");
