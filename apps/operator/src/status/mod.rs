@@ -11,6 +11,7 @@ mod witnesses;
 use std::fmt;
 use std::time::Duration;
 
+use alibi_directory::calls::Extract;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -86,8 +87,9 @@ impl Session {
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
         let registers = self.registers().await;
-        let (view, ledger) = self.read(self.folder.orders().unwrap_or_default().directory).await?;
-        *folder_fault = self.folder.record(|orders| orders.see(&view, &ledger.done)).err();
+        let extract = self.read(self.folder.orders().unwrap_or_default()).await?;
+        *folder_fault = self.keep(&extract).await.err();
+        let Extract { view, headcount, .. } = extract;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
         let saving = async {
@@ -95,7 +97,7 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
+        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings, headcount));
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
