@@ -147,7 +147,7 @@ fn joining_again_keeps_the_settings_that_were_saved_meanwhile() {
         ana(&network, &["settings", "--never", "TO"]).ok();
         Ok(())
     };
-    alibi_client::join_with(home.clone(), &invitation, change, meanwhile).unwrap();
+    alibi_client::join_with(home.clone(), None, &invitation, change, meanwhile).unwrap();
     let Settings { policy, stop_after, .. } = Reporter::open(home).unwrap().settings;
     assert_eq!((policy, stop_after), (Some(alibi_proof::Policy::new(["TO".parse().unwrap()], false)), Some(7)));
 }
@@ -252,7 +252,8 @@ fn a_second_join_waits_for_the_first_and_leaves_its_key_and_place() {
             Ok(())
         };
         let change = |saved: &Settings| Ok(saved.clone());
-        let first = alibi_client::join_with(home.clone(), &invitation.parse().unwrap(), change, meanwhile).unwrap();
+        let first =
+            alibi_client::join_with(home.clone(), None, &invitation.parse().unwrap(), change, meanwhile).unwrap();
         second.unwrap().join().unwrap().fails(2, "you have joined with this invitation");
         assert_eq!(home.identity().unwrap().public(), first.identity.public());
         assert!(first.town().unwrap().is_none());

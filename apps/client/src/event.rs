@@ -9,6 +9,7 @@ use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
+use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
 
@@ -71,7 +72,7 @@ pub enum Event {
 }
 
 /// What the probes showed of the circuit that carries payload.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outlook {
     pub bureau: String,
     pub relays: Vec<PublicKey>,
@@ -87,7 +88,7 @@ pub struct Outlook {
 }
 
 /// How much her streams should have in flight, to keep the path busy.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flow {
     /// The most that one round trip should move, each way.
     pub piece_cells: u32,

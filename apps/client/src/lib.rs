@@ -30,13 +30,14 @@ mod routing;
 mod turn;
 
 pub use alibi_prover::DEFAULT_MAX_UNPROVED;
+pub use app::forecast::forecast_problem;
 pub use app::handle::{Client, NoReply, Status, Trip, Unfinished};
 pub use app::join::{join, join_with};
-pub use app::mail;
 pub use app::reporter::{Reporter, Settings};
 pub use app::town::Town;
 pub use app::transfer;
 pub use app::way_back::find_hosts;
+pub use app::{loan, mail, passphrase};
 pub use driver::{ClientId, Driver};
 pub use event::{Event, Flow, Offer, Outlook};
 pub use platform::steadiness::timing;

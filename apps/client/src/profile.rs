@@ -9,6 +9,7 @@ use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Bureau, Contacts};
 use alibi_records::receipts::ItemTag;
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
 pub struct Profile {
@@ -37,7 +38,7 @@ pub struct Profile {
 }
 
 /// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bureaus {
     /// The default. On measured pings it proves about twice as many round trips as one bureau.
     Any,

@@ -4,9 +4,10 @@ use alibi_base::version::Mismatch;
 use alibi_proof::Reason;
 use alibi_protocol::Dismissal;
 use alibi_records::receipts::NotSaved;
+use serde::{Deserialize, Serialize};
 
 /// `Display` gives the cause and the remedy, for the reporter.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("{0}")]
     Plan(alibi_protocol::advice::Refusal),

@@ -4,11 +4,11 @@ use std::fs;
 use std::io::{Cursor, Write};
 use std::path::Path;
 
-use alibi_base::{Hash, Identity, codec};
+use alibi_base::{Hash, Home, Identity, codec};
 use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::ItemTag;
 
-use crate::{Contents, Cover, Draft, Heading, Parcel, Unopened, keys};
+use crate::{Contents, Cover, Draft, Dropped, Heading, Parcel, Unopened, keys, pack};
 
 /// Each file's path, its bytes, and the size to list if that is not theirs.
 pub type Files = Vec<(String, Vec<u8>, Option<u64>)>;
@@ -35,6 +35,21 @@ pub fn parcel_of(files: &Files) -> Vec<u8> {
     [body.finish().unwrap(), cover.seal(&person(1)).unwrap()].concat()
 }
 
+/// Panics if files that were dropped on a page make a parcel that does not open.
+pub fn dropped(files: &Files) -> anyhow::Result<Vec<u8>> {
+    let listed =
+        Vec::from_iter(files.iter().map(|(path, bytes, size)| (path.clone(), size.unwrap_or(bytes.len() as u64))));
+    let (bytes, mut parcel) = (Vec::from_iter(files.iter().flat_map(|(_, bytes, _)| bytes.clone())), Vec::new());
+    let folder = tempfile::tempdir().unwrap();
+    let home = Home::new(folder.path());
+    fs::write(home.identity_path(), person(1).key_file()).unwrap();
+    let contents = pack(Dropped::new(String::new(), &listed, &bytes[..], &home)?, "story", &person(1), &mut parcel)?;
+    let cover = Cover { contents, recipients: vec![person(2).public()], heading: Heading::Unaddressed };
+    parcel.extend(cover.seal(&person(1)).unwrap());
+    open(&parcel).unwrap();
+    Ok(parcel)
+}
+
 /// Panics if anything is written outside the parcel's folder, or if that holds anything but what is listed.
 pub fn open(parcel: &[u8]) -> Result<(), Unopened> {
     let mut parcel = Parcel::open(Cursor::new(parcel), &person(2))?;
@@ -52,11 +67,12 @@ pub fn open(parcel: &[u8]) -> Result<(), Unopened> {
     Ok(())
 }
 
-/// An input's first byte says whether the rest is a parcel, the inside of a cover, or [`Files`].
+/// An input's first byte says whether the rest is a parcel, the inside of a cover, or [`Files`] that she lists or drops.
 pub fn hostile_sender(input: &[u8]) -> bool {
     match input.split_first() {
         Some((0, parcel)) => open(parcel).is_ok(),
         Some((1, opened)) => Cover::check(opened, &person(2).public()).is_ok(),
+        Some((3, files)) => codec::decode(files).is_ok_and(|files| dropped(&files).is_ok()),
         Some((_, files)) => codec::decode(files).is_ok_and(|files| open(&parcel_of(&files)).is_ok()),
         None => false,
     }
@@ -71,6 +87,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         [&[0], &parcel[..]].concat(),
         [&[1], &signature.0[..], &text].concat(),
         [vec![2], codec::encode(&files)].concat(),
+        [vec![3], codec::encode(&files)].concat(),
     ]
 }
 

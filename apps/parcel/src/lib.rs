@@ -12,6 +12,7 @@
 //! It opens no socket, and leaves to its callers who the recipients should be.
 
 mod cover;
+mod dropped;
 mod folder;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
@@ -24,10 +25,11 @@ mod sources;
 mod tests;
 
 pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
+pub use dropped::Dropped;
 pub use folder::{Draft, ids_in, make_folder};
 pub use names::{FILES, MESSAGE};
 pub use open::{Parcel, Unopened};
-pub use pack::pack;
+pub use pack::{Packable, pack};
 pub use sources::Sources;
 
 pub const MAX_MESSAGE_BYTES: usize = 1_000_000;

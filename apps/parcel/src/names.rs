@@ -10,6 +10,7 @@ pub const MESSAGE: &str = "message.txt";
 pub const FILES: &str = "files";
 const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 2048;
+pub const TOO_LONG: &str = "its path is too long; pack its folder into an archive";
 
 /// It parts a path on some system, works a terminal, or can make `gpj.exe` read as `exe.jpg`.
 fn is_unsafe(letter: char) -> bool {

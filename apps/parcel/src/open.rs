@@ -14,6 +14,8 @@ use crate::{Cover, Draft, MAX_COVER_BYTES, MESSAGE, keys};
 
 const TRAILER_BYTES: usize = size_of::<u32>() + size_of::<Hash>() + MARK.len();
 
+type ReadInto<'a> = dyn FnMut(&mut dyn Write) -> Result<(), Unopened> + 'a;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Unopened {
     #[error("it was not sealed to this key")]
@@ -72,15 +74,24 @@ impl<R: Read + Seek> Parcel<R> {
         for folder in contents.folders().ok_or(Unopened::Malformed)? {
             DirBuilder::new().mode(0o700).create(draft.path().join(folder))?;
         }
-        self.read_body(|path| create(&draft.path().join(path)))
+        self.read_body(|path, read| read(&mut create(&draft.path().join(path))?))
     }
 
     /// The same checks, with nothing written.
     pub fn check(&mut self) -> Result<(), Unopened> {
-        self.read_body(|_| Ok(io::sink()))
+        self.read_body(|_, read| read(&mut io::sink()))
     }
 
-    fn read_body<W: Write>(&mut self, create: impl Fn(&str) -> io::Result<W>) -> Result<(), Unopened> {
+    /// The same, but the file of this path is written to `out`.
+    pub fn write_file(&mut self, wanted: &str, out: &mut impl Write) -> Result<(), Unopened> {
+        self.read_body(|path, read| if path == wanted { read(out) } else { read(&mut io::sink()) })
+    }
+
+    /// Gives `each` every file's path, and a function that it must call to have that file read.
+    fn read_body(
+        &mut self,
+        mut each: impl FnMut(&str, &mut ReadInto<'_>) -> Result<(), Unopened>,
+    ) -> Result<(), Unopened> {
         let contents = &self.cover.contents;
         self.source.rewind()?;
         let sealed = BufReader::with_capacity(BUFFER_BYTES, (&mut self.source).take(self.body_bytes));
@@ -90,10 +101,11 @@ impl<R: Read + Seek> Parcel<R> {
         };
         let mut buffer = vec![0; BUFFER_BYTES];
         for file in contents.files() {
-            let (mut bytes, mut out) = ((&mut body).take(file.size), create(&file.path)?);
-            if copy(|buffer| bytes.read(buffer).map_err(unread), &mut out, &mut buffer)? != (file.size, file.sha256) {
-                return Err(Unopened::Malformed);
-            }
+            let mut bytes = (&mut body).take(file.size);
+            each(&file.path, &mut |mut out| {
+                let found = copy(|buffer| bytes.read(buffer).map_err(unread), &mut out, &mut buffer)?;
+                if found == (file.size, file.sha256) { Ok(()) } else { Err(Unopened::Malformed) }
+            })?;
         }
         if body.read(&mut buffer).map_err(unread)? == 0 { Ok(()) } else { Err(Unopened::Malformed) }
     }

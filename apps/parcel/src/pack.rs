@@ -1,37 +1,51 @@
 //! Writing a parcel's body.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
+use std::path::Path;
 use std::time::SystemTime;
 
-use alibi_base::{Hash, Identity, files};
+use alibi_base::{BadInput, Hash, Identity, files};
 use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::ItemTag;
 use sha2::{Digest, Sha256};
 
-use crate::sources::too_large;
-use crate::{Contents, MAX_FILES_BYTES, Sources, keys};
+use crate::{Contents, MAX_FILES_BYTES, keys};
+
+/// Seals one file, given its path in the parcel, the path to blame, and its bytes. It returns their number.
+pub type Sealer<'a> = dyn FnMut(&str, &Path, &mut dyn Read) -> anyhow::Result<u64> + 'a;
+
+/// A message and files.
+pub trait Packable {
+    /// Hands over each file, and returns the message.
+    fn feed(self, seal: &mut Sealer<'_>) -> anyhow::Result<String>;
+}
 
 /// Reads each file once, so what is listed is what was sealed, even of a file that is changing.
-pub fn pack(sources: Sources, story: &str, sender: &Identity, out: impl Write) -> anyhow::Result<Contents> {
+pub fn pack(sources: impl Packable, story: &str, sender: &Identity, out: impl Write) -> anyhow::Result<Contents> {
     let (body_key, mut room) = (Identity::generate(), MAX_FILES_BYTES);
     let (mut body, mut buffer) = (keys::sealing(&[body_key.public()], out)?, vec![0; BUFFER_BYTES]);
-    let mut listed = vec![Contents::list_message(&sources.message)];
-    for (path, source) in sources.files {
-        let blame = |why| anyhow::Error::from(files::blame(&source, why));
-        let mut file = File::open(&source).map_err(blame)?.take(room + 1);
+    let mut listed = Vec::new();
+    let message = sources.feed(&mut |path, source, file| {
+        let blame = |why| anyhow::Error::from(files::blame(source, why));
+        let mut file = file.take(room + 1);
         let (size, sha256) = copy(|buffer| file.read(buffer).map_err(blame), &mut body, &mut buffer)?;
         room = room.checked_sub(size).ok_or_else(too_large)?;
-        listed.push(Listed { path, size, sha256 });
-    }
+        listed.push(Listed { path: path.into(), size, sha256 });
+        Ok(size)
+    })?;
+    listed.insert(0, Contents::list_message(&message));
     body.finish()?.flush()?;
     Ok(Contents {
         statement: Statement::new(sender, story.into(), ItemTag(rand::random()), &listed),
         listed,
-        message: sources.message,
+        message,
         written_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         body_key: body_key.seed(),
     })
+}
+
+pub(crate) fn too_large() -> BadInput {
+    BadInput(format!("the files of one item hold at most {MAX_FILES_BYTES} bytes; send them as several"))
 }
 
 /// One of age's chunks.

@@ -1,13 +1,14 @@
 //! Finding the files that a sender means.
 
 use std::collections::HashSet;
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, files};
 
 use crate::names::{self, FILES, MAX_PATH_BYTES};
+use crate::pack::{Packable, Sealer, too_large};
 use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MAX_PATHS_BYTES, MOST_ENTRIES};
 
 /// A message and files that fit one parcel, as far as their sizes show.
@@ -25,8 +26,29 @@ struct Walk {
     paths_bytes: usize,
 }
 
-pub(crate) fn too_large() -> BadInput {
-    BadInput(format!("the files of one item hold at most {MAX_FILES_BYTES} bytes; send them as several"))
+pub(crate) const IS_OWN_KEY: &str = "it is your secret key, which must never leave this machine";
+
+pub(crate) fn too_many() -> BadInput {
+    BadInput(format!("an item holds at most {MOST_ENTRIES} files and folders; send them as several"))
+}
+
+pub(crate) fn nothing_given() -> BadInput {
+    BadInput::new("there is neither a message nor a file")
+}
+
+pub(crate) fn check_message(message: &[u8]) -> Result<(), BadInput> {
+    let too_long =
+        || BadInput(format!("a message holds at most {MAX_MESSAGE_BYTES} bytes; send a longer one as a file"));
+    (message.len() <= MAX_MESSAGE_BYTES).then_some(()).ok_or_else(too_long)
+}
+
+impl Packable for Sources {
+    fn feed(self, seal: &mut Sealer<'_>) -> anyhow::Result<String> {
+        for (path, source) in &self.files {
+            seal(path, source, &mut File::open(source).map_err(|why| files::blame(source, why))?)?;
+        }
+        Ok(self.message)
+    }
 }
 
 impl Sources {
@@ -37,11 +59,7 @@ impl Sources {
 
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
     pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        if message.len() > MAX_MESSAGE_BYTES {
-            return Err(BadInput(format!(
-                "a message holds at most {MAX_MESSAGE_BYTES} bytes; send a longer one as a file"
-            )));
-        }
+        check_message(&message)?;
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
         let own_key = home.identity_path().metadata().ok().map(|key| (key.dev(), key.ino()));
@@ -58,7 +76,7 @@ impl Sources {
             }
         }
         if message.is_empty() && walk.files.is_empty() {
-            return Err(BadInput::new("there is neither a message nor a file"));
+            return Err(nothing_given());
         }
         Ok(Self { message, files: walk.files })
     }
@@ -68,12 +86,10 @@ impl Walk {
     fn add(&mut self, inside: String, path: &Path, about: &Metadata, is_named_pipe: bool) -> Result<(), BadInput> {
         self.entries += 1;
         if self.entries > MOST_ENTRIES {
-            return Err(BadInput(format!(
-                "an item holds at most {MOST_ENTRIES} files and folders; send them as several"
-            )));
+            return Err(too_many());
         }
         let objection = if inside.len() > MAX_PATH_BYTES {
-            "its path is too long; pack its folder into an archive"
+            names::TOO_LONG
         } else if about.is_dir() {
             return self.add_all_in(&inside, path);
         } else if about.is_symlink() {
@@ -81,7 +97,7 @@ impl Walk {
         } else if !about.is_file() && !is_named_pipe {
             "it is neither a plain file nor a folder"
         } else if self.own_key == Some((about.dev(), about.ino())) {
-            "it is your secret key, which must never leave this machine"
+            IS_OWN_KEY
         } else if self.paths_bytes + inside.len() > MAX_PATHS_BYTES {
             "the files' paths are too long together; send them as several items"
         } else {

@@ -200,3 +200,32 @@ fn a_draft_that_a_crash_left_is_removed_and_one_in_use_is_not() {
     first.finish("whole").unwrap();
     assert_eq!(Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().file_name())), ["whole"]);
 }
+
+#[test]
+fn dropped_files_keep_their_bytes_under_safe_names_or_are_refused() {
+    let names = [
+        ("a", "a"),
+        ("a/b.jpg", "a (2)/b.jpg"),
+        ("a/b.jpg", "a (2)/b (2).jpg"),
+        ("../up", ". (2)./up"),
+        ("/root", " (2)/root"),
+        ("c\\d\u{202e}", "c_d_"),
+    ];
+    let parcel = fuzz::dropped(&names.map(|(given, safe)| (given.into(), safe.into(), None)).into()).unwrap();
+    let mut parcel = Parcel::open(Cursor::new(parcel), &person(2)).unwrap();
+    for (_, safe) in names {
+        let mut bytes = Vec::new();
+        parcel.write_file(&format!("files/{safe}"), &mut bytes).unwrap();
+        assert_eq!(bytes, safe.as_bytes(), "{safe}");
+    }
+    for (path, bytes, size, cause) in [
+        ("a".into(), "news".into(), Some(5), "not all of it came"),
+        ("a".into(), "news".into(), Some(3), "has grown"),
+        ("a".into(), String::new(), Some(u64::MAX), "hold at most"),
+        ("a/".repeat(100_000), String::new(), None, "too long"),
+        ("renamed".into(), person(1).key_file(), None, "your secret key"),
+    ] {
+        let why = fuzz::dropped(&vec![(path, bytes.into(), size)]).unwrap_err().to_string();
+        assert!(why.contains(cause), "{why}");
+    }
+}

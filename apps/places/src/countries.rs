@@ -94,6 +94,11 @@ fn codes(list: &str) -> Vec<Country> {
     list.split(' ').map(code).collect()
 }
 
+/// Every country, with its short English name.
+pub fn countries() -> impl Iterator<Item = (Country, &'static str)> {
+    COUNTRIES.iter().map(|row| (row.code, row.names[0]))
+}
+
 /// A country's short English name.
 pub fn country_name(country: Country) -> Option<&'static str> {
     COUNTRIES.iter().find(|row| row.code == country).map(|row| row.names[0])

@@ -19,7 +19,7 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 pub use cities::{City, cities, villages};
-pub use countries::{country_name, possible_meanings};
+pub use countries::{countries, country_name, possible_meanings};
 pub use lists::parse_countries;
 pub use location::{Location, locate, nearest_town};
 pub use policy::{PolicyText, describe, describe_area};

@@ -18,6 +18,14 @@ pub struct Location {
     pub name: String,
 }
 
+impl Location {
+    /// Its name, and for bare coordinates the nearest town too.
+    pub fn in_full(&self) -> String {
+        let Self { name, point } = self;
+        if *name == point.to_string() { format!("{name}, {}", nearest_town(*point)) } else { name.clone() }
+    }
+}
+
 /// Reads `52.52,13.40`, `Lyon`, `Paris, FR` or `Portland, Oregon`.
 ///
 /// `Berlin` is the city, and none of its far smaller namesakes. Any other name that two places share is never guessed.

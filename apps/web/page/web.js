@@ -2,8 +2,8 @@
 
 const STOPPED = "Alibi has stopped. Close this tab, and start Alibi again.";
 
-// Once the program has gone, any user of the machine may take its port. So the page then sends nothing more.
-const running = new AbortController();
+// Once the program has gone, any user of the machine may take its port. So while `live` is cut off, calls wait for this.
+let reached = Promise.resolve(true);
 
 /**
  * Makes an element. A string among its children is always text, and `false` or `null` is left out.
@@ -42,7 +42,8 @@ export async function call(route, body) {
   let request = {};
   if (body instanceof Blob) request = { method: "POST", body };
   else if (body !== undefined) request = { method: "POST", body: JSON.stringify(body), headers: { "content-type": "application/json" } };
-  const response = await fetch(route, { ...request, signal: running.signal });
+  if (!(await reached)) throw new Error(STOPPED);
+  const response = await fetch(route, request);
   const text = await response.text();
   if (!response.ok) throw new Error(text || response.statusText);
   return text ? JSON.parse(text) : null;
@@ -54,12 +55,34 @@ export async function call(route, body) {
  * @param {(state: any) => void} show
  */
 export function live(route, show) {
-  const socket = new WebSocket(new URL(route, location.href).href.replace("http", "ws"));
-  socket.onmessage = (message) => show(JSON.parse(message.data));
-  socket.onclose = () => {
-    running.abort(new Error(STOPPED));
-    document.body.replaceChildren(el("main", { className: "narrow" }, el("p", { id: "stopped", className: "card" }, STOPPED)));
-  };
+  /** @type {string | undefined} */
+  let watchword;
+  /** @param {((isReached: boolean) => void) | null} awaited */
+  function connect(awaited) {
+    const socket = new WebSocket(new URL(route, location.href).href.replace("http", "ws"));
+    socket.onclose = () => {
+      reached = Promise.resolve(false);
+      awaited?.(false);
+      showStopped();
+    };
+    socket.onmessage = (first) => {
+      socket.onmessage = null;
+      if (first.data !== (watchword ??= first.data)) return socket.close();
+      awaited?.(true);
+      socket.onmessage = (message) => show(JSON.parse(message.data));
+      // A browser also closes it when the machine sleeps.
+      socket.onclose = () => (reached = new Promise(connect));
+    };
+  }
+  connect(null);
+}
+
+/** Only what she was writing stays, so that she can copy it. */
+function showStopped() {
+  const drafts = [...document.querySelectorAll("textarea")].filter((draft) => draft.value && draft.checkVisibility());
+  const unsent = drafts.map(({ value }) => el("label", {}, "What you were writing", el("textarea", { value, rows: 8 })));
+  const card = el("div", { className: "card" }, el("p", { id: "stopped" }, STOPPED), ...unsent);
+  document.body.replaceChildren(el("main", { className: "narrow" }, card));
 }
 
 /** @param {number} bytes */

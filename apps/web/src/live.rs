@@ -13,15 +13,22 @@ use tokio::sync::watch::Receiver;
 const GAP: Duration = Duration::from_millis(100);
 
 /// A route that gives the page's `live` the whole state as JSON, at once and after each change.
+///
+/// A watchword comes first, which the page never sends. By that, a page that connects again knows this program from
+/// one that has taken its port.
 pub fn live<T, S>(state: Receiver<T>) -> MethodRouter<S>
 where
     T: Serialize + Send + Sync + 'static,
     S: Clone + Send + Sync + 'static,
 {
-    get(async move |request: WebSocketUpgrade| request.on_upgrade(async |page| drop(follow(page, state).await)))
+    let watchword = hex::encode(rand::random::<[u8; 16]>());
+    get(async move |request: WebSocketUpgrade| {
+        request.on_upgrade(async |page| drop(follow(page, watchword, state).await))
+    })
 }
 
-async fn follow<T: Serialize>(mut page: WebSocket, mut state: Receiver<T>) -> Result<()> {
+async fn follow<T: Serialize>(mut page: WebSocket, watchword: String, mut state: Receiver<T>) -> Result<()> {
+    page.send(Message::text(watchword)).await?;
     loop {
         let text = serde_json::to_string(&*state.borrow_and_update())?;
         page.send(Message::text(text)).await?;

@@ -1,9 +1,11 @@
+use std::io::Write;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
+use tempfile::NamedTempFile;
 use tokio::net::TcpListener;
 
 use crate::assets::shared;
@@ -27,6 +29,15 @@ impl Server {
     /// The page's address. It holds the secret, so it must go in no command line, where other users can read it.
     pub fn url(&self) -> String {
         format!("http://{}/{}/", self.guard.host, self.guard.secret)
+    }
+
+    /// Opens the page in her browser, if she is at a desktop. The browser is given a file that only she can read, and
+    /// that leads on to the address. Dropping the result removes the file.
+    pub fn show_in_browser(&self) -> Option<NamedTempFile> {
+        ["DISPLAY", "WAYLAND_DISPLAY"].into_iter().find_map(std::env::var_os)?;
+        let mut signpost = tempfile::Builder::new().prefix("alibi-").suffix(".html").tempfile().ok()?;
+        write!(signpost, r#"<!doctype html><meta http-equiv="refresh" content="0;url={}">"#, self.url()).ok()?;
+        open::that_detached(signpost.path()).ok().map(|()| signpost)
     }
 
     /// Serves `routes` below [`Self::url`], beside the shared script and style sheet, until it is dropped.

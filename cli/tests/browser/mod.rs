@@ -36,7 +36,9 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         if self.child.try_wait().unwrap().is_none() {
-            kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+            for signal in [Signal::CONT, Signal::TERM] {
+                kill_process(Pid::from_child(&self.child), signal).unwrap();
+            }
             self.child.wait().unwrap();
         }
     }
@@ -74,6 +76,16 @@ impl Browser {
     pub fn go(&mut self, url: &str) {
         self.events.clear();
         self.call("Page.navigate", json!({"url": url}));
+        self.await_page();
+    }
+
+    /// Clicks something that leads to a new page, and waits for that.
+    pub fn click_and_load(&mut self, selector: &str) {
+        self.click(selector);
+        self.await_page();
+    }
+
+    fn await_page(&mut self) {
         self.event(|event| {
             event["method"] == "Page.frameNavigated" && event["params"]["frame"]["url"] != "about:blank"
         });
@@ -152,6 +164,15 @@ impl Browser {
     pub fn fill(&mut self, selector: &str, text: &str) {
         let tell = "['input', 'change'].map((kind) => it.dispatchEvent(new Event(kind, { bubbles: true })))";
         self.with(selector, &format!("it.value = {}, {tell}", json!(text)));
+    }
+
+    /// Has a file chooser take a file with this name and text.
+    pub fn choose(&mut self, selector: &str, name: &str, text: &str) {
+        let [selector, name, text] = [selector, name, text].map(|it| json!(it));
+        self.eval(&format!(
+            "{{ const [it, picked] = [document.querySelector({selector}), new DataTransfer()];
+            picked.items.add(new File([{text}], {name})); it.files = picked.files; it.dispatchEvent(new Event('change')) }}"
+        ));
     }
 
     /// Drags files and folders from the desktop, and lets go of them over an element.

@@ -1,10 +1,16 @@
 //! Sealed items and replies, on a network made by `alibi init`.
 
+#[path = "../browser/mod.rs"]
+mod browser;
 mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
 mod editors;
+mod link;
+mod loans;
+mod locking;
 mod losses;
+mod pages;
 mod round;
 
 use std::fs;
@@ -96,6 +102,13 @@ impl Newsroom {
     #[track_caller]
     fn fetch_all(&self, editor: &str) -> Vec<String> {
         ids(&self.succeed(&format!("desk fetch --home {editor} --out {editor}-items"))["items"])
+    }
+
+    /// Whether the path or the bytes of any file under a folder have these bytes in them.
+    fn shows(&self, folder: &str, secret: &[u8]) -> bool {
+        let shown =
+            |path: &PathBuf| [path.as_os_str().as_encoded_bytes(), &fs::read(path).unwrap_or_default()].concat();
+        files_under(&self.path(folder)).iter().any(|path| shown(path).windows(secret.len()).any(|it| it == secret))
     }
 
     /// Waits until every store has a parcel whose name starts so, and its record. Returns the copies.

@@ -21,13 +21,7 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     let id = told["item"].as_str().unwrap();
     assert_eq!(room.tend_outbox(), [id]);
     let key = Home::new(room.path("ana")).identity().unwrap().public();
-    let shows = |folder: &str, secret: &[u8]| {
-        let shown = |path: &std::path::PathBuf| {
-            [path.as_os_str().as_encoded_bytes(), &fs::read(path).unwrap_or_default()].concat()
-        };
-        files_under(&room.path(folder)).iter().any(|path| shown(path).windows(secret.len()).any(|it| it == secret))
-    };
-    assert!(!shows("ana", b"secret-") && !shows("ana", &photos[0].1[..16]));
+    assert!(!room.shows("ana", b"secret-") && !room.shows("ana", &photos[0].1[..16]));
 
     room.add_editor("otto", "another");
     assert_eq!(room.fetch_all("otto"), [""; 0]);
@@ -55,10 +49,10 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     let printed = room.run("replies --home ana").out;
     assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\u{fffd}\n  | From:boss\n"), "{printed}");
     assert_eq!(room.tend_outbox(), [""; 0]);
-    assert!(files_under(&room.path("ana/outbox")).is_empty() && !shows("ana", b"secret-"));
+    assert!(files_under(&room.path("ana/outbox")).is_empty() && !room.shows("ana", b"secret-"));
     for secret in
         [&b"secret-"[..], STORY.as_bytes(), &key.0, key.to_string().as_bytes(), &photos[0].1[..16], &map[..16]]
     {
-        assert!(!shows("site", secret), "{secret:?}");
+        assert!(!room.shows("site", secret), "{secret:?}");
     }
 }

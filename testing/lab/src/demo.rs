@@ -21,6 +21,8 @@ const SINGAPORE: Place = Place::new(1.29, 103.85);
 const SAO_PAULO: Place = Place::new(-23.55, -46.63);
 /// The first states that her clock is steady. The others leave the timing to their clients.
 const REPORTERS: [(&str, Place); 3] = [("Madrid, ES", MADRID), ("Sydney, AU", SYDNEY), ("Singapore, SG", SINGAPORE)];
+/// One more reporter has yet to join, and is on a weak Wi-Fi.
+const NEWCOMERS_LOSS: f64 = 0.005;
 const BUREAU: &str = "paris";
 const VOLUNTEERS_A_CITY: u32 = 5;
 /// Long enough for a hijack to begin between a request and its reply. The endpoint's hold counts in no stage.
@@ -98,6 +100,9 @@ fn world() -> World {
     }
     world.endpoints.push(Endpoint { name: BUREAU.into(), place: PARIS, service_ms: SERVICE_MS });
     world.clients.extend(REPORTERS.map(|(city, place)| Client::new(city.into(), place, 0, Policy::default())));
+    let mut newcomer = Client::new("newcomer".into(), MADRID, 0, Policy::default());
+    newcomer.last_mile.loss = NEWCOMERS_LOSS;
+    world.clients.push(newcomer);
     world
 }
 
@@ -158,13 +163,16 @@ impl Demo<'_> {
         self.stage.cast.runner(0)
     }
 
-    /// Turns a client of the world into a reporter who has used an invitation.
-    fn join(&self, reporter: NodeId, town: Option<&str>, steady: bool) -> anyhow::Result<()> {
+    fn invite(&self, reporter: NodeId) -> anyhow::Result<String> {
         let (stage, member) = (self.stage, self.stage.cast.member(reporter));
         let invited = Member { key: member.key, name: member.name.clone(), role: Role::Invitation };
         stage.runtime.block_on(stage.admin.enrol(vec![invited]))?;
-        let invitation = Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0));
-        let mut join = self.command(reporter, &["join", &invitation.to_string()])?;
+        Ok(Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0)).to_string())
+    }
+
+    /// Turns a client of the world into a reporter who has used an invitation.
+    fn join(&self, reporter: NodeId, town: Option<&str>, steady: bool) -> anyhow::Result<()> {
+        let mut join = self.command(reporter, &["join", &self.invite(reporter)?])?;
         let joined = join.args(town.map(|town| format!("--at={town}"))).args(steady.then_some("--steady")).output()?;
         ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
         Ok(())
@@ -250,10 +258,11 @@ impl Demo<'_> {
 
     fn suggest(&self) -> anyhow::Result<()> {
         let cast = &self.stage.cast;
-        let people = [cast.client(0), cast.client(1), cast.client(2), self.editor()];
-        for (name, person) in ["madrid", "sydney", "singapore", "editor"].into_iter().zip(people) {
+        let people = [cast.client(0), cast.client(1), cast.client(2), cast.client(3), self.editor()];
+        for (name, person) in ["madrid", "sydney", "singapore", "newcomer", "editor"].into_iter().zip(people) {
             self.write_script(name, person)?;
         }
+        std::fs::write(self.folder.join("invitation.txt"), self.invite(cast.client(3))? + "\n")?;
         alibi_base::files::write_toml(&self.folder.join("network.toml"), &self.stage.network)?;
         println!(
             "\nThe network stays up until Ctrl-C. In another terminal, each of these scripts is `alibi` for one person:\n\n  \
@@ -266,7 +275,8 @@ impl Demo<'_> {
              ./madrid post --story harbour --never CN --message 'The crane fell' network.toml\n  \
              ./editor desk fetch --out items\n  \
              ./editor desk reply items/* 'Is anyone hurt?'\n  \
-             ./madrid replies",
+             ./madrid replies\n\n  \
+             cat invitation.txt; ./newcomer app",
             quoted(self.folder)
         );
         Ok(())

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_net::clock;
-use alibi_net::udp::{Socket, Waker};
+use alibi_net::udp::Socket;
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::{Attempts, ClaimId, SessionId};
 use anyhow::Context;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use super::town::Follower;
@@ -27,15 +28,22 @@ const BELLS_QUEUED: usize = 256;
 /// A running client. Its clones share one session, which [`Self::close`] ends.
 #[derive(Clone)]
 pub struct Client {
-    orders: mpsc::Sender<Order>,
-    waker: Waker,
+    orders: Arc<dyn Fn(Order) + Send + Sync>,
     status: watch::Receiver<Status>,
     flow: watch::Receiver<Flow>,
     last_sent: watch::Receiver<Option<(String, SessionId)>>,
     bells: broadcast::Sender<u64>,
 }
 
-#[derive(Debug, Clone, PartialEq)]
+/// The other ends of a [`Client`]'s channels, for whatever runs it.
+pub(super) struct Tellers {
+    pub status: watch::Sender<Status>,
+    pub flow: watch::Sender<Flow>,
+    pub last_sent: watch::Sender<Option<(String, SessionId)>>,
+    pub bells: broadcast::Sender<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Status {
     Starting,
     Ready(Outlook),
@@ -46,7 +54,7 @@ pub enum Status {
     Stopped(Result<(), Unfinished>),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Unfinished {
     #[error("the log has not yet saved everything; the rest is kept, and goes with the next command that connects")]
     Unsaved,
@@ -65,7 +73,7 @@ pub struct Trip {
     pub saved: oneshot::Receiver<(ClaimId, Verdict)>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum NoReply {
     #[error("nothing was sent: {0}")]
     Refused(Refusal),
@@ -73,12 +81,12 @@ pub enum NoReply {
     Lost,
 }
 
-struct Waiters {
-    reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
-    verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
-    saved: oneshot::Sender<(ClaimId, Verdict)>,
+pub(super) struct Waiters {
+    pub reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
+    pub verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
+    pub saved: oneshot::Sender<(ClaimId, Verdict)>,
     /// Whether a Proved verdict waits for its claim to be kept.
-    is_careful: bool,
+    pub is_careful: bool,
     /// One that does, with its claim and its times.
     proved: Option<(ClaimId, Verdict, Option<Timings>)>,
     /// The attempts that are yet to be refused or saved.
@@ -122,7 +130,7 @@ impl Waiters {
     }
 }
 
-enum Order {
+pub(super) enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
     Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
@@ -160,29 +168,30 @@ impl Client {
         rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
-        let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
+        let (orders, inbox) = mpsc::channel();
         let (waker, id) = (driver.waker()?, driver.add(profile));
         driver.tell_of_kept_claims(id);
         set_up(&mut driver, id);
-        let bells = broadcast::Sender::new(BELLS_QUEUED);
-        let (sent_to, last_sent) = watch::channel(None);
-        let (flows, flow) = watch::channel(Flow::default());
-        let worker = Worker {
-            flows,
-            town,
-            town_due: Stamp::default(),
-            sent_to,
-            driver,
-            id,
-            waiters: HashMap::default(),
-            attempts: None,
-            bells: bells.clone(),
-        };
+        let (client, Tellers { status: told, flow: flows, last_sent: sent_to, bells }) = Self::over(move |order| {
+            orders.send(order).ok();
+            waker.wake();
+        });
+        let (town_due, waiters, attempts) = Default::default();
+        let worker = Worker { flows, town, town_due, sent_to, driver, id, waiters, attempts, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
         })?;
-        Ok(Self { orders, waker, status, flow, last_sent, bells })
+        Ok(client)
+    }
+
+    /// A client whose orders go to `orders`, which is dropped with its last clone.
+    pub(super) fn over(orders: impl Fn(Order) + Send + Sync + 'static) -> (Self, Tellers) {
+        let (status, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
+        let tellers = Tellers { status, flow: Default::default(), last_sent: Default::default(), bells: bells.clone() };
+        let (status, flow, last_sent) =
+            (tellers.status.subscribe(), tellers.flow.subscribe(), tellers.last_sent.subscribe());
+        (Self { orders: Arc::new(orders), status, flow, last_sent, bells }, tellers)
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -195,7 +204,7 @@ impl Client {
         self.offer(request, false)
     }
 
-    fn offer(&self, request: Request, is_careful: bool) -> Trip {
+    pub(super) fn offer(&self, request: Request, is_careful: bool) -> Trip {
         let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
         let waiters = Waiters {
             reply: Some(reply.0),
@@ -300,8 +309,7 @@ impl Client {
 
     /// An order to a stopped client is dropped, and with it whatever waits on it.
     fn order(&self, order: Order) {
-        self.orders.send(order).ok();
-        self.waker.wake();
+        (self.orders)(order);
     }
 }
 

@@ -19,13 +19,14 @@ struct Joined {
 
 /// Redeems the invitation, and makes a home. If it is cut short, running it again finishes the job.
 pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
-    join_with(home, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
+    join_with(home, None, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
 }
 
 /// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set her
-/// town, and the home is complete only after it has.
+/// town, and the home is complete only after it has. `key` is that of a locked home.
 pub fn join_with(
     home: Home,
+    key: Option<Identity>,
     invitation: &Invitation,
     change: impl Fn(&Settings) -> Result<Settings, BadInput>,
     set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
@@ -36,7 +37,7 @@ pub fn join_with(
     // Of two at once, the second then finds a complete home, and not one that it may give another key.
     let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
     let mut reporter =
-        if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
+        if home.config_path().exists() { join_again(home, key, invitation)? } else { make_home(home, invitation)? };
     set_up(&reporter)?;
     // The settings come last, since they are what marks the home as complete.
     reporter.change_settings(change)?;
@@ -65,11 +66,11 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
 
 /// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
 /// network's present hosts: it must not enrol a key that was revoked.
-fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+fn join_again(home: Home, key: Option<Identity>, invitation: &Invitation) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
         |it: &Reporter| it.network.snapshot_keys.iter().any(|key| invitation.network.snapshot_keys.contains(key));
-    let reporter = Reporter::open(home.clone()).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
+    let reporter = Reporter::open_with(home.clone(), key).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
     let is_hers = match read::<Joined>(&joined_path(&home)) {
         Ok(joined) => joined.invitation == invitation.identity().public(),
         Err(_) => *reporter.contacts == invitation.contacts,

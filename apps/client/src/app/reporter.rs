@@ -15,6 +15,7 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::passphrase;
 use crate::platform::store::{self, Slot, Store};
 use crate::routing::memories::Memories;
 use crate::{Bureaus, Profile, Refusal, bureau_names};
@@ -76,11 +77,23 @@ impl From<StoredContacts> for Contacts {
 
 impl Reporter {
     pub fn open(home: Home) -> Result<Self, BadInput> {
+        Self::open_with(home, None)
+    }
+
+    /// A locked home needs its `key`, from [`passphrase::unlock`].
+    pub fn open_with(home: Home, key: Option<Identity>) -> Result<Self, BadInput> {
         if !home.config_path().exists() {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
         }
         let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), read(&home.config_path())?);
-        let reporter = Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home };
+        let identity = match key {
+            Some(key) => key,
+            None if passphrase::is_locked(&home) => {
+                return Err(files::blame(home.path(), "it is locked with a passphrase"));
+            }
+            None => home.identity()?,
+        };
+        let reporter = Self { identity, network: Network::of(&home)?, contacts, settings, home };
         // A home that cannot be written just now is read as it is.
         reporter.drop_released_position().ok();
         Ok(reporter)

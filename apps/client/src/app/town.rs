@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use alibi_base::{BadInput, Private};
-use alibi_proof::Point;
+use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
 use super::released;
@@ -15,6 +15,13 @@ pub struct Town {
     /// Only for showing back to her.
     pub name: Private<String>,
     pub place: Private<Point>,
+}
+
+impl Town {
+    /// The planner is told the coarse centre, and never the coordinates.
+    pub fn at(name: String, point: Point) -> Self {
+        Self { name: name.into(), place: Disc::coarse(point).centre.into() }
+    }
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]

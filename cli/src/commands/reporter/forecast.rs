@@ -2,9 +2,8 @@
 
 use std::io::{Write, stdout};
 use std::process::ExitCode;
-use std::time::Duration;
 
-use alibi_client::{Bureaus, Client, Profile, Refusal, Reporter, Settings, Status};
+use alibi_client::{Bureaus, Client, Profile, Settings, forecast_problem as problem};
 use alibi_places::{describe, locate};
 use alibi_proof::{Country, Disc};
 use alibi_protocol::advice::{self, Cause, Chance, LastMile, Purpose};
@@ -13,8 +12,6 @@ use serde_json::{Value, json};
 use super::json::Json;
 use super::way_in::WayIn;
 use super::{HomeArgs, PolicyChange};
-
-const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Forecast {
@@ -56,7 +53,7 @@ pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast)
         ..reporter.profile(Settings { policy: policy.given(&reporter.settings)?, ..Settings::default() }, None)?
     };
     let heading = format!("From {}, on {link}, {}:", place.name, describe(&profile.policy));
-    let advice::Forecast { bureaus, in_the_way } = way_in.enter(reporter, profile, ask).await?;
+    let advice::Forecast { bureaus, in_the_way } = way_in.enter(reporter, profile, Client::forecast).await?;
 
     json.note(json!({ "bureaus": Vec::from_iter(bureaus.iter().map(in_json)), "in_the_way": in_the_way }));
     if !json.wanted {
@@ -69,17 +66,6 @@ pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast)
         }
     }
     Ok(if bureaus.iter().any(|chance| chance.spare_us.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-async fn ask(reporter: &Reporter, profile: Profile) -> anyhow::Result<advice::Forecast> {
-    let client = Client::start(reporter, profile)?;
-    let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
-    client.close(CLOSE_PATIENCE).await.ok();
-    match status {
-        Status::Forecast(forecast) => Ok(forecast),
-        Status::Blocked(cause) => Err(cause.into()),
-        _ => Err(Refusal::Closed.into()),
-    }
 }
 
 fn ms(time_us: u32) -> f64 {
@@ -100,15 +86,5 @@ fn in_words(chance: &Chance) -> String {
     match &chance.spare_us {
         Ok(spare_us) => format!("provable, with {:.1} ms to spare", ms(*spare_us)),
         Err(cause) => format!("not provable: {}", problem(cause)),
-    }
-}
-
-/// Some causes' own words speak of her pings and her saved town, which a forecast does not use.
-fn problem(cause: &Cause) -> String {
-    match cause {
-        Cause::SlowLastMile { adds_us } => {
-            format!("such a connection adds about {} ms, which is too much", ms(*adds_us))
-        }
-        cause => cause.to_string(),
     }
 }

@@ -1,12 +1,12 @@
 //! `alibi post`, `alibi outbox` and `alibi replies`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_client::mail::{Facts, Host, Item, Mailbox, News, Outbox, Reply, State};
 use alibi_client::transfer::Line;
-use alibi_client::{Bureaus, Profile, Reporter};
+use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
 use anyhow::Context;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -90,7 +90,7 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
         println!("{}", item.id);
     }
     if asked.later {
-        eprintln!("It goes with your next `alibi outbox`, `alibi post` or `alibi replies`.");
+        eprintln!("It goes while `alibi app` runs, or with your next `alibi outbox`, `alibi post` or `alibi replies`.");
         return Ok(ExitCode::SUCCESS);
     }
     let terminal = Terminal::new(&asked.session.way_in)?;
@@ -98,6 +98,9 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
         outbox.deliver(item.id, &terminal).await.context("the item is not delivered yet, and waits in your outbox")?;
     let facts = facts.context("another command has taken the item out of your outbox")?;
     json.note(json!({ "facts": facts }));
+    if !terminal.has_stored.get() {
+        eprintln!("Your app or another command has had {:.8} stored: {}.", item.id, facts_in_words(&facts));
+    }
     terminal.tend_besides(&outbox, Some(&item)).await;
     anyhow::ensure!(
         asked.accept.passes(facts.all_proved, facts.content_proved),
@@ -108,7 +111,8 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
 
 pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
-    let (outbox, sends) = (Outbox::of(&reporter), !asked.list && asked.remove.is_none());
+    let outbox = Outbox::of(&reporter).taking_turns(loan::is_lending(&reporter.home));
+    let sends = !asked.list && asked.remove.is_none();
     if let Some(typed) = &asked.remove {
         eprintln!("Removed {}.", outbox.remove(typed)?);
     }
@@ -219,6 +223,7 @@ struct Terminal<'a> {
     way_in: &'a WayIn,
     meter: RefCell<Option<Meter>>,
     last_delay: RefCell<String>,
+    has_stored: Cell<bool>,
 }
 
 impl<'a> Terminal<'a> {
@@ -227,6 +232,7 @@ impl<'a> Terminal<'a> {
             way_in,
             meter: RefCell::default(),
             last_delay: RefCell::default(),
+            has_stored: Cell::default(),
         })
     }
 
@@ -240,7 +246,10 @@ impl<'a> Terminal<'a> {
 
 impl Host for Terminal<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
-        Ok(self.way_in.enter_unattended(reporter.clone(), profile, running::reach).await?.0)
+        let reach = async |reporter: &Reporter, profile| {
+            running::reach(Client::borrow_or_start(reporter, profile).await?).await
+        };
+        Ok(self.way_in.enter_unattended(reporter.clone(), profile, reach).await?.0)
     }
 
     async fn stopped(&self) {
@@ -269,6 +278,7 @@ impl Host for Terminal<'_> {
             }
             News::Progress(progress, line) => meter.iter_mut().for_each(|meter| meter.show(progress.clone(), line)),
             News::Stored(sent) => {
+                self.has_stored.set(true);
                 sent.closed.as_ref().inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).ok();
                 eprintln!("{}", running::in_words(&sent.tally));
                 sent.account.gap.iter().for_each(|gap| eprintln!("{gap}, so more may have gone Unproved."));

@@ -1,8 +1,10 @@
 //! The reporter's commands.
 
+mod app;
 mod doctor;
 mod forecast;
 mod json;
+mod lock;
 mod mail;
 mod message;
 mod proxy;
@@ -23,6 +25,8 @@ use super::explain::PolicyArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Open a page in your browser, in which you can join, post and read replies
+    App(app::App),
     /// Join a network with an invitation
     Join(setup::Join),
     /// Give your town, as a hint for choosing relays, or show it
@@ -31,6 +35,8 @@ pub enum Command {
     Confirm(setup::Confirm),
     /// Save or show your usual bureau and policy
     Settings(setup::Defaults),
+    /// Lock your key, outbox and replies with a passphrase, or change it
+    Lock(lock::Lock),
     /// Seal a message and files for a story's editors, and wait until a bureau has them; exits 0 only if all was Proved and saved
     Post(mail::Post),
     /// Send the items that wait, and list those that no editor has yet
@@ -54,6 +60,9 @@ pub struct HomeArgs {
     /// The folder with your key and settings [default: ~/.alibi]
     #[arg(long, value_name = "DIR", env = "ALIBI_HOME")]
     home: Option<PathBuf>,
+    /// A file whose first line is the passphrase of a locked home [default: ask]
+    #[arg(long, value_name = "FILE", env = "ALIBI_PASSPHRASE_FILE")]
+    passphrase_file: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -102,7 +111,9 @@ impl HomeArgs {
     }
 
     fn reporter(&self) -> Result<Reporter, BadInput> {
-        Reporter::open(self.home()?)
+        let home = self.home()?;
+        let key = self.locked_key(&home)?;
+        Reporter::open_with(home, key)
     }
 }
 
@@ -140,6 +151,8 @@ impl SessionArgs {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::App(asked) => app::run(&asked),
+        Command::Lock(asked) => lock::run(&asked),
         Command::Join(asked) => setup::join(asked),
         Command::Position(asked) => setup::position(asked),
         Command::Confirm(asked) => block_on(setup::confirm(&asked)),

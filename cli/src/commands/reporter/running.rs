@@ -9,7 +9,6 @@ use indicatif::{DecimalBytes, HumanCount};
 
 /// How long to wait for the last round trips and their receipts.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
-const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
 pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
     let line = Line::new(Client::start(reporter, profile)?);
@@ -17,20 +16,15 @@ pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
     Ok(line)
 }
 
-/// Starts a client, and fails unless payload can leave.
-pub async fn reach(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
-    let line = start(reporter, profile)?;
-    let cause = match line.client().ready().await {
-        Ok(outlook) => return Ok((line, outlook)),
-        Err(cause) => cause,
-    };
-    line.client().close(REFUSED_PATIENCE).await.ok();
-    Err(cause.into())
+/// Fails unless payload can leave.
+pub async fn reach(client: Client) -> anyhow::Result<(Line, Outlook)> {
+    client.hush_when(crate::signals::has_come());
+    Ok(Line::when_ready(client).await?)
 }
 
-/// The same, for a bureau that she has just named.
+/// The same with a new client, for a bureau that she has just named.
 pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
-    reach(reporter, profile).await.map_err(|why| match why.downcast_ref() {
+    reach(Client::start(reporter, profile)?).await.map_err(|why| match why.downcast_ref() {
         Some(Refusal::UnknownBureau { .. }) => BadInput::new(why).into(),
         _ => why,
     })

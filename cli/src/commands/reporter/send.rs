@@ -68,7 +68,7 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
 
 async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Json) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
-    let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
+    let (has_choice, client) = (!profile.bureaus.is_one(), Client::borrow_or_start(reporter, profile).await?);
     client.hush_when(crate::signals::has_come());
     let trip = client.round_trip(request);
     client.finish();

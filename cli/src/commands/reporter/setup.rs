@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use alibi_base::BadInput;
 use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, Outlook, Refusal, Reporter, Settings, Town};
-use alibi_places::{Location, describe, describe_area, locate, nearest_town};
-use alibi_proof::Disc;
+use alibi_places::{Location, describe, describe_area, locate};
 use alibi_protocol::Invitation;
 
 use super::way_in::WayIn;
@@ -82,16 +81,16 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
     }
     let home = asked.defaults.home.home()?;
-    let was_in_use = home.config_path().exists();
+    let (was_in_use, key) = (home.config_path().exists(), asked.defaults.home.locked_key(&home)?);
     let change = |saved: &Settings| match saved.policy {
         Some(_) => Ok(asked.defaults.given(saved)?.over(saved)),
         None => Ok(settings.clone().over(saved)),
     };
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
-    let mut joined = alibi_client::join_with(home.clone(), &invitation, change, set_up);
+    let mut joined = alibi_client::join_with(home.clone(), key.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
         invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
-        joined = alibi_client::join_with(home, &invitation, change, set_up);
+        joined = alibi_client::join_with(home, key, &invitation, change, set_up);
     }
     let reporter = joined?;
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
@@ -116,10 +115,8 @@ pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
     show_position(&reporter)
 }
 
-fn set_position(reporter: &Reporter, Location { point, name }: Location) -> anyhow::Result<()> {
-    let name = if name == point.to_string() { format!("{name}, {}", nearest_town(point)) } else { name };
-    // The planner is told the coarse centre, and never the coordinates.
-    reporter.set_town(Some(Town { name: name.into(), place: Disc::coarse(point).centre.into() }))
+fn set_position(reporter: &Reporter, place: Location) -> anyhow::Result<()> {
+    reporter.set_town(Some(Town::at(place.in_full(), place.point)))
 }
 
 /// Exits 0 whatever it finds, since her next command may have another policy or bureau.

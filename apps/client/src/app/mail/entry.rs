@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use alibi_base::{BadInput, PublicKey, files};
-use alibi_parcel::{Cover, Draft, Heading, ItemHeading, Parcel, Sources, pack};
+use alibi_parcel::{Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, pack};
+use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::UploadId;
 use alibi_records::masthead::SignedMasthead;
@@ -76,6 +77,10 @@ impl Item {
         read(&folder.join(ENTRY))
     }
 
+    pub fn policy(&self) -> Option<&Policy> {
+        self.terms.policy.as_ref()
+    }
+
     pub(super) fn label(&self) -> Label {
         Label { kind: Kind::Item, id: self.id, shelf: Shelf::of_story(&self.story) }
     }
@@ -103,7 +108,12 @@ pub struct Entry {
 
 impl Entry {
     /// It blocks until all is sealed and on disk.
-    pub fn create(outbox: &Path, reporter: &Reporter, profile: &Profile, sources: Sources) -> anyhow::Result<Item> {
+    pub fn create(
+        outbox: &Path,
+        reporter: &Reporter,
+        profile: &Profile,
+        sources: impl Packable,
+    ) -> anyhow::Result<Item> {
         let story =
             profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
         let draft = Draft::begin_in(outbox)?;
@@ -173,9 +183,7 @@ impl Entry {
         if !self.item.sealed_to.is_empty() && self.item.sealed_to.iter().all(|key| editors.contains(key)) {
             return Ok(());
         }
-        let own = self.folder.join(OWN_COVER);
-        let opened = File::open(&own).map_err(Into::into).and_then(|file| Parcel::open(file, &reporter.identity));
-        let contents = opened.with_context(|| own.display().to_string())?.into_cover().contents;
+        let contents = contents(&self.folder, reporter)?;
         let heading =
             Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
         let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
@@ -196,6 +204,12 @@ impl Entry {
     pub fn remove(self) -> io::Result<()> {
         discard(&self.folder)
     }
+}
+
+pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {
+    let own = folder.join(OWN_COVER);
+    let opened = File::open(&own).map_err(Into::into).and_then(|file| Parcel::open(file, &reporter.identity));
+    Ok(opened.with_context(|| own.display().to_string())?.into_cover().contents)
 }
 
 /// `None` if another command has the folder, or it is gone.

@@ -32,7 +32,7 @@ pub struct Mailbox<'a> {
 }
 
 /// Its editor signed it, and the operator signed that she edits its story. Its words are hers, and are only text.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Reply {
     pub id: ItemId,
     /// The item that it answers.
@@ -50,9 +50,9 @@ pub struct Collected {
     pub new: Vec<ItemId>,
     /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
     pub tallies: Vec<Tally>,
-    /// Why there may be more.
     /// The bureaus that were asked. A home that was put back may not know of others.
     pub asked: Vec<String>,
+    /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,
 }
 
@@ -126,10 +126,23 @@ impl<'a> Mailbox<'a> {
         Ok(collected)
     }
 
+    /// Whether an item of hers has ever left.
+    pub fn expects_replies(&self) -> bool {
+        self.folder.join(BUREAUS).exists()
+    }
+
+    pub fn ids(&self) -> std::io::Result<Vec<ItemId>> {
+        ids_in(&self.folder, SEALED)
+    }
+
+    pub fn parcel(&self, id: ItemId) -> Result<Parcel<File>, Unopened> {
+        Ok(open(&self.path_of(id), id, self.reporter)?.0)
+    }
+
     /// Those in her home, the oldest first. One that no longer opens is dropped, and so is fetched again.
     pub fn replies(&self) -> anyhow::Result<Vec<Reply>> {
         let mut replies = Vec::new();
-        for id in ids_in(&self.folder, SEALED)? {
+        for id in self.ids()? {
             match open(&self.path_of(id), id, self.reporter) {
                 Ok((_, reply)) => replies.push(reply),
                 Err(Unopened::Damaged) => fs::remove_file(self.path_of(id))?,
@@ -145,7 +158,7 @@ impl<'a> Mailbox<'a> {
         let folder = out.join(id.to_string());
         if !folder.exists() {
             let draft = Draft::begin_in(out).with_context(|| out.display().to_string())?;
-            open(&self.path_of(id), id, self.reporter)?.0.unpack(&draft).with_context(|| format!("the reply {id}"))?;
+            self.parcel(id)?.unpack(&draft).with_context(|| format!("the reply {id}"))?;
             draft.finish(&id.to_string())?;
         }
         Ok(folder)

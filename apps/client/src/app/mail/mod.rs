@@ -26,6 +26,11 @@ pub trait Host {
     /// Ends, as often as it is called, once she wants to stop. Dropping their work instead would leave a session with no count.
     fn stopped(&self) -> impl Future<Output = ()>;
 
+    /// Ends when she wants [`Outbox::watch`] to wait no longer.
+    fn hurried(&self) -> impl Future<Output = ()> {
+        std::future::pending()
+    }
+
     fn tell(&self, item: &Item, news: News<'_>);
 }
 

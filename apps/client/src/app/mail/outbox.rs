@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_parcel::{Sources, ids_in};
+use alibi_parcel::{Packable, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
 use alibi_protocol::upload::UploadId;
 use anyhow::Context;
@@ -19,6 +19,8 @@ use crate::transfer::Line;
 use crate::{Bureaus, Profile, Reporter, Settings};
 
 const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// How often it looks whether another program has let go of an item.
+const TURN_POLL: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// While every item is stored, and waits only for an editor.
 const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
@@ -26,6 +28,7 @@ const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
 pub struct Outbox<'a> {
     reporter: &'a Reporter,
     folder: PathBuf,
+    takes_turns: bool,
 }
 
 #[derive(Debug, Default)]
@@ -46,11 +49,16 @@ struct Standing {
 
 impl<'a> Outbox<'a> {
     pub fn of(reporter: &'a Reporter) -> Self {
-        Self { reporter, folder: reporter.home.path().join("outbox") }
+        Self { reporter, folder: reporter.home.path().join("outbox"), takes_turns: false }
+    }
+
+    /// Has it wait for an item that another program is sending, where it would pass that over.
+    pub fn taking_turns(self, takes_turns: bool) -> Self {
+        Self { takes_turns, ..self }
     }
 
     /// Seals an item for the profile's story, under its policy. It blocks until that is on disk, and uses no network.
-    pub fn post(&self, sources: Sources, profile: &Profile) -> anyhow::Result<Item> {
+    pub fn post(&self, sources: impl Packable, profile: &Profile) -> anyhow::Result<Item> {
         Entry::create(&self.folder, self.reporter, profile, sources)
     }
 
@@ -66,11 +74,16 @@ impl<'a> Outbox<'a> {
         Ok(listing)
     }
 
+    /// From inside the item's seal.
+    pub fn message(&self, id: ItemId) -> anyhow::Result<String> {
+        Ok(entry::contents(&self.folder.join(id.to_string()), self.reporter)?.message)
+    }
+
     /// Destroys her copy of the item whose id starts so. A bureau keeps what it has.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
         let id = ItemId::pick(typed, self.ids()?, "in the outbox")?;
         let folder = self.folder.join(id.to_string());
-        let _lock = entry::lock(&folder)?.context("another command is sending that item; stop it first")?;
+        let _lock = entry::lock(&folder)?.context("your app or another command is sending that item; stop it first")?;
         Ok(entry::discard(&folder).map(|()| id)?)
     }
 
@@ -97,28 +110,25 @@ impl<'a> Outbox<'a> {
     /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if it has left the outbox through another command.
     pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
-        while self.folder.join(id.to_string()).try_exists()? {
-            if let Some(mut entry) = Entry::take(&self.folder, id)? {
-                match entry.item().state {
-                    State::Stored { facts, .. } => return Ok(Some(facts)),
-                    State::Stopped => return Err(Stuck::Stopped.into()),
-                    State::Waiting { .. } => {}
-                }
-                let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
-                let sent = async {
-                    let (line, profile) = attempt.connect().await?;
-                    attempt.send(line, profile).await
-                };
-                match sent.await {
-                    Ok(sent) => return Ok(Some(sent.facts())),
-                    Err(why)
-                        if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) =>
-                    {
-                        return Err(why);
-                    }
-                    Err(why) => host.tell(entry.item(), News::Delayed(&why)),
-                }
+        while let Some(mut entry) = self.take(id, true, host).await? {
+            match entry.item().state {
+                State::Stored { facts, .. } => return Ok(Some(facts)),
+                State::Stopped => return Err(Stuck::Stopped.into()),
+                State::Waiting { .. } => {}
             }
+            let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
+            let sent = async {
+                let (line, profile) = attempt.connect().await?;
+                attempt.send(line, profile).await
+            };
+            match sent.await {
+                Ok(sent) => return Ok(Some(sent.facts())),
+                Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) => {
+                    return Err(why);
+                }
+                Err(why) => host.tell(entry.item(), News::Delayed(&why)),
+            }
+            drop(entry);
             pause(host, wait).await?;
             wait = LONGEST_WAIT.min(2 * wait);
         }
@@ -158,10 +168,23 @@ impl<'a> Outbox<'a> {
             // An item that is posted meanwhile ends the wait.
             for _ in 0..wait.as_secs() {
                 if self.ids()?.iter().all(|id| known.binary_search(id).is_ok()) {
-                    pause(host, Duration::from_secs(1)).await?;
+                    tokio::select! {
+                        paused = pause(host, Duration::from_secs(1)) => paused?,
+                        () = host.hurried() => break,
+                    }
                 }
             }
             before = known;
+        }
+    }
+
+    /// `None` if it has left the outbox, or if another program has it and this one `waits` for none.
+    async fn take(&self, id: ItemId, waits: bool, host: &impl Host) -> anyhow::Result<Option<Entry>> {
+        loop {
+            match Entry::take(&self.folder, id)? {
+                None if waits && self.folder.join(id.to_string()).try_exists()? => pause(host, TURN_POLL).await?,
+                entry => return Ok(entry),
+            }
         }
     }
 
@@ -169,7 +192,8 @@ impl<'a> Outbox<'a> {
         let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
         let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
         for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
-            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| is_waiting(it.item())) else {
+            let Some(mut entry) = self.take(item.id, self.takes_turns, host).await?.filter(|it| is_waiting(it.item()))
+            else {
                 continue;
             };
             let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
@@ -245,7 +269,7 @@ impl<'a> Outbox<'a> {
     fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
         self.list()?.items.iter().try_for_each(|item| {
             Entry::take(&self.folder, item.id)?
-                .context("another command is sending an item; stop it first")?
+                .context("your app or another command is sending an item; stop it first")?
                 .change(&change)
         })
     }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Client, Flow, NoReply, Refusal, Status, Trip, Unfinished};
+use crate::{Client, Flow, NoReply, Outlook, Refusal, Status, Trip, Unfinished};
 use alibi_protocol::service::{Reply, Request};
 use alibi_stream::Proof;
 use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::app::transfer::{Count, Tally};
+
+const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Clones share one window and one tally.
 #[derive(Clone)]
@@ -57,6 +59,17 @@ impl Line {
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
         }))
+    }
+
+    /// Closes the client, and fails, unless payload can leave.
+    pub async fn when_ready(client: Client) -> Result<(Self, Outlook), Refusal> {
+        match client.ready().await {
+            Ok(outlook) => Ok((Self::new(client), outlook)),
+            Err(cause) => {
+                client.close(REFUSED_PATIENCE).await.ok();
+                Err(cause)
+            }
+        }
     }
 
     pub fn client(&self) -> &Client {

@@ -1,0 +1,78 @@
+// The reporter's page: joining, locking, and showing whichever part fits her home.
+
+import { byId, call, live } from "../../web/page/web.js";
+import { hasDraft, showCompose } from "./compose.js";
+import { showCountries } from "./countries.js";
+import { showMail } from "./mail.js";
+import { attempt, onSubmit, sentence } from "./view.js";
+
+const part = (/** @type {string} */ id) => byId(id, HTMLElement);
+const form = (/** @type {string} */ id) => byId(id, HTMLFormElement);
+const field = (/** @type {string} */ id) => byId(id, HTMLInputElement);
+const settings = byId("settings", HTMLDialogElement);
+
+/** @type {import("./view.js").View | undefined} */
+let shown;
+
+/** @param {import("./view.js").View} view */
+function show(view) {
+  const [{ stage, home }, before] = [view, shown?.stage];
+  shown = view;
+  // A new page holds nothing of what the old one showed.
+  if (before === "open" && stage !== "open") {
+    part("open").hidden = true;
+    return location.reload();
+  }
+  ["new", "locked", "open"].forEach((id) => (part(id).hidden = id !== stage));
+  if (stage !== before) part(stage).querySelector(/** @type {"input"} */ ("input, textarea"))?.focus();
+  part("problem").textContent = [view.problem ?? [], home?.damaged ?? []].flat().map(sentence).join(" ");
+  part("show-settings").hidden = part("lock").hidden = !home;
+  if (!home) return;
+  part("network").textContent = home.network;
+  if (part("key").textContent !== home.key) part("key").textContent = home.key;
+  part("old-label").hidden = part("unprotect").hidden = !home.has_passphrase;
+  showCountries(home);
+  showCompose(view, home);
+  showMail(view, home);
+}
+
+/** @param {string | null} passphrase */
+async function protect(passphrase) {
+  await call("passphrase", { old: field("old-passphrase").value, new: passphrase });
+  settings.close();
+}
+
+const hasWaiting = () => shown?.home?.items.some((item) => item.state.is === "waiting");
+const mayDropDraft = () => !hasDraft() || confirm("What you are writing is not posted, and will be lost.");
+
+onSubmit(form("join"), async () => {
+  const asked = { invitation: byId("invitation", HTMLTextAreaElement).value, via_landmark: field("via-landmark").checked };
+  await call("join", asked).finally(() => (part("landmark-choice").hidden = false));
+  form("join").reset();
+});
+onSubmit(form("rejoin"), async () => {
+  await call("join", { invitation: field("new-invitation").value, via_landmark: false });
+  settings.close();
+});
+onSubmit(form("unlock"), () => call("unlock", field("passphrase").value).finally(() => form("unlock").reset()));
+onSubmit(form("protect"), async () => {
+  if (field("new-passphrase").value !== field("same-passphrase").value) throw new Error("the two differ");
+  await protect(field("new-passphrase").value);
+});
+part("unprotect").onclick = () => attempt(form("protect"), () => protect(null));
+part("show-settings").onclick = () => settings.showModal();
+part("hide-settings").onclick = () => settings.close();
+settings.onclose = () => settings.querySelectorAll("form").forEach((each) => each.reset());
+part("lock").onclick = () => (shown?.home?.has_passphrase ? mayDropDraft() && call("lock", null) : settings.showModal());
+part("quit").onclick = () => {
+  if (mayDropDraft() && (!hasWaiting() || confirm("An item is still waiting. It will go when you next start Alibi."))) {
+    form("compose").reset();
+    // The program may be gone before it has answered.
+    call("quit", null).catch(() => {});
+  }
+};
+window.ononline = () => hasWaiting() && call("hurry", null);
+window.onbeforeunload = (event) => {
+  if (shown?.stage === "open" && settings.isConnected && hasDraft()) event.preventDefault();
+};
+live("live", show);

@@ -1,0 +1,131 @@
+// Writing an item, adding files, and posting it.
+
+import { byId, call, count, el, size } from "../../web/page/web.js";
+import { hasPolicy, keep, policy } from "./countries.js";
+import { attempt, chip, onSubmit, redraw } from "./view.js";
+
+/** @typedef {{path: string, file: File}} Found */
+
+const form = byId("compose", HTMLFormElement);
+const [story, message] = [byId("story", HTMLInputElement), byId("message", HTMLTextAreaElement)];
+const [zone, sealing] = [byId("drop", HTMLElement), byId("sealing", HTMLProgressElement)];
+
+/** @type {Set<Found[]>} Each file or folder that she has added. */
+const attached = new Set();
+
+/** @param {import("./view.js").View} view @param {import("./view.js").Stored} home */
+export function showCompose(view, home) {
+  const stories = new Set([...home.items, ...view.fetched, ...home.replies].map((known) => known.story));
+  redraw(byId("stories", HTMLElement), [...stories], (value) => el("option", { value }));
+  sealing.value = view.sealed_bytes;
+}
+
+/** Puts the words of an item that cannot go back in the form. @param {import("./view.js").Posted} item */
+export async function writeAgain(item) {
+  if (message.value && !confirm("Replace what you are writing?")) return;
+  [story.value, message.value] = [item.story, await call(`items/${item.id}/message`)];
+  story.focus();
+}
+
+export const hasDraft = () => message.value !== "" || attached.size > 0;
+
+/** @param {Found[]} files */
+const bytesOf = (files) => files.reduce((sum, { file }) => sum + file.size, 0);
+
+function draw() {
+  const chips = [...attached].map((files) => {
+    const [name, inner] = files[0].path.split("/");
+    return chip([name, inner && count(files.length, "file"), size(bytesOf(files))].filter(Boolean).join(" · "), () => {
+      attached.delete(files);
+      draw();
+    });
+  });
+  byId("attached", HTMLElement).replaceChildren(...chips);
+  byId("metadata", HTMLElement).hidden = !attached.size;
+}
+
+/**
+ * @param {FileSystemEntry} entry
+ * @param {string} path
+ * @returns {Promise<Found[]>}
+ */
+async function filesOf(entry, path) {
+  if (entry.isFile) {
+    return [{ path, file: await new Promise((found, failed) => /** @type {FileSystemFileEntry} */ (entry).file(found, failed)) }];
+  }
+  const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
+  /** @type {Found[][]} */
+  const all = [];
+  for (;;) {
+    /** @type {FileSystemEntry[]} A reader gives only some at a time. */
+    const some = await new Promise((read, failed) => reader.readEntries(read, failed));
+    if (!some.length) return all.flat();
+    all.push(...(await Promise.all(some.map((inner) => filesOf(inner, `${path}/${inner.name}`)))));
+  }
+}
+
+/** @param {FileSystemEntry[]} entries */
+async function addDropped(entries) {
+  const failures = [];
+  for (const entry of entries) {
+    const files = await filesOf(entry, entry.name).catch(() => null);
+    if (files?.length) attached.add(files.sort((a, b) => (a.path < b.path ? -1 : 1)));
+    else failures.push(`“${entry.name}” was left out: ${files ? "there is no file in it" : "not all of it can be read"}`);
+  }
+  draw();
+  if (failures.length) throw new Error(failures.join(". "));
+}
+
+/** @param {boolean} isFolder */
+function choose(isFolder) {
+  const picker = el("input", { type: "file", multiple: true, webkitdirectory: isFolder });
+  picker.onchange = () => {
+    const files = [...(picker.files ?? [])].map((file) => ({ path: file.webkitRelativePath || file.name, file }));
+    (isFolder ? [files] : files.map((one) => [one])).filter((some) => some.length).forEach((some) => attached.add(some));
+    draw();
+  };
+  picker.click();
+}
+
+async function post() {
+  if (!hasPolicy()) throw new Error("first choose the countries to avoid");
+  const files = [...attached].flat();
+  const listed = files.map(({ path, file }) => [path, file.size]);
+  const letter = { story: story.value.trim(), message: message.value, never: policy().never, files: listed };
+  await call("check", letter);
+  // Replies come under her saved policy.
+  await keep();
+  // The browser reads the files as it sends them.
+  const body = new Blob([`${JSON.stringify(letter)}\n`, ...files.map(({ file }) => file)]);
+  Object.assign(sealing, { hidden: false, max: body.size, value: 0 });
+  try {
+    await call("post", body);
+  } catch (cause) {
+    throw cause instanceof TypeError ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
+  } finally {
+    sealing.hidden = true;
+  }
+  message.value = "";
+  attached.clear();
+  draw();
+}
+
+// A browser would leave the page for a file that is dropped beside the zone, so all of the page takes it.
+document.ondragover = (event) => {
+  if (!event.dataTransfer?.types.includes("Files")) return;
+  event.preventDefault();
+  const takes = zone.checkVisibility() && !message.disabled;
+  event.dataTransfer.dropEffect = takes ? "copy" : "none";
+  zone.classList.toggle("over", takes);
+};
+document.ondragleave = () => zone.classList.remove("over");
+document.ondrop = (event) => {
+  if (!event.dataTransfer?.types.includes("Files")) return;
+  event.preventDefault();
+  zone.classList.remove("over");
+  const entries = [...event.dataTransfer.items].flatMap((item) => item.webkitGetAsEntry() ?? []);
+  attempt(form, () => addDropped(entries));
+};
+byId("pick-files", HTMLElement).onclick = () => choose(false);
+byId("pick-folder", HTMLElement).onclick = () => choose(true);
+onSubmit(form, post);

@@ -1,0 +1,135 @@
+// The countries that she avoids, and whether that could be proved from her town.
+
+import { byId, call, el } from "../../web/page/web.js";
+import { CountryMap } from "./map.js";
+import { attempt, chip, onSubmit, sentence, why } from "./view.js";
+
+/** @typedef {{bureaus: {name: string, spare_us: number | null, problem: string | null}[], in_the_way: string[]}} Forecast */
+
+const MOST_NAMED = 6;
+/** Clicks that come sooner than this after another share its forecast. */
+const SETTLE_MS = 300;
+const RETRY_MS = 15_000;
+
+/** @type {Record<string, string>[]} */
+const [names, outlines] = await Promise.all([call("countries"), call("app/page/map.json")]);
+const map = new CountryMap(byId("map", SVGSVGElement), outlines, names, toggle);
+const [town, typed] = [byId("town", HTMLInputElement), byId("country", HTMLInputElement)];
+const link = byId("link", HTMLSelectElement);
+
+/** @type {import("./view.js").Avoided} */
+let saved = { never: [], more: "" };
+/** @type {string | null | undefined} */
+let savedTown;
+/** @type {string[] | null} What she has picked, unless it is what her home has saved. */
+let picked = null;
+let [isAsking, isOutdated, retry] = [false, false, 0];
+
+/** The policy that an item would be posted under. */
+export const policy = () => ({ never: picked ?? saved.never, more: saved.more });
+export const hasPolicy = () => policy().never.length > 0 || saved.more !== "";
+export const keep = () => call("avoid", policy().never);
+
+/** @param {string[]} codes */
+function listed(codes) {
+  const all = codes.map((code) => names[code] ?? code).sort();
+  const shown = all.length > MOST_NAMED ? [...all.slice(0, MOST_NAMED - 1), `${all.length - MOST_NAMED + 1} more`] : all;
+  return new Intl.ListFormat("en-GB").format(shown);
+}
+
+/** @param {import("./view.js").Avoided} avoided */
+export function inWords({ never, more }) {
+  return [never.length ? `avoiding ${listed(never)}` : "", more].filter(Boolean).join("; ");
+}
+
+/** @param {import("./view.js").Stored} home */
+export function showCountries(home) {
+  if (JSON.stringify([home.policy, home.town]) === JSON.stringify([saved, savedTown]) && savedTown !== undefined) return;
+  if (home.town !== savedTown) town.value = home.town ?? "";
+  [saved, savedTown] = [home.policy, home.town];
+  draw();
+}
+
+/** @param {string} code */
+function toggle(code) {
+  const { never } = policy();
+  picked = never.includes(code) ? never.filter((other) => other !== code) : [...never, code].sort();
+  draw();
+}
+
+function draw() {
+  if (picked?.join() === saved.never.join()) picked = null;
+  const { never } = policy();
+  const chips = never.map((code) => chip(names[code] ?? code, () => toggle(code)));
+  map.show(never);
+  byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
+  byId("keep", HTMLElement).hidden = !picked || !hasPolicy();
+  byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";
+  forecast();
+}
+
+/** Asks one question at a time, and shows only the answer to the latest. */
+async function forecast() {
+  const show = (/** @type {HTMLElement[]} */ ...parts) => byId("forecast", HTMLElement).replaceChildren(...parts);
+  clearTimeout(retry);
+  isOutdated = true;
+  if (!hasPolicy()) return show();
+  if (!savedTown) return show(notice("", "Give your town to see whether this can be proved. The network is told only roughly where it is."));
+  show(notice("", "Asking what can be proved…"));
+  if (isAsking) return;
+  isAsking = true;
+  await new Promise((settled) => setTimeout(settled, SETTLE_MS));
+  isOutdated = false;
+  const parts = await call("forecast", { never: policy().never, link: link.value }).then(told, (cause) => unanswered(sentence(cause)));
+  isAsking = false;
+  // The page is emptied when the program stops.
+  if (link.isConnected) isOutdated ? forecast() : show(...parts);
+}
+
+/**
+ * @param {string} tone
+ * @param {string} words
+ */
+function notice(tone, words) {
+  return el("p", { className: `notice ${tone}` }, words);
+}
+
+/** @param {string} words */
+function unanswered(words) {
+  retry = setTimeout(() => link.isConnected && forecast(), RETRY_MS);
+  return [notice("unanswered", words)];
+}
+
+/** @param {Forecast | null} answer */
+function told(answer) {
+  if (!answer) return unanswered("The network does not answer, so there is no forecast. You can still post.");
+  const [best] = answer.bureaus;
+  if (best && best.spare_us !== null) {
+    return [notice("good", `This should be provable to the bureau ${best.name}, with ${(best.spare_us / 1000).toFixed(1)} ms to spare.`)];
+  }
+  const remedy = answer.in_the_way.length ? ` In the way: ${listed(answer.in_the_way)}.` : "";
+  const problems = answer.bureaus.map(({ name, problem }) => `to ${name}: ${problem}`);
+  return [notice("warn", `This is not provable from your town, so an item would wait.${remedy}`), why("Why not", ...problems)];
+}
+
+function addTyped() {
+  const code = Object.keys(names).find((code) => names[code].toLowerCase() === typed.value.trim().toLowerCase());
+  if (!code) return false;
+  typed.value = "";
+  if (!policy().never.includes(code)) toggle(code);
+  return true;
+}
+
+const where = byId("where", HTMLFormElement);
+byId("names", HTMLElement).append(...Object.values(names).sort().map((value) => el("option", { value })));
+// A name that she is still typing may go on, as Niger does to Nigeria.
+typed.oninput = (/** @type {Event} */ event) => (event instanceof InputEvent && event.inputType !== "insertReplacementText") || addTyped();
+typed.onchange = () => attempt(byId("avoid", HTMLElement), async () => {
+  if (typed.value && !addTyped()) throw new Error(`“${typed.value}” was not added. Pick a name from the list`);
+});
+link.onchange = forecast;
+town.onchange = () => where.requestSubmit();
+onSubmit(where, () => call("town", town.value));
+byId("keep", HTMLElement).onclick = () => attempt(byId("avoid", HTMLElement), keep);
+byId("zoom-in", HTMLElement).onclick = () => map.magnify(2);
+byId("zoom-out", HTMLElement).onclick = () => map.magnify(0.5);

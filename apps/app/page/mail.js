@@ -1,0 +1,115 @@
+// Her items, and her editors' replies.
+
+import { byId, call, count, el, size, when } from "../../web/page/web.js";
+import { writeAgain } from "./compose.js";
+import { inWords } from "./countries.js";
+import { attempt, onSubmit, redraw, why } from "./view.js";
+
+/** @import { Asking, Facts, Posted, Reply, Sending, Stored, View } from "./view.js" */
+
+const outbox = byId("outbox", HTMLElement);
+
+/** @param {View} view @param {Stored} home */
+export function showMail(view, home) {
+  const fetched = new Set(view.fetched.map((item) => item.id));
+  const items = [...home.items.filter((item) => !fetched.has(item.id)), ...view.fetched].sort((a, b) => b.posted_ms - a.posted_ms);
+  const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id }));
+  redraw(byId("items", HTMLElement), rows, drawItem);
+  if (view.sending) showProgress(view.sending);
+  byId("no-items", HTMLElement).hidden = items.length > 0;
+  byId("stranded", HTMLElement).hidden = !view.is_stranded;
+
+  redraw(byId("replies", HTMLElement), [...home.replies].reverse(), drawReply);
+  byId("no-replies", HTMLElement).hidden = home.replies.length > 0;
+  showAsking(view.asking);
+}
+
+/** @type {(tone: string, words: string) => HTMLElement} */
+const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words);
+
+/** @type {(kind: string, words: string, work: () => Promise<unknown>) => HTMLElement} */
+const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
+
+/** @param {{item: Posted, isFetched: boolean, isLeaving: boolean}} row */
+function drawItem({ item, isFetched, isLeaving }) {
+  const files = item.files > 0 && `${count(item.files, "file")}, ${size(item.files_bytes)}`;
+  const [standing, ...more] = standingOf(item, isFetched, isLeaving);
+  const remove = async () => confirm("Destroy your copy of this item? A bureau keeps what it has.") && call("remove", item.id);
+  return el("li", {},
+    el("div", { className: "row" }, el("h3", { className: "grow text" }, item.story), standing),
+    item.opening && el("p", { className: "text" }, item.opening),
+    el("p", { className: "quiet" }, [when(item.posted_ms), files, inWords(item.policy)].filter(Boolean).join(" · ")),
+    ...more,
+    el("div", { className: "row actions" },
+      item.state.is === "waiting" && !isLeaving && action("hurry", "Try now", () => call("hurry", null)),
+      item.state.is === "waiting" && !isLeaving && item.opening && action("again", "Write it again", () => writeAgain(item)),
+      item.state.is === "stopped" && action("resume", "Go on", () => call("resume", null)),
+      !isFetched && action("remove", "Remove", remove)));
+}
+
+/**
+ * A badge, and whatever explains it.
+ * @param {Posted} item @param {boolean} isFetched @param {boolean} isLeaving
+ */
+function standingOf({ state, is_offline }, isFetched, isLeaving) {
+  if (state.is === "stored") {
+    return [badge("standing", isFetched ? "An editor has it" : `Delivered to ${state.bureau}`), ...drawFacts(state.facts)];
+  }
+  if (state.is === "stopped") return [badge("standing bad", "Stopped at your limit of Unproved round trips")];
+  if (isLeaving) return [badge("standing", "Sending"), el("progress", { ariaLabel: "Sending" }), el("p", { className: "quiet progress" })];
+  const waiting = badge("standing warn", "Waiting");
+  if (!state.trouble) return [waiting];
+  if (is_offline) return [waiting, why("You seem to be offline. It will go by itself while Alibi runs.", state.trouble)];
+  return [waiting, el("p", { className: "notice" }, sentence(state.trouble))];
+}
+
+/** @param {Facts} facts */
+function drawFacts({ content_proved, unproved_round_trips, is_count_whole }) {
+  const isClean = is_count_whole && unproved_round_trips === 0;
+  const badges = el("div", { className: "row facts" },
+    content_proved ? badge("good", "All content Proved") : badge("bad", "Not all content is known to be Proved"),
+    badge(isClean ? "good" : "warn", `${is_count_whole ? "" : "At least "}${count(unproved_round_trips, "Unproved round trip")}`));
+  const meaning = why("What this means",
+    "a Proved round trip was too quick to have passed through a country that you avoid. An Unproved one was late or lost, so it may have. A weak connection does that, and so would a detour",
+    content_proved
+      ? "nothing that an Unproved round trip carried could be read. The proof ends at the bureau"
+      : "the item was sealed all the way, but some of it may have passed through such a country");
+  return content_proved && isClean ? [badges] : [badges, meaning];
+}
+
+/** The row itself stays, so that its button can be pressed. @param {Sending} sending */
+function showProgress({ editors, bytes, held_bytes, unproved_round_trips, trouble }) {
+  const words = [`${size(held_bytes)} of ${size(bytes)}`, `sealed to ${editors.join(", ")}`, count(unproved_round_trips, "Unproved round trip")];
+  Object.assign(outbox.querySelector("progress") ?? {}, { max: bytes, value: held_bytes });
+  outbox.querySelector(".progress")?.replaceChildren([...words, trouble && `waiting: ${trouble}`].filter(Boolean).join(" · "));
+}
+
+/** @param {Reply} reply */
+function drawReply({ id, editor, story, written_ms, message, files }) {
+  const links = files.map((file, number) =>
+    el("p", { className: "row" },
+      el("a", { className: "text", href: `replies/${id}/${number}`, download: "" }, file.path.slice("files/".length)),
+      el("span", { className: "quiet" }, size(file.size))));
+  return el("li", {},
+    el("div", { className: "row" },
+      el("h3", { className: "text" }, editor),
+      el("span", { className: "quiet grow text" }, `on ${story}`),
+      el("span", { className: "quiet" }, when(written_ms))),
+    message && el("p", { className: "text words" }, message),
+    ...links);
+}
+
+/** @param {Asking} asking */
+function showAsking({ is_under_way, answered_ms, unproved_round_trips, trouble }) {
+  const time = answered_ms && new Date(answered_ms).toLocaleTimeString(undefined, { timeStyle: "short" });
+  byId("asked", HTMLElement).textContent = is_under_way ? "Checking…" : time ? `Checked at ${time}` : "";
+  const notes = trouble ? [["The last check failed. Alibi will try again.", trouble]] : [];
+  if (unproved_round_trips) {
+    const meaning = "what they carried was sealed, but may have passed through a country that you avoid. It was dropped, and fetched again";
+    notes.push([`${count(unproved_round_trips, "Unproved round trip")} while checking`, meaning]);
+  }
+  redraw(byId("asking", HTMLElement), notes, ([summary, cause]) => why(summary, cause));
+}
+
+byId("ask", HTMLElement).onclick = () => attempt(byId("mailbox", HTMLElement), () => call("hurry", null));
+onSubmit(byId("stranded", HTMLFormElement), () => call("find-hosts", null));

@@ -1,0 +1,92 @@
+// The shapes of what the program tells the page, as in src/view.rs, and what every part of the page uses.
+
+import { el } from "../../web/page/web.js";
+
+/**
+ * @typedef {{never: string[], more: string}} Avoided
+ * @typedef {{content_proved: boolean, unproved_round_trips: number, is_count_whole: boolean}} Facts
+ * @typedef {{is: "waiting", trouble: string | null} | {is: "stopped"} | {is: "stored", bureau: string, facts: Facts}} State
+ * @typedef {{id: string, story: string, posted_ms: number, files: number, files_bytes: number, opening: string,
+ *            policy: Avoided, state: State, is_offline: boolean}} Posted
+ * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
+ *            files: {path: string, size: number}[]}} Reply
+ * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided,
+ *            items: Posted[], replies: Reply[], damaged: string[]}} Stored
+ * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
+ *            trouble: string | null}} Sending
+ * @typedef {{is_under_way: boolean, answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
+ * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, sending: Sending | null, fetched: Posted[],
+ *            sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
+ */
+
+/** @param {unknown} cause An error, or the program's words for one. */
+export function sentence(cause) {
+  const words = cause instanceof Error ? cause.message : String(cause);
+  return words.charAt(0).toUpperCase() + words.slice(1) + (words.endsWith(".") ? "" : ".");
+}
+
+/**
+ * Does what she asked in one part of the page. Its controls wait meanwhile, and its own alert tells of a failure.
+ * @param {HTMLElement} part
+ * @param {() => Promise<unknown>} work
+ */
+export async function attempt(part, work) {
+  const alert = part.querySelector(":scope > [role=alert]");
+  const controls = [...part.querySelectorAll("button:enabled, input:enabled, textarea:enabled")];
+  const focused = document.activeElement;
+  alert?.replaceChildren();
+  controls.forEach((control) => control.toggleAttribute("disabled", true));
+  await work().catch((cause) => alert?.replaceChildren(sentence(cause)));
+  controls.forEach((control) => control.toggleAttribute("disabled", false));
+  if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus();
+}
+
+/**
+ * @param {HTMLFormElement} form
+ * @param {() => Promise<unknown>} work
+ */
+export function onSubmit(form, work) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    attempt(form, work);
+  };
+}
+
+/**
+ * @param {string} name
+ * @param {() => void} remove
+ */
+export function chip(name, remove) {
+  const cross = el("button", { type: "button", ariaLabel: `Remove ${name}`, onclick: remove }, "×");
+  return el("span", { className: "badge chip" }, el("span", { className: "text" }, name), cross);
+}
+
+/** @type {WeakMap<Element, string>} */
+const drawnFrom = new WeakMap();
+
+/**
+ * Draws one child for each of some distinct values. One whose value is unchanged stays, with what she has selected or opened in it.
+ * @template T
+ * @param {HTMLElement} parent
+ * @param {T[]} values
+ * @param {(value: T) => HTMLElement} draw
+ */
+export function redraw(parent, values, draw) {
+  const wanted = new Map(values.map((value) => [JSON.stringify(value), value]));
+  [...parent.children].filter((child) => !wanted.has(drawnFrom.get(child) ?? "")).forEach((child) => child.remove());
+  const kept = new Map([...parent.children].map((child) => [drawnFrom.get(child), child]));
+  [...wanted].forEach(([text, value], place) => {
+    const child = kept.get(text) ?? draw(value);
+    drawnFrom.set(child, text);
+    if (parent.children[place] !== child) parent.insertBefore(child, parent.children[place] ?? null);
+  });
+}
+
+/**
+ * Plain words, with the program's own behind them.
+ * @param {string} summary
+ * @param {...string} causes
+ */
+export function why(summary, ...causes) {
+  return el("details", { className: "quiet" }, el("summary", {}, summary), ...causes.map((cause) => el("p", {}, sentence(cause))));
+}

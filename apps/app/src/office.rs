@@ -1,0 +1,242 @@
+//! What goes on by itself while her home is open: the outbox goes, replies come, and commands borrow circuits.
+
+use std::time::{Duration, SystemTime};
+
+use alibi_base::{BadInput, Home, Identity};
+use alibi_client::loan::Lender;
+use alibi_client::mail::{Host, Interrupted, Item, Mailbox, News, Outbox};
+use alibi_client::transfer::Line;
+use alibi_client::transfer::upload::Progress;
+use alibi_client::{Client, Profile, Refusal, Reporter, Settings};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::view::{Posted, Sending, Stored, View};
+
+/// How soon the app notices what a command has done to her home.
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each asking for replies leaves a session in the log, so it grows rarer while nothing happens.
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+
+pub struct Office {
+    home: Home,
+    key: Identity,
+    view: watch::Sender<View>,
+    lender: Mutex<Option<Lender>>,
+    pub closing: CancellationToken,
+    /// Held while the outbox is tended, which `tending` interrupts.
+    outbox: tokio::sync::Mutex<()>,
+    tending: Mutex<CancellationToken>,
+    tend_now: Notify,
+    ask_now: Notify,
+    expect_replies: Notify,
+}
+
+impl Office {
+    pub fn new(reporter: Reporter, view: watch::Sender<View>, closing: CancellationToken) -> Self {
+        let lender = Lender::bind(reporter.clone(), closing.clone());
+        let lender = lender.inspect_err(|why| tracing::warn!("commands cannot use this app's circuits: {why}"));
+        let (outbox, tending, tend_now, ask_now, expect_replies) = Default::default();
+        let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
+        let office = Self { home, key, view, lender, closing, outbox, tending, tend_now, ask_now, expect_replies };
+        office.look();
+        office
+    }
+
+    /// With her settings as they are now.
+    pub fn reporter(&self) -> Result<Reporter, BadInput> {
+        Reporter::open_with(self.home.clone(), Some(self.key.clone()))
+    }
+
+    /// Ends once it is closing and its sessions are closed.
+    pub async fn run(&self) {
+        let lender = self.lender.lock().take();
+        let lend = async {
+            if let Some(lender) = lender {
+                lender.serve().await;
+            }
+        };
+        let look = async {
+            while timeout(LOOK_EVERY, self.closing.cancelled()).await.is_err() {
+                // She may have removed her home, and joined anew.
+                if !self.home.config_path().exists()
+                    || self.home.identity().is_ok_and(|key| key.public() != self.key.public())
+                {
+                    self.closing.cancel();
+                }
+                self.look();
+            }
+        };
+        tokio::join!(self.tend_outbox(), self.ask_for_replies(), lend, look);
+    }
+
+    /// A page that has been locked shows nothing more.
+    pub fn show(&self, change: impl FnOnce(&mut View)) {
+        self.view.send_if_modified(|view| (!self.closing.is_cancelled()).then(|| change(view)).is_some());
+    }
+
+    /// Shows what her home holds now.
+    pub fn look(&self) {
+        self.view.send_if_modified(|view| {
+            if self.closing.is_cancelled() {
+                return false;
+            }
+            match self.reporter().map_err(Into::into).and_then(|reporter| Stored::read(&reporter, view.home.clone())) {
+                Ok(home) => (view.home.replace(home) != view.home) | view.problem.take().is_some(),
+                Err(why) => view.problem.replace(format!("{why:#}")) != view.problem,
+            }
+        });
+    }
+
+    /// Ends the outbox's wait and the mailbox's.
+    pub fn hurry(&self) {
+        self.tend_now.notify_one();
+        self.ask_now.notify_one();
+    }
+
+    pub fn posted(&self) {
+        self.look();
+        self.tend_now.notify_one();
+    }
+
+    /// Changes the outbox while the app holds none of its items. One that was leaving resumes afterwards.
+    pub async fn change_outbox(&self, change: impl FnOnce(Outbox) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let (_alone, ()) = tokio::join!(biased; self.outbox.lock(), async { self.tending.lock().cancel() });
+        change(Outbox::of(&self.reporter()?)).map(|()| self.posted())
+    }
+
+    async fn tend_outbox(&self) {
+        while !self.closing.is_cancelled() {
+            let host = Errand { office: self, stop: self.closing.child_token() };
+            *self.tending.lock() = host.stop.clone();
+            let watched = async {
+                let _alone = self.outbox.lock().await;
+                Outbox::of(&self.reporter()?).watch(&host).await
+            };
+            let wait = match watched.await {
+                Ok(()) => LOOK_EVERY,
+                Err(why) => {
+                    self.show(|view| view.sending = None);
+                    if !why.is::<Interrupted>() {
+                        tracing::warn!("the outbox waits: {why:#}");
+                    }
+                    FIRST_WAIT
+                }
+            };
+            self.closing.run_until_cancelled(timeout(wait, self.tend_now.notified())).await;
+        }
+    }
+
+    async fn ask_for_replies(&self) {
+        let mut wait = Duration::ZERO;
+        loop {
+            let is_asked = tokio::select! {
+                biased;
+                () = self.closing.cancelled() => return,
+                () = self.expect_replies.notified() => {
+                    wait = FIRST_WAIT;
+                    continue;
+                }
+                asked = timeout(wait, self.ask_now.notified()) => asked.is_ok(),
+            };
+            wait = if is_asked { FIRST_WAIT } else { wait.mul_f32(1.5).clamp(FIRST_WAIT, LONGEST_WAIT) };
+            let Ok(reporter) = self.reporter() else { continue };
+            // Behind an upload, its round trips would be late.
+            if is_asked || Mailbox::of(&reporter).expects_replies() && self.view.borrow().sending.is_none() {
+                self.collect(&reporter).await;
+            } else {
+                wait = FIRST_WAIT;
+            }
+        }
+    }
+
+    async fn collect(&self, reporter: &Reporter) {
+        self.show(|view| view.asking.is_under_way = true);
+        let host = Errand { office: self, stop: self.closing.clone() };
+        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, &host).await {
+            Ok(mut collected) => {
+                if !collected.new.is_empty() {
+                    // An editor who replies has fetched the item.
+                    self.tend_now.notify_one();
+                    self.expect_replies.notify_one();
+                }
+                (collected.troubles.pop(), collected.tallies.iter().map(|tally| tally.unproved.trips).sum())
+            }
+            Err(why) => (Some(why), 0),
+        };
+        self.look();
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.show(|View { asking, .. }| {
+            asking.is_under_way = false;
+            asking.answered_ms = trouble.is_none().then_some(now_ms).or(asking.answered_ms);
+            asking.unproved_round_trips += unproved;
+            asking.trouble = trouble.map(|why| format!("{why:#}"));
+        });
+    }
+}
+
+/// One spell of the outbox's work, or of the mailbox's.
+struct Errand<'a> {
+    office: &'a Office,
+    stop: CancellationToken,
+}
+
+impl Host for Errand<'_> {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        let reached = async { Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0) }.await;
+        let is_stranded = match reached.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(Refusal::NoRelayAnswers | Refusal::BureauSilent) => reporter.has_been_away(),
+            refusal => refusal == Some(&Refusal::NoVolunteerKnown),
+        };
+        self.office.show(|view| view.is_stranded = is_stranded);
+        reached.inspect(|_| reporter.note_contact())
+    }
+
+    async fn stopped(&self) {
+        self.stop.cancelled().await;
+    }
+
+    async fn hurried(&self) {
+        self.office.tend_now.notified().await;
+    }
+
+    fn tell(&self, item: &Item, news: News<'_>) {
+        let office = self.office;
+        match news {
+            News::Leaving(masthead, bytes) => {
+                let sealed_to = masthead.editors.iter().filter(|card| item.sealed_to.contains(&card.key));
+                let editors = sealed_to.map(|card| card.name.clone()).collect();
+                let sending =
+                    Sending { id: item.id, editors, bytes, held_bytes: 0, unproved_round_trips: 0, trouble: None };
+                office.show(|view| view.sending = Some(sending));
+            }
+            News::Progress(progress, line) => office.show(|view| {
+                let Some(sending) = &mut view.sending else { return };
+                sending.unproved_round_trips = line.tally().borrow().unproved.trips;
+                (sending.held_bytes, sending.trouble) = match progress {
+                    Progress::Held(bytes) => (bytes, None),
+                    Progress::Checking(_) => (sending.bytes, None),
+                    Progress::Waiting(why) => (sending.held_bytes, Some(why)),
+                };
+            }),
+            News::Fetched => {
+                office.show(|view| {
+                    let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);
+                    view.fetched.push(Posted::of(item, known.map(|it| it.opening.clone()).unwrap_or_default()));
+                });
+                office.look();
+                office.expect_replies.notify_one();
+            }
+            News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned => {
+                office.look();
+                office.show(|view| view.sending = None);
+                if matches!(news, News::Stored(_)) {
+                    office.expect_replies.notify_one();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What the page can ask.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alibi_base::BadInput;
+use alibi_client::mail::{Mailbox, Outbox};
+use alibi_client::{Town, passphrase};
+use alibi_places::{countries, locate};
+use alibi_proof::Country;
+use alibi_protocol::Invitation;
+use alibi_protocol::advice::LastMile;
+use alibi_protocol::mail::ItemId;
+use alibi_web::{Answer, assets, download, live};
+use anyhow::Context;
+use axum::body::Body;
+use axum::extract::{self, DefaultBodyLimit, Path};
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use tokio::task::spawn_blocking;
+use tokio_util::io::SyncIoBridge;
+
+use crate::door::Door;
+use crate::forecast::{self, Forecast, avoiding};
+use crate::posting::{self, Letter, MAX_LETTER_BYTES};
+
+type State = extract::State<Arc<Door>>;
+
+const PAGE: [(&str, &str); 9] = [
+    ("", include_str!("../page/app.html")),
+    ("app/page/app.css", include_str!("../page/app.css")),
+    ("app/page/app.js", include_str!("../page/app.js")),
+    ("app/page/compose.js", include_str!("../page/compose.js")),
+    ("app/page/countries.js", include_str!("../page/countries.js")),
+    ("app/page/mail.js", include_str!("../page/mail.js")),
+    ("app/page/map.js", include_str!("../page/map.js")),
+    ("app/page/map.json", include_str!("../page/map.json")),
+    ("app/page/view.js", include_str!("../page/view.js")),
+];
+
+pub fn all(door: Arc<Door>) -> Router {
+    Router::new()
+        .route("/live", live(door.view.subscribe()))
+        .route("/countries", get(async || Json(BTreeMap::from_iter(countries()))))
+        .route("/join", post(join))
+        .route("/unlock", post(unlock))
+        .route("/lock", post(async |door: State| Answer::Ok(door.lock()?)))
+        .route("/passphrase", post(set_passphrase))
+        .route("/town", post(set_town))
+        .route("/avoid", post(avoid))
+        .route("/forecast", post(ask_forecast))
+        .route("/check", post(check).layer(DefaultBodyLimit::max(MAX_LETTER_BYTES)))
+        .route("/post", post(post_item))
+        .route("/items/{id}/message", get(message))
+        .route("/remove", post(remove))
+        .route("/resume", post(resume))
+        .route("/hurry", post(async |door: State| Answer::Ok(door.office().map(|office| office.hurry())?)))
+        .route("/find-hosts", post(find_hosts))
+        .route("/replies/{id}/{number}", get(reply_file))
+        .route("/quit", post(async |door: State| door.quit.cancel()))
+        .with_state(door)
+        .merge(assets(&PAGE))
+}
+
+async fn blocking(work: impl FnOnce() -> anyhow::Result<()> + Send + 'static) -> Answer<()> {
+    Ok(spawn_blocking(work).await??)
+}
+
+#[derive(Deserialize)]
+struct Joining {
+    invitation: String,
+    via_landmark: bool,
+}
+
+async fn join(door: State, Json(asked): Json<Joining>) -> Answer<()> {
+    blocking(move || {
+        let mut invitation: Invitation = asked.invitation.parse()?;
+        if asked.via_landmark {
+            invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
+        }
+        let key = door.office().ok().map(|office| office.reporter()).transpose()?.map(|reporter| reporter.identity);
+        alibi_client::join_with(door.home.clone(), key, &invitation, |saved| Ok(saved.clone()), |_| Ok(()))?;
+        door.open(None)
+    })
+    .await
+}
+
+async fn unlock(door: State, Json(typed): Json<String>) -> Answer<()> {
+    blocking(move || door.open(Some(passphrase::unlock(&door.home, &typed)?))).await
+}
+
+#[derive(Deserialize)]
+struct Passphrases {
+    old: String,
+    new: Option<String>,
+}
+
+async fn set_passphrase(door: State, Json(typed): Json<Passphrases>) -> Answer<()> {
+    blocking(move || {
+        let (office, home) = (door.office()?, &door.home);
+        let key = if passphrase::is_locked(home) { passphrase::unlock(home, &typed.old)? } else { home.identity()? };
+        passphrase::set(home, &key, typed.new.as_deref()).map(|()| office.look())
+    })
+    .await
+}
+
+async fn set_town(door: State, Json(typed): Json<String>) -> Answer<()> {
+    blocking(move || {
+        let (office, place) = (door.office()?, Some(typed.trim()).filter(|it| !it.is_empty()).map(locate).transpose()?);
+        office.reporter()?.set_town(place.map(|place| Town::at(place.in_full(), place.point))).map(|()| office.look())
+    })
+    .await
+}
+
+async fn avoid(door: State, Json(never): Json<BTreeSet<Country>>) -> Answer<()> {
+    blocking(move || {
+        let office = door.office()?;
+        office.reporter()?.change_settings(|saved| {
+            let settings = avoiding(never, saved);
+            settings.policy.iter().try_for_each(|policy| policy.check().map(drop)).map_err(BadInput::new)?;
+            Ok(settings)
+        })?;
+        office.look();
+        Ok(())
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+struct Outlook {
+    never: BTreeSet<Country>,
+    link: LastMile,
+}
+
+async fn ask_forecast(door: State, Json(asked): Json<Outlook>) -> Answer<Json<Option<Forecast>>> {
+    Ok(Json(forecast::ask(&door.office()?.reporter()?, asked.never, asked.link).await?))
+}
+
+/// A browser reads no answer while it is still sending, so the page asks this before it posts.
+async fn check(door: State, Json(letter): Json<Letter>) -> Answer<()> {
+    blocking(move || letter.check((), &door.office()?.reporter()?).map(drop)).await
+}
+
+async fn post_item(door: State, body: Body) -> Answer<Json<ItemId>> {
+    Ok(Json(posting::post(door.office()?, body).await?))
+}
+
+async fn message(door: State, Path(id): Path<ItemId>) -> Answer<Json<String>> {
+    Ok(Json(Outbox::of(&door.office()?.reporter()?).message(id)?))
+}
+
+async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
+    Ok(door.office()?.change_outbox(|outbox| outbox.remove(&id.to_string()).map(drop)).await?)
+}
+
+async fn resume(door: State) -> Answer<()> {
+    Ok(door.office()?.change_outbox(|outbox| outbox.resume()).await?)
+}
+
+async fn find_hosts(door: State) -> Answer<()> {
+    let office = door.office()?;
+    blocking(move || office.reporter()?.find_hosts().map(|()| office.hurry())).await
+}
+
+/// The file goes from its seal to the browser, and touches no disk on the way.
+async fn reply_file(door: State, Path((id, number)): Path<(ItemId, usize)>) -> Answer<Response> {
+    let mut parcel = Mailbox::of(&door.office()?.reporter()?).parcel(id)?;
+    let file = parcel.cover().contents.files().get(number).context("the reply has no such file")?.clone();
+    let (sealed, opened) = tokio::io::duplex(1 << 16);
+    // By its length, the browser can tell a file that was cut short.
+    let answer = ([(CONTENT_LENGTH, file.size)], download(file.path.rsplit('/').next().unwrap_or_default(), opened));
+    let mut out = SyncIoBridge::new(sealed);
+    spawn_blocking(move || parcel.write_file(&file.path, &mut out));
+    Ok(answer.into_response())
+}

@@ -1,0 +1,155 @@
+//! What the page shows. `page/view.js` has the same shapes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_client::mail::{Item, Mailbox, Outbox, Reply, State};
+use alibi_client::{Refusal, Reporter, passphrase};
+use alibi_places::describe;
+use alibi_proof::{Country, Policy};
+use alibi_protocol::mail::ItemId;
+use serde::Serialize;
+
+/// So much of an item's message tells her which item it is.
+const OPENING_BYTES: usize = 200;
+
+#[derive(Clone, Default, PartialEq, Serialize)]
+pub struct View {
+    pub stage: Stage,
+    pub home: Option<Stored>,
+    /// The item that is leaving.
+    pub sending: Option<Sending>,
+    /// Those that an editor has fetched since the app started. Her home keeps no trace of them.
+    pub fetched: Vec<Posted>,
+    /// How much has come of what the page is posting.
+    pub sealed_bytes: u64,
+    pub asking: Asking,
+    /// Whether a landmark might name hosts in place of those that no longer answer.
+    pub is_stranded: bool,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    #[default]
+    New,
+    Locked,
+    Open,
+}
+
+/// What her home holds.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Stored {
+    network: String,
+    key: String,
+    town: Option<String>,
+    has_passphrase: bool,
+    policy: Avoided,
+    pub items: Vec<Posted>,
+    replies: Vec<Reply>,
+    damaged: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+struct Avoided {
+    never: BTreeSet<Country>,
+    /// The parts that only a command can set, in words.
+    more: String,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Posted {
+    pub id: ItemId,
+    story: String,
+    posted_ms: u64,
+    files: usize,
+    files_bytes: u64,
+    pub opening: String,
+    policy: Avoided,
+    state: State,
+    /// Whether it waits because nothing answered.
+    is_offline: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Sending {
+    pub id: ItemId,
+    pub editors: Vec<String>,
+    pub bytes: u64,
+    pub held_bytes: u64,
+    pub unproved_round_trips: u64,
+    pub trouble: Option<String>,
+}
+
+/// The latest asking for replies.
+#[derive(Clone, Default, PartialEq, Serialize)]
+pub struct Asking {
+    pub is_under_way: bool,
+    /// When every bureau last answered, in milliseconds since 1970.
+    pub answered_ms: Option<u64>,
+    /// Of all asking since the app started.
+    pub unproved_round_trips: u64,
+    pub trouble: Option<String>,
+}
+
+impl Avoided {
+    fn of(policy: Option<&Policy>) -> Self {
+        let mut rest = policy.cloned().unwrap_or_default();
+        Self { never: std::mem::take(&mut rest.never), more: describe(&rest) }
+    }
+}
+
+impl Posted {
+    pub fn of(item: &Item, opening: String) -> Self {
+        let Item { id, story, posted_ms, files, files_bytes, state, .. } = item.clone();
+        let is_offline = state == State::Waiting { trouble: Some(Refusal::NoRelayAnswers.to_string()) };
+        Self {
+            id,
+            story,
+            posted_ms,
+            files,
+            files_bytes,
+            opening,
+            policy: Avoided::of(item.policy()),
+            state,
+            is_offline,
+        }
+    }
+}
+
+impl Stored {
+    /// It opens no seal that it opened for the `last`.
+    pub fn read(reporter: &Reporter, last: Option<Self>) -> anyhow::Result<Self> {
+        let (outbox, mailbox) = (Outbox::of(reporter), Mailbox::of(reporter));
+        let (items, mut replies) = last.map(|last| (last.items, last.replies)).unwrap_or_default();
+        let mut openings = BTreeMap::from_iter(items.into_iter().map(|item| (item.id, item.opening)));
+        let listing = outbox.list()?;
+        let mut damaged = Vec::from_iter(listing.damaged.iter().map(ToString::to_string));
+        if BTreeSet::from_iter(mailbox.ids()?) != replies.iter().map(|reply| reply.id).collect() {
+            match mailbox.replies() {
+                Ok(all) => replies = all,
+                Err(why) => damaged.push(format!("{why:#}")),
+            }
+        }
+        let opening = |id| outbox.message(id).map(shortened).unwrap_or_default();
+        let posted = |item: &Item| Posted::of(item, openings.remove(&item.id).unwrap_or_else(|| opening(item.id)));
+        Ok(Self {
+            network: reporter.network.name.clone(),
+            key: reporter.identity.public().to_string(),
+            town: reporter.town()?.map(|town| town.name.0),
+            has_passphrase: passphrase::is_locked(&reporter.home),
+            policy: Avoided::of(reporter.settings.policy.as_ref()),
+            items: listing.items.iter().map(posted).collect(),
+            replies,
+            damaged,
+        })
+    }
+}
+
+fn shortened(message: String) -> String {
+    if message.len() > OPENING_BYTES {
+        format!("{}…", &message[..message.floor_char_boundary(OPENING_BYTES)])
+    } else {
+        message
+    }
+}

@@ -1,0 +1,36 @@
+//! Asking the network what could be proved from a place. No payload is sent.
+
+use std::time::Duration;
+
+use alibi_protocol::advice::{Cause, Forecast};
+
+use crate::{Client, Profile, Refusal, Reporter, Status};
+
+const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// The profile's purpose must be a forecast.
+    pub async fn forecast(reporter: &Reporter, profile: Profile) -> anyhow::Result<Forecast> {
+        let client = Self::start(reporter, profile)?;
+        let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
+        client.close(CLOSE_PATIENCE).await.ok();
+        match status {
+            Status::Forecast(forecast) => Ok(forecast),
+            Status::Blocked(cause) => Err(cause.into()),
+            _ => Err(Refusal::Closed.into()),
+        }
+    }
+}
+
+/// Some causes' own words speak of her pings and her saved town, which a forecast does not use.
+pub fn forecast_problem(cause: &Cause) -> String {
+    match cause {
+        Cause::SlowLastMile { adds_us } => {
+            format!(
+                "such a connection adds about {} ms, which is too much",
+                (f64::from(*adds_us) / 100.0).round() / 10.0
+            )
+        }
+        cause => cause.to_string(),
+    }
+}

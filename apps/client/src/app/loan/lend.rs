@@ -1,0 +1,205 @@
+//! The app's side of a loan.
+
+use std::fs::File;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use alibi_protocol::mail::read_frame;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::wire::{self, Ask, Call, MAX_FRAME_BYTES, Terms, Told};
+use crate::{Client, NoReply, Profile, Reporter, Settings, Status, Trip};
+
+/// How long a session stays open for her next command. An audit of its story fails until it has its closing count.
+const LINGER: Duration = Duration::from_secs(10);
+const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
+
+/// The socket at which her commands find the app.
+pub struct Lender {
+    listener: UnixListener,
+    stock: Arc<Stock>,
+    /// While it is open, no new home can get the number by which the socket is named.
+    _home: File,
+}
+
+struct Stock {
+    reporter: Reporter,
+    stop: CancellationToken,
+    /// Each with a ticket, by which the task that put it back finds it again.
+    idle: Mutex<Vec<(u64, Terms, Client)>>,
+}
+
+impl Lender {
+    /// It fails if another app of this home is lending.
+    pub fn bind(reporter: Reporter, stop: CancellationToken) -> std::io::Result<Self> {
+        let _home = File::open(reporter.home.path())?;
+        let address = SocketAddr::from_abstract_name(wire::name(&reporter.home)?)?;
+        let listener = std::os::unix::net::UnixListener::bind_addr(&address)?;
+        listener.set_nonblocking(true)?;
+        Ok(Self {
+            listener: listener.try_into()?,
+            stock: Arc::new(Stock { reporter, stop, idle: Mutex::default() }),
+            _home,
+        })
+    }
+
+    /// Lends until it is stopped, and then closes every session.
+    pub async fn serve(self) {
+        let (Self { listener, stock, _home }, mut loans) = (self, JoinSet::new());
+        while let Some(Ok((command, _))) = stock.stop.run_until_cancelled(listener.accept()).await {
+            if wire::is_own(&command) && !stock.stop.is_cancelled() {
+                loans.spawn(stock.clone().answer(command));
+            }
+            while loans.try_join_next().is_some() {}
+        }
+        drop(listener);
+        loans.join_all().await;
+    }
+}
+
+impl Stock {
+    /// After a failure the command starts a client of its own, and so learns the cause.
+    async fn answer(self: Arc<Self>, mut command: UnixStream) -> anyhow::Result<()> {
+        let terms = match timeout(LINGER, read_frame(&mut command, MAX_FRAME_BYTES)).await?? {
+            Call::Key => return Ok(command.write_all(&self.reporter.identity.seed()).await?),
+            Call::Borrow(terms) => terms,
+        };
+        let client = match self.take(|(_, its, client)| *its == terms && is_ready(client)) {
+            Some(client) => client,
+            None => self.start(terms.clone())?,
+        };
+        let (told, asks) = wire::channels(command);
+        let mut loan = Loan::new(client.clone(), told.clone());
+        if self.stop.run_until_cancelled(loan.run(asks)).await != Some(Ending::Returned) {
+            client.withdraw();
+            let closed = client.close(CLOSE_PATIENCE).await;
+            loan.trips.join_all().await;
+            told.send(Told::Status(Status::Stopped(closed))).ok();
+            return Ok(());
+        }
+        let ticket = rand::random();
+        self.idle.lock().push((ticket, terms, client));
+        told.send(Told::Status(Status::Stopped(Ok(())))).ok();
+        drop((loan, told));
+        timeout(LINGER, self.stop.cancelled()).await.ok();
+        match self.take(|(its, ..)| *its == ticket) {
+            Some(client) => Ok(client.close(CLOSE_PATIENCE).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// The one that was put back last, so that any others can close.
+    fn take(&self, is_wanted: impl Fn(&(u64, Terms, Client)) -> bool) -> Option<Client> {
+        let mut idle = self.idle.lock();
+        idle.iter().rposition(is_wanted).map(|place| idle.remove(place).2)
+    }
+
+    fn start(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<Client> {
+        let profile = self.reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
+        Client::start(&self.reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile })
+    }
+}
+
+fn is_ready(client: &Client) -> bool {
+    matches!(*client.status().borrow(), Status::Ready(_))
+}
+
+#[derive(PartialEq)]
+enum Ending {
+    /// Every receipt is saved, and the client can serve another command.
+    Returned,
+    Spent,
+}
+
+struct Loan {
+    client: Client,
+    told: UnboundedSender<Told>,
+    trips: JoinSet<()>,
+    unanswered: Arc<AtomicUsize>,
+    is_hushed: bool,
+    is_closing: bool,
+    /// The client has been given an order that would bind its next command too.
+    is_spent: bool,
+}
+
+impl Loan {
+    fn new(client: Client, told: UnboundedSender<Told>) -> Self {
+        let (trips, unanswered) = Default::default();
+        Self { client, told, trips, unanswered, is_hushed: false, is_closing: false, is_spent: false }
+    }
+
+    async fn run(&mut self, mut asks: UnboundedReceiver<Ask>) -> Ending {
+        let (mut status, mut flow, mut bells) = (self.client.status(), self.client.flow().clone(), self.client.bells());
+        status.mark_changed();
+        flow.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                changed = status.changed() => match (changed, status.borrow_and_update().clone()) {
+                    (Err(_), _) | (_, Status::Stopped(_)) => return Ending::Spent,
+                    (_, status) => drop(self.told.send(Told::Status(status))),
+                },
+                Ok(()) = flow.changed() => drop(self.told.send(Told::Flow(*flow.borrow_and_update()))),
+                Ok(stream) = bells.recv() => drop(self.told.send(Told::Bell(stream))),
+                Some(_) = self.trips.join_next() => {}
+                ask = asks.recv() => match ask {
+                    Some(ask) => self.obey(ask).await,
+                    None => return Ending::Spent,
+                },
+            }
+            if self.is_closing && self.trips.is_empty() {
+                if !self.is_spent && is_ready(&self.client) {
+                    return Ending::Returned;
+                }
+                self.is_spent = true;
+                self.client.finish();
+            }
+        }
+    }
+
+    async fn obey(&mut self, ask: Ask) {
+        self.is_hushed |= matches!(ask, Ask::Hush);
+        // A hush cannot be taken back, so the client hears of it only if there is something to hold back.
+        if self.is_hushed && (matches!(ask, Ask::Offer { .. }) || self.unanswered.load(Ordering::SeqCst) > 0) {
+            self.is_spent = true;
+            self.client.hush();
+        }
+        match ask {
+            Ask::Offer { number, request, is_careful } => self.follow(number, self.client.offer(request, is_careful)),
+            Ask::KeepTo(bureau) => {
+                self.is_spent = true;
+                self.client.keep_to(bureau);
+            }
+            Ask::Hush => {}
+            Ask::Close => self.is_closing = true,
+            Ask::Abandon => drop(self.client.close(Duration::ZERO).await),
+        }
+    }
+
+    fn follow(&mut self, number: u64, trip: Trip) {
+        let (client, told, unanswered) = (self.client.clone(), self.told.clone(), self.unanswered.clone());
+        unanswered.fetch_add(1, Ordering::SeqCst);
+        self.trips.spawn(async move {
+            if let Ok(reply) = trip.reply.await {
+                unanswered.fetch_sub(1, Ordering::SeqCst);
+                // After a refusal, the last to leave may have been another command's.
+                let sent_to = client.last_sent().filter(|_| !matches!(reply, Err(NoReply::Refused(_))));
+                told.send(Told::Reply { number, reply, sent_to }).ok();
+            }
+            if let Ok(verdict) = trip.verdict.await {
+                told.send(Told::Verdict { number, verdict }).ok();
+            }
+            let saved = trip.saved.await.ok();
+            told.send(Told::Ended { number, saved }).ok();
+        });
+    }
+}

@@ -1,0 +1,74 @@
+//! Locking her home. Her items and replies are sealed to her key, so a passphrase on that one file covers them all.
+//!
+//! A locked key file is an age file that holds the plain one. One rename turns either into the other.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+
+use age::secrecy::SecretString;
+use age::{DecryptError, scrypt};
+use alibi_base::{BadInput, Home, Identity, codec, files};
+use anyhow::Context;
+use unicode_normalization::UnicodeNormalization;
+
+const AGE_MARK: &[u8] = b"age-encryption.org/";
+const LEAST_CHARACTERS: usize = 12;
+/// A guess costs 256 MiB. age would choose by timing, and so lock weakly or refuse to unlock on a busy machine.
+const WORK_FACTOR: u8 = 18;
+const MOST_WORK_FACTOR: u8 = 20;
+
+pub fn is_locked(home: &Home) -> bool {
+    fs::read(home.identity_path()).is_ok_and(|bytes| bytes.starts_with(AGE_MARK))
+}
+
+/// Reads the key of a locked home, which stays locked.
+pub fn unlock(home: &Home, passphrase: &str) -> Result<Identity, BadInput> {
+    let (path, mut opener) = (home.identity_path(), scrypt::Identity::new(normal(passphrase)));
+    opener.set_max_work_factor(MOST_WORK_FACTOR);
+    match age::decrypt(&opener, &fs::read(&path).map_err(|why| files::blame(&path, why))?) {
+        Ok(plain) => codec::from_hex(String::from_utf8_lossy(&plain).trim()).map(Identity::from_seed),
+        Err(DecryptError::DecryptionFailed) => Err(BadInput::new("that is not the passphrase")),
+        Err(_) => Err(files::blame(&path, "the locked key is damaged")),
+    }
+}
+
+/// Locks the home that has this key, or changes its passphrase. With `None`, it takes the lock off.
+pub fn set(home: &Home, key: &Identity, passphrase: Option<&str>) -> anyhow::Result<()> {
+    let mut bytes = key.key_file().into_bytes();
+    if let Some(passphrase) = passphrase {
+        if passphrase.nfc().count() < LEAST_CHARACTERS {
+            let advice =
+                format!("a passphrase needs {LEAST_CHARACTERS} characters or more; five random words make a good one");
+            return Err(BadInput(advice).into());
+        }
+        let mut sealer = scrypt::Recipient::new(normal(passphrase));
+        sealer.set_work_factor(WORK_FACTOR);
+        bytes = age::encrypt(&sealer, &bytes)?;
+    }
+    let _alone = files::take_turn(&home.path().join("locking"))?;
+    replace_key(home, &bytes).with_context(|| home.identity_path().display().to_string())
+}
+
+fn replace_key(home: &Home, bytes: &[u8]) -> io::Result<()> {
+    // A link is followed, or the plain key would stay at its other end.
+    let path = home.identity_path().canonicalize()?;
+    // The draft has one name, so a plain one that a crash has left is overwritten by the next locking.
+    let draft_path = path.with_extension("new");
+    let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft_path)?;
+    draft.write_all(bytes).and_then(|()| draft.sync_all())?;
+    let old = File::options().write(true).open(&path)?;
+    fs::rename(draft_path, &path)?;
+    File::open(files::folder_of(&path))?.sync_all()?;
+    // A file that still has a name is part of a backup.
+    let about = old.metadata()?;
+    if about.nlink() == 0 {
+        old.write_all_at(&vec![0; about.len() as usize], 0).and_then(|()| old.sync_all())?;
+    }
+    Ok(())
+}
+
+/// Keyboards differ in how they make an accented letter.
+fn normal(passphrase: &str) -> SecretString {
+    passphrase.nfc().collect::<String>().into()
+}
