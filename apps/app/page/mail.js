@@ -3,7 +3,7 @@
 import { byId, call, count, el, size, when } from "../../web/page/web.js";
 import { writeAgain } from "./compose.js";
 import { inWords } from "./countries.js";
-import { attempt, onSubmit, redraw, why } from "./view.js";
+import { attempt, onSubmit, redraw, sentence, why } from "./view.js";
 
 /** @import { Asking, Facts, Posted, Reply, Sending, Stored, View } from "./view.js" */
 

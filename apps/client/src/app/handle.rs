@@ -134,6 +134,7 @@ pub(super) enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
     Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
+    AwaitReceipts,
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -270,6 +271,11 @@ impl Client {
         self.order(Order::Close);
     }
 
+    /// Its claims go as after [`Self::finish`], but its session stays open.
+    pub(super) fn await_receipts(&self) {
+        self.order(Order::AwaitReceipts);
+    }
+
     /// No round trip that has not left yet ever does, unless it closes a stream.
     pub fn hush(&self) {
         self.order(Order::Hush);
@@ -350,6 +356,7 @@ impl Worker {
                         self.attempts = Some(answer);
                         self.driver.seek_attempts(self.id, known);
                     }
+                    Ok(Order::AwaitReceipts) => self.driver.await_receipts(self.id),
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),

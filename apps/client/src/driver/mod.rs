@@ -261,6 +261,10 @@ impl Driver {
         self.order(client, Core::withdraw);
     }
 
+    pub fn await_receipts(&mut self, client: ClientId) {
+        self.order(client, |core, _, _| core.await_receipts());
+    }
+
     pub fn note_delivery(&mut self, client: ClientId) {
         self.order(client, Core::note_delivery);
     }

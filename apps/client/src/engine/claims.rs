@@ -13,7 +13,8 @@ impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding }, turn);
+        let chance = Chance { idle, closing: closing || self.offers.are_awaited, riding };
+        self.outbox.sign(&self.profile.identity, chance, turn);
         if closing && idle {
             self.close_session(turn);
         }

@@ -26,6 +26,8 @@ pub struct Offers {
     pub are_abandoned: bool,
     /// Only a stream's closing leaves.
     pub are_hushed: bool,
+    /// She has said that she waits for their receipts, and has offered nothing since.
+    pub are_awaited: bool,
 }
 
 impl Offers {

@@ -19,6 +19,11 @@ impl Core {
         }
     }
 
+    /// Until her next offer, claims go as promptly as when it closes.
+    pub fn await_receipts(&mut self) {
+        self.offers.are_awaited = true;
+    }
+
     /// Gives up on whatever is in flight, and signs all that is owed, so that the next start can have it saved.
     pub fn abandon(&mut self) {
         self.close();

@@ -110,8 +110,8 @@ impl Borrowed {
             Order::HushWhen(flag) => self.stop = Some(flag),
             Order::Withdraw => [Ask::Hush, Ask::Close].into_iter().for_each(ask),
             Order::Abandon => ask(Ask::Abandon),
-            // No session that names an item is lent.
-            Order::Attempts(..) | Order::NoteDelivery => {}
+            // No session that names an item is lent, and none is lent on.
+            Order::Attempts(..) | Order::NoteDelivery | Order::AwaitReceipts => {}
         }
     }
 

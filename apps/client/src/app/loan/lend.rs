@@ -180,7 +180,10 @@ impl Loan {
                 self.client.keep_to(bureau);
             }
             Ask::Hush => {}
-            Ask::Close => self.is_closing = true,
+            Ask::Close => {
+                self.is_closing = true;
+                self.client.await_receipts();
+            }
             Ask::Abandon => drop(self.client.close(Duration::ZERO).await),
         }
     }

@@ -44,6 +44,20 @@ fn a_new_command_is_done_in_three_round_trips_and_under_echo_two_first_stages_mo
 }
 
 #[test]
+fn a_command_that_borrows_an_open_session_is_done_in_two_round_trips_whatever_the_last_one_did() {
+    let mut sim = used(1, Timing::Own, &[0, 1, 2]);
+    sim.restart();
+    for offers in [3, 1, 1] {
+        let (start, tag) = (sim.now, (0..offers).fold(0, |_, _| sim.offer()));
+        sim.core.await_receipts();
+        sim.run_s(3);
+        let saved = sim.events.iter().rfind(|(_, event)| matches!(event, Event::Saved { .. })).unwrap().0;
+        let took = saved.at_least_since(start) - bureau::COMMIT;
+        assert!(sim.history()[&tag].is_proved() && (offers > 1 || took <= 2 * RTT + LINK), "{took:?}");
+    }
+}
+
+#[test]
 fn a_bureau_that_has_restarted_costs_one_command_three_round_trips_and_no_plan() {
     let mut sim = used(2, Timing::Own, &[0, 1, 2]);
     sim.restart_endpoint();
