@@ -276,7 +276,8 @@ impl Demo<'_> {
              ./editor desk fetch --out items\n  \
              ./editor desk reply items/* 'Is anyone hurt?'\n  \
              ./madrid replies\n\n  \
-             cat invitation.txt; ./newcomer app",
+             cat invitation.txt; ./newcomer app &\n  \
+             ./editor desk app",
             quoted(self.folder)
         );
         Ok(())
