@@ -4,20 +4,18 @@
 //! its socket in between. So however many creates come, a cell waits for one handshake at most.
 
 use std::collections::{HashMap, VecDeque};
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_onion::endpoint::Limits;
 use alibi_onion::relay::Source;
-use alibi_onion::{Incoming, LinkId};
+use alibi_onion::{Incoming, LinkId, Pacer};
 
-/// About a third of a second's handshakes.
+/// About half a second's handshakes.
 const MOST_CREATES: usize = 2048;
 /// A create, and all the early cells that may follow it.
 const MOST_CELLS: usize = 9;
-/// Sources share this many lines, by a hash of their address. The lines take turns.
-const LINES: usize = 64;
 /// A client does better to hear of a refusal than to wait longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// While its socket is never empty, a thread still does one handshake in this long.
@@ -25,10 +23,12 @@ const GAP_WHILE_BEHIND: Duration = Duration::from_millis(2);
 
 pub struct Porch {
     waiting: HashMap<LinkId, Visitor>,
-    lines: [VecDeque<LinkId>; LINES],
-    hasher: RandomState,
-    /// The line that was served last, and when.
-    served: (usize, Stamp),
+    /// None is empty.
+    lines: HashMap<Source, VecDeque<LinkId>>,
+    /// The sources of those lines, in the order in which they are served.
+    turns: VecDeque<Source>,
+    ration: Pacer,
+    served: Stamp,
 }
 
 pub struct Visitor {
@@ -43,8 +43,8 @@ pub enum Held {
     /// It is for no circuit that waits here.
     No,
     Yes,
-    /// There is no more room for this one.
-    InPlaceOf(Visitor),
+    /// There is no room for this one, which is the newcomer or has made way for it.
+    TurnedAway(Visitor),
 }
 
 impl Visitor {
@@ -59,42 +59,61 @@ impl Visitor {
 
 impl Default for Porch {
     fn default() -> Self {
-        let (waiting, hasher, served) = Default::default();
-        Self { waiting, lines: [const { VecDeque::new() }; LINES], hasher, served }
+        let (waiting, lines, turns, served) = Default::default();
+        // It stays within the circuits' own ration, which refuses whoever comes next.
+        Self { waiting, lines, turns, ration: Pacer::per_second(Limits::default().creates_per_s * 9 / 10), served }
     }
 }
 
 impl Porch {
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
+    /// Once it is full, a source that has less than its share takes a place from the one that has the most.
     pub fn hold(&mut self, now: Stamp, packet: &Incoming<'_>) -> Held {
         if let Some(visitor) = packet.as_early().and_then(|id| self.waiting.get_mut(&id)) {
             visitor.cells.extend((visitor.cells.len() < MOST_CELLS).then(|| packet.bytes.to_vec()));
             return Held::Yes;
         }
         let Some(id) = packet.as_create() else { return Held::No };
-        self.waiting.entry(id).or_insert_with(|| {
-            self.lines[self.hasher.hash_one(Source::from(packet.from)) as usize % LINES].push_back(id);
-            Visitor { id, from: packet.from, came: now, cells: vec![packet.bytes.to_vec()] }
-        });
-        if self.waiting.len() <= MOST_CREATES {
+        if self.waiting.contains_key(&id) {
             return Held::Yes;
         }
-        let last_of_longest = self.lines.iter_mut().max_by_key(|line| line.len()).and_then(VecDeque::pop_back);
-        last_of_longest.and_then(|id| self.waiting.remove(&id)).map_or(Held::Yes, Held::InPlaceOf)
+        let (source, mut visitor) =
+            (Source::from(packet.from), Visitor { id, from: packet.from, came: now, cells: Vec::new() });
+        let is_full = self.waiting.len() >= MOST_CREATES;
+        if is_full && self.lines.get(&source).map_or(0, VecDeque::len) + 1 >= MOST_CREATES / self.lines.len() {
+            return Held::TurnedAway(visitor);
+        }
+        let ousted = is_full.then(|| self.lines.values_mut().max_by_key(|line| line.len())?.pop_back()).flatten();
+        visitor.cells.push(packet.bytes.to_vec());
+        self.waiting.insert(id, visitor);
+        let line = self.lines.entry(source).or_default();
+        self.turns.extend(line.is_empty().then_some(source));
+        line.push_back(id);
+        ousted.and_then(|id| self.waiting.remove(&id)).map_or(Held::Yes, Held::TurnedAway)
     }
 
     /// The one to take in this turn, if any. The thread `is_behind` if more datagrams wait in its socket.
     pub fn next(&mut self, now: Stamp, is_behind: bool) -> Option<Visitor> {
-        let (last, at) = self.served;
-        if self.is_empty() || is_behind && now < at + GAP_WHILE_BEHIND {
+        if self.is_empty() || is_behind && now < self.served + GAP_WHILE_BEHIND || !self.ration.take(now) {
             return None;
         }
-        let line = (1..=LINES).map(|step| (last + step) % LINES).find(|&line| !self.lines[line].is_empty())?;
-        self.served = (line, now);
-        self.waiting.remove(&self.lines[line].pop_front()?)
+        self.served = now;
+        let source = self.turns.pop_front()?;
+        let mut line = self.lines.remove(&source)?;
+        let first = line.pop_front()?;
+        if !line.is_empty() {
+            self.lines.insert(source, line);
+            self.turns.push_back(source);
+        }
+        self.waiting.remove(&first)
+    }
+
+    /// When the next is due, if any waits.
+    pub fn deadline(&self) -> Option<Stamp> {
+        (!self.is_empty()).then(|| self.ration.ready_at())
     }
 }
 
@@ -130,14 +149,18 @@ mod tests {
     }
 
     #[test]
-    fn one_sources_flood_is_bounded_and_holds_up_another_by_one_handshake() {
-        let porch = &mut Porch::default();
-        let line = |number| porch.hasher.hash_one(Source::from(host(number))) as usize % LINES;
-        let other = (2..).find(|&number| line(number) != line(1)).unwrap();
-        let ousted = (1..=10_000).filter(|&id| matches!(hold(porch, 1, CREATE, id), Held::InPlaceOf(_))).count();
-        assert_eq!(ousted, 10_000 - MOST_CREATES);
-        assert!(matches!(hold(porch, other, CREATE, 0), Held::InPlaceOf(visitor) if visitor.from == host(1)));
-        assert!([(); 2].map(|()| porch.next(Stamp::default(), false).unwrap().id).contains(&LinkId(0)));
+    fn a_flood_is_bounded_and_holds_up_a_newcomer_by_one_handshake_for_each_source() {
+        for sources in [1, 7, 200] {
+            let porch = &mut Porch::default();
+            let mut flood = |id: u64| hold(porch, 1 + (id % sources) as u8, CREATE, id);
+            assert_eq!(
+                (1..=10_000).filter(|&id| matches!(flood(id), Held::TurnedAway(_))).count(),
+                10_000 - MOST_CREATES
+            );
+            assert!(matches!(hold(porch, 0, CREATE, 0), Held::TurnedAway(visitor) if visitor.from != host(0)));
+            let served = Vec::from_iter(std::iter::from_fn(|| porch.next(Stamp::default(), false)).map(|it| it.id));
+            assert!(served.len() == MOST_CREATES && served[..=sources as usize].contains(&LinkId(0)));
+        }
     }
 
     #[test]

@@ -130,8 +130,8 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 impl Worker {
     /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
     fn wait(&mut self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
-        let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
-        let is_idle = self.porch.is_empty() && !std::mem::take(&mut self.has_set_up);
+        let due = self.circuits.deadline().into_iter().chain(self.porch.deadline()).fold(next_tick, Stamp::min);
+        let is_idle = !std::mem::take(&mut self.has_set_up);
         let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
         let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
         let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
@@ -167,7 +167,7 @@ impl Worker {
             match self.porch.hold(now, &packet) {
                 Held::No if self.circuits.receive(arrived, packet, &backend.directory) => continue,
                 Held::No | Held::Yes => {}
-                Held::InPlaceOf(visitor) => self.circuits.turn_away(now, &visitor),
+                Held::TurnedAway(visitor) => self.circuits.turn_away(now, &visitor),
             }
             self.outbox.decline(&datagram);
         }
