@@ -25,13 +25,21 @@ fn words_in(name: &str, start: &str) -> BTreeSet<String> {
     words.filter(|word| word.starts_with(start)).map(str::to_owned).collect()
 }
 
-/// A network with an inbox, and a Prometheus that scrapes each of the cooperative's nodes.
+/// A network with an inbox and an archive, and a Prometheus that scrapes each of the cooperative's nodes.
 fn monitored() -> Network {
     let inbox = format!("{}:7800", common::own_ip());
     let mut network = Network::with_services(&format!("services.inbox.address = \"{inbox}\""));
     let metrics = network.address(INBOX_METRICS_PORT);
     let command = ["inbox", "--folder", "inbox", "--listen", &inbox, "--metrics", &metrics];
     network.spawn(&format!("inbox-{INBOX_METRICS_PORT}"), &command);
+    let stores = ["one", "other"].map(|name| network.path(name));
+    stores.iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    fs::write(network.path("stores.toml"), format!("folders = {stores:?}")).unwrap();
+    network.run(&["admin", "archive", "stores.toml"]).ok();
+    for name in LOG_PORTS.map(|port| format!("log-{port}")) {
+        network.kill(&name);
+        network.start_node(&name);
+    }
 
     let nodes = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
     let targets = Vec::from_iter(nodes.map(|name| network.address(name.rsplit('-').next().unwrap().parse().unwrap())));

@@ -98,6 +98,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'alibi_archive_stores_down{job="alibi", instance="a"}', values: 0x29 1x30}
+      - {series: 'alibi_archive_lacking_copies{job="alibi", instance="a"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: AlibiArchiveNotWhole, eval_time: 29m}
+      - alertname: AlibiArchiveNotWhole
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, job: alibi}
+            exp_annotations: {summary: "a finds a store of the archive down, or lacking copies."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'alibi_archive_lost_objects{job="alibi", instance="a"}', values: 0x29 1x30}
+    alert_rule_test:
+      - {alertname: AlibiArchiveLost, eval_time: 29m}
+      - alertname: AlibiArchiveLost
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, job: alibi}
+            exp_annotations: {summary: "a finds some archived receipts in no store. Run `alibi status`."}
+
+  - interval: 1m
+    input_series:
       - {series: 'alibi_endpoint_directory_age_seconds{job="alibi", instance="a"}', values: 1x29 60x30}
     alert_rule_test:
       - {alertname: AlibiCutOffFromDirectory, eval_time: 29m}

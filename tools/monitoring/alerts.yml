@@ -50,6 +50,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The witness {{ $labels.instance }} cannot use its disk."}
 
+      - alert: AlibiArchiveNotWhole
+        expr: alibi_archive_stores_down + alibi_archive_lacking_copies > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} finds a store of the archive down, or lacking copies."}
+
+      - alert: AlibiArchiveLost
+        expr: alibi_archive_lost_objects > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} finds some archived receipts in no store. Run `alibi status`."}
+
       - alert: AlibiCutOffFromDirectory
         expr: >-
           alibi_endpoint_directory_age_seconds > 10
