@@ -12,7 +12,7 @@ fn a_stall_costs_a_piece_its_key_and_leaves_the_content_proved_which_only_an_opt
     // Under echo, nothing would leave for an endpoint that gives no cue.
     network.run(&["settings", "--home", REPORTER, "--steady"]).ok();
     let strict = ["send-file", "film", "--home", REPORTER, "--story", "leak", "--json"];
-    let sending = Running::start(&network, &[&strict[..], &["--accept-proved-content"]].concat());
+    let sending = Running::start(network, &[&strict[..], &["--accept-proved-content"]].concat());
     bureau.spoil_a_piece(&gate);
     gate.open();
     let ran = sending.wait();

@@ -43,9 +43,9 @@ fn world(seed: u64, fault: Action, start_s: f64) -> World {
 }
 
 /// For each reporter, the times from her command's start until its first message left, and until that was Proved and saved.
-fn waits(seed: u64, fault: &Action, start_s: f64) -> Vec<[Duration; 2]> {
+fn waits(world: &World, start_s: f64) -> Vec<[Duration; 2]> {
     let folder = tempfile::tempdir().unwrap();
-    let findings = alibi_sim::simulate(&world(seed, fault.clone(), start_s), Some((folder.path(), 1.0))).unwrap();
+    let findings = alibi_sim::simulate(world, Some((folder.path(), 1.0))).unwrap();
     assert_eq!(findings.summary.broken_promises(), [""; 0]);
     let history = fs::read_to_string(folder.path().join("history.jsonl")).unwrap();
     let mut trips = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
@@ -63,7 +63,8 @@ fn waits(seed: u64, fault: &Action, start_s: f64) -> Vec<[Duration; 2]> {
 /// These clients let their claims gather, as a lone message does not, so they take longer than a command would.
 #[track_caller]
 fn assert_kept_less_than(limit_s: u64, fault: &Action, after_s: f64) {
-    let waits = Vec::from_iter((0..3).flat_map(|seed| waits(seed, fault, FAULT_AT_S + after_s)));
+    let start_s = FAULT_AT_S + after_s;
+    let waits = Vec::from_iter((0..3).flat_map(|seed| waits(&world(seed, fault.clone(), start_s), start_s)));
     let [left, saved] = [0, 1].map(|which| waits.iter().map(|times| times[which]).max().unwrap());
     println!("{fault:?}, {after_s} s later: left within {left:?}, and saved within {saved:?}");
     assert!(left > UNHINDERED, "the fault kept nobody");
@@ -85,6 +86,23 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
 }
 
 #[test]
+fn a_new_command_is_served_although_the_only_instance_that_has_the_directory_stalls() {
+    let cut = Action::Cut { node: Node::Instance(0, 0), from: Some(Node::Directory(Which::All)), one_way: false };
+    for (start_s, stalling) in [FAULT_AT_S, 9.0].into_iter().flat_map(|start_s| [(start_s, 1..2), (start_s, 0..2)]) {
+        for at_s in [-0.5, 0.0, 0.005, 0.3, 0.8].map(|later_s| start_s + later_s) {
+            let mut world = world(0, cut.clone(), start_s);
+            for node in stalling.clone().map(|instance| Node::Instance(0, instance)) {
+                let stall = [(at_s, Action::Pause(node)), (at_s + 1.5, Action::Resume(node))];
+                world.events.extend(stall.map(|(at_s, action)| Event { at_s, action }));
+            }
+            world.events.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+            let left = waits(&world, start_s).into_iter().map(|[left, _]| left).max().unwrap();
+            assert!(left < Duration::from_secs(8), "{stalling:?} at {at_s} s: {left:?}");
+        }
+    }
+}
+
+#[test]
 fn a_new_command_is_not_kept_five_seconds_by_a_shard_that_is_down() {
     for shard in 0..2 {
         assert_kept_less_than(5, &Action::Kill(Node::Shard(shard)), 0.0);
@@ -93,6 +111,6 @@ fn a_new_command_is_not_kept_five_seconds_by_a_shard_that_is_down() {
 
 #[test]
 fn with_no_fault_a_new_command_is_not_kept() {
-    let waits = waits(0, &Action::Start(Node::Instance(0, 0)), FAULT_AT_S);
+    let waits = waits(&world(0, Action::Start(Node::Instance(0, 0)), FAULT_AT_S), FAULT_AT_S);
     assert!(waits.iter().all(|[left, _]| *left < UNHINDERED), "{waits:?}");
 }

@@ -160,18 +160,21 @@ impl Prospects {
     }
 
     /// No service is worth her open streams. One that she has not met may have any, and is tried. If it then has to be
-    /// passed over, it is waited for only if it is listed, no other instance has spoken for its bureau, and the request
-    /// is her own: programs ask for names that nobody has, and others wait behind them.
+    /// passed over, it stays in question while another instance of its bureau has the service, since that one may give no
+    /// lease. Otherwise it is waited for only if no other instance has spoken for its bureau, and the request is her own:
+    /// programs ask for names that nobody has, and others wait behind them. One that is unlisted is never waited for.
     fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
         let Some(request) = errand.request.filter(|_| !errand.has_streams) else { return true };
         if let Some(services) = &it.services {
             return services.may_serve(request);
         }
-        let is_spoken_for = self.all.iter().any(|kin| kin.bureau.name == it.bureau.name && kin.services.is_some());
+        let kin = || self.all.iter().filter(|kin| kin.bureau.name == it.bureau.name).flat_map(|kin| &kin.services);
+        let is_spoken_for = kin().next().is_some();
         let is_unlisted = it.refusal.as_ref().is_some_and(|refusal| refusal.cause == Cause::UnknownEndpoint);
         let is_programs =
             matches!(request, Request::Stream { step: Step::Open { port, .. }, .. } if *port != UPLOAD_PORT);
-        it.passed_until <= errand.now || !(is_spoken_for || is_unlisted || is_programs)
+        let is_likely = kin().any(|services| services.may_serve(request)) || !(is_spoken_for || is_programs);
+        it.passed_until <= errand.now || is_likely && !is_unlisted
     }
 
     /// Those that the errand allows. If none has the service, any will do to say so.
