@@ -1,0 +1,50 @@
+# Tests that fail at random
+
+**The problem.** One test of 1,397 failed on a quiet machine with 32 cores, after it had passed on a busy one. It killed an instance twice during an upload of 160 MB, and the upload ended first.
+Repeated runs find only frequent failures. So the tests with real processes, sockets or time were read with one question: what if any process stalls for 2 s, or runs ten times faster?
+
+## The kinds, and the one mend of each
+
+| A test assumed | Mend |
+|---|---|
+| An upload is still going on | A gate before the inbox passes pieces as the test allows. Files of 12 to 200 MB became 8 MB. |
+| A kill strikes a round trip in flight | The fault is repeated until it has. Under `echo` a client sends nothing to a dead endpoint, so a kill alone may spoil nothing. |
+| A message is Proved, with about 150 ms to spare | The harness sends it again if it was delivered and only its times left it Unproved, twice at most. Audits then tolerate that many. A refusal is never repeated. |
+| A process has stopped once `STOP` is sent | The harness waits for the kernel's word. Other threads run until one of them takes the signal. |
+| A line is in a log once its effect shows | The test waits for it. |
+| A leader has written what it has committed | The test takes the disk with most entries. Two followers are a majority without it. |
+| A full shard never grows | It stands in when the other is silent for 1 s. Such a round is made again, three times at most. |
+| A random text lacks `WS` or `48.8` | The folder's name is left out, and only a number that starts so counts. |
+| No other test draws its address | It holds a port there. |
+| The demo has 30 ms to spare | Its two tests run alone. |
+
+**The gate's first design counted bytes, and was dropped on paper.** A piece is unreadable until its key comes, so one late key can release all the rest at once. Socket buffers would also have carried a dead sender's pieces past the gate.
+The gate therefore opens the keyed stream itself, goes by each piece's index, and cuts older connections at each offer.
+
+## Stalls on purpose
+
+`tools/stall` stops a random node again and again. All of these ran on 4 cores, on a machine whose load was near 200.
+
+| Tests | Stalls | Failed |
+|---|---|---|
+| 302 of the command line, 20 at once | 1 s, with gaps of 0.1 s | 2 |
+| 88 of the replicas, 12 at once | 1 s, with gaps of 0.25 s | 0 |
+| 96 of reporters, files and inboxes, 14 at once | 0.4 s, with gaps of 0.03 s | 0 |
+
+One failure was the full shard. Reading had suspected it.
+
+**The other was the client's fault, and reading had missed it.** One instance was cut off from the directory, and the other stalled as a command started. The client passed over the silent one before it had learned its services.
+An instance like that was out of the question while a message waited, so she never asked it for a lease, and was refused after 10 s. The simulator showed it at 8 of 20 timings of the stall, and at none after the mend.
+The first guess was the 30 s for which a silent instance is passed over. A trace showed her calling it the moment that her message expired.
+
+A harness that repeated refusals would have hidden this.
+
+The 735 or so tests that take under half a second each passed 20 runs in a row.
+
+## What can still fail
+
+- A stall of over 30 ms in the wrong moment fails the demo.
+- A stall in a message's flight can leave one more Proved receipt, if the client's own next attempt proves. A test that counts them then fails. So do the few that hold one message at a service of their own.
+- The worlds, the planted bugs and the split run on real processes go by the wall clock. Their faults have a few seconds of room.
+- Many tests of the replicas take the leader that they found for the leader of a moment later.
+- The tests of dates give replicas 2 or 3 s to note a new one, and some fail if midnight passes in UTC.
