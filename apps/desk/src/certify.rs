@@ -5,17 +5,22 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::files;
-use alibi_log::calls::Refusal;
-use alibi_log::{Shards, Vouch};
+use alibi_log::calls::{Latest, Refusal};
+use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
-use alibi_records::receipts::Attempts;
+use alibi_records::footing::Footing;
+use alibi_records::receipts::{Attempts, Checkpoint};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
+use futures_util::future::join_all;
 use serde::Serialize;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
+/// A replica waits 10 s for a cosigner.
+const CHECKPOINT_TIME: Duration = Duration::from_secs(12);
 /// An item can be fetched a moment before its sender's last receipts are saved.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
@@ -36,12 +41,20 @@ pub struct Certifier<'a> {
     has_failed: AtomicBool,
     /// Every item was stored before this wait began, so all share it.
     closed_by: Instant,
+    /// Each shard's checkpoint that a cosigner has signed. All items share them, since each was opened before they were read.
+    cosigned: OnceCell<Vec<(u16, Checkpoint, u64)>>,
 }
 
 impl<'a> Certifier<'a> {
     /// Call it once the bureaus have listed their items.
     pub fn new(shards: &'a Shards, network: &'a Network) -> Self {
-        Self { shards, network, has_failed: AtomicBool::new(false), closed_by: Instant::now() + CLOSING_TIME }
+        Self {
+            shards,
+            network,
+            has_failed: AtomicBool::new(false),
+            closed_by: Instant::now() + CLOSING_TIME,
+            cosigned: OnceCell::new(),
+        }
     }
 
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
@@ -50,7 +63,16 @@ impl<'a> Certifier<'a> {
     pub async fn certify(&self, folder: &Path) -> anyhow::Result<Option<Facts>> {
         let path = folder.join(Certificate::FILE);
         let kept = std::fs::read(&path).ok().and_then(|bytes| Certificate::read(&bytes).ok()?);
-        let mut word = kept.and_then(|certificate| self.word_of(&certificate));
+        let mut word = kept.as_ref().and_then(|certificate| self.word_of(certificate));
+        let write = |certificate: &Certificate| {
+            files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())
+        };
+        // No cosigner may have answered when it was written.
+        if let Some((kept, word)) = kept.filter(|kept| !kept.has_checkpoint()).zip(word.as_ref())
+            && let Some(footing) = self.footing(word).await
+        {
+            write(&kept.with(footing))?;
+        }
         let is_final =
             |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
         let patience = if word.is_none() { self.closed_by } else { Instant::now() };
@@ -59,8 +81,7 @@ impl<'a> Certifier<'a> {
             && let Some((certificate, newer)) =
                 self.ask(listing).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
-            files::write_durably(&path, certificate.to_json().as_bytes())
-                .with_context(|| path.display().to_string())?;
+            write(&self.footing(&newer).await.into_iter().fold(certificate, Certificate::with))?;
             if is_final(word.insert(newer)) || Instant::now() >= patience {
                 break;
             }
@@ -81,6 +102,24 @@ impl<'a> Certifier<'a> {
         let word = self.word_of(&certificate);
         ensure!(word.as_ref().is_none_or(|word| !word.attempts.is_unanswered), "a shard of the log did not answer");
         Ok(word.map(|word| (certificate, word)))
+    }
+
+    /// No certificate fails for want of this, as no audit does.
+    async fn footing(&self, word: &Word) -> Option<Footing> {
+        let read = async |shard| {
+            let checkpoint = timeout(CHECKPOINT_TIME, self.shards.read(shard, &Latest)).await.ok()?.ok()?;
+            let size = checkpoint.verify(self.network, shard).ok()?.size;
+            checkpoint.seems_cosigned().then_some((shard, checkpoint, size))
+        };
+        let read_all = async || join_all(self.shards.numbers().map(&read)).await.into_iter().flatten().collect();
+        for (shard, checkpoint, size) in self.cosigned.get_or_init(read_all).await {
+            let call = Locate { client: word.sender, item: word.item, size: *size };
+            if let Ok(Ok(Some(located))) = timeout(CHECKPOINT_TIME, self.shards.read(*shard, &call)).await {
+                return Some(Footing::new(checkpoint.clone(), &located))
+                    .filter(|it| it.check(word, self.network).is_some());
+            }
+        }
+        None
     }
 
     fn word_of(&self, certificate: &Certificate) -> Option<Word> {

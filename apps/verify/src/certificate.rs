@@ -8,8 +8,9 @@ use std::path::Path;
 
 use alibi_base::{BadInput, Hash, files};
 use alibi_proof::{Borders, Reason};
+use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
-use alibi_records::receipts::{Attempts, Link};
+use alibi_records::receipts::{Attempts, Checkpoint, Cosigners, Link};
 use alibi_records::word::{KeyStart, SignedWord, Word, Worst};
 use alibi_records::{Disowned, Network};
 use serde::de::DeserializeOwned;
@@ -34,6 +35,8 @@ pub struct Certificate {
     certificate: u32,
     statement: Statement,
     log: SignedWord,
+    /// `None` if no cosigner had signed.
+    cosigned: Option<Footing>,
     /// A list that does not fit is left to the [`Listing`].
     files: Option<Vec<Listed>>,
 }
@@ -41,6 +44,8 @@ pub struct Certificate {
 /// A certificate whose signatures and inequalities hold.
 pub struct Certified<'a> {
     pub word: &'a Word,
+    /// One whose tree has the item. Its cosignatures are left to [`Self::require`].
+    pub checkpoint: Option<&'a Checkpoint>,
     certificate: &'a Certificate,
 }
 
@@ -56,6 +61,12 @@ pub enum Uncertified {
     OtherFiles,
     #[error("one of its round trips does not prove its policy: {0}")]
     Unproved(Reason),
+    #[error("its checkpoint is not shown to be this log's, and to have the item")]
+    NotInCheckpoint,
+    #[error("it has no cosigned checkpoint; the editor's next `alibi desk fetch` adds one, if a cosigner answers")]
+    NoCheckpoint,
+    #[error("too few cosigners have signed its checkpoint: it lacks {0}")]
+    NotCosigned(String),
     #[error("it rests on {0}")]
     Disowned(String),
 }
@@ -74,8 +85,19 @@ impl Certificate {
     pub const MOST_BYTES: usize = 32_000;
 
     pub fn new(Listing { statement, files }: Listing, log: SignedWord) -> Self {
-        let whole = Self { certificate: FORMAT, statement, log, files: Some(files) };
-        if whole.to_json().len() < Self::MOST_BYTES { whole } else { Self { files: None, ..whole } }
+        Self { certificate: FORMAT, statement, log, cosigned: None, files: Some(files) }.fitted()
+    }
+
+    pub fn with(self, footing: Footing) -> Self {
+        Self { cosigned: Some(footing), ..self }.fitted()
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.cosigned.is_some()
+    }
+
+    fn fitted(self) -> Self {
+        if self.to_json().len() < Self::MOST_BYTES { self } else { Self { files: None, ..self } }
     }
 
     /// It is laid out for people if that fits.
@@ -107,9 +129,12 @@ impl Certificate {
             return Err(Uncertified::OtherFiles);
         }
         word.circuits.iter().try_for_each(|worst| judge(word, worst)).map_err(Uncertified::Unproved)?;
+        let checkpoint = self.cosigned.as_ref().map(|it| it.check(word, network).ok_or(Uncertified::NotInCheckpoint));
+        let checkpoint = checkpoint.transpose()?;
         let rests_on = |key: &_| word.rests_on.as_ref().is_none_or(|all| all.contains(&KeyStart::of(key)));
         let objection = disowned.and_then(|list| list.find(word.last_day, rests_on));
-        objection.map_or(Ok(Certified { word, certificate: self }), |which| Err(Uncertified::Disowned(which)))
+        objection
+            .map_or(Ok(Certified { word, checkpoint, certificate: self }), |which| Err(Uncertified::Disowned(which)))
     }
 }
 
@@ -127,6 +152,13 @@ fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, BadInput> {
 }
 
 impl Certified<'_> {
+    pub fn require(self, cosigners: &Cosigners) -> Result<Self, Uncertified> {
+        if cosigners.are_needed() {
+            cosigners.check(self.checkpoint.ok_or(Uncertified::NoCheckpoint)?).map_err(Uncertified::NotCosigned)?;
+        }
+        Ok(self)
+    }
+
     /// The path that the item gives to a file with this size and hash. `folder` has the list, if the certificate lacks it.
     ///
     /// A file may have been renamed, unless it is empty or its `name` is one of the item's. So one that was emptied, or

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
-use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId};
+use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId, Shift};
 
 use crate::claim::{Sealed, SignedClaim};
 use crate::course::Course;
@@ -141,6 +141,12 @@ impl Session {
         let context = self.last_context.clone()?;
         let run = Run::delivery(identity, context.hash());
         Some(SignedClaim::new(context, run))
+    }
+
+    /// Signs that one of its circuits has stayed too slow.
+    pub fn shift(&self, identity: &Identity, course: &Course, shift: Shift) -> Option<SignedClaim> {
+        let context = Some(course.context()).filter(|_| course.session == self.id && !self.is_closed)?;
+        Some(SignedClaim::new(context.clone(), Run::shift(identity, context.hash(), shift)))
     }
 
     /// Signs the count once, and not at all if no opening was signed. One whose opening is unsaved needs a count too,

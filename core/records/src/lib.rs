@@ -4,6 +4,7 @@
 
 mod confirmation;
 mod disowned;
+pub mod footing;
 pub mod inquiry;
 pub mod item;
 pub mod masthead;

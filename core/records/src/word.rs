@@ -80,7 +80,7 @@ impl KeyStart {
 
 impl Word {
     /// As JSON. The longest policy and so many anchors leave room for one circuit.
-    pub const MOST_BYTES: usize = 29_000;
+    pub const MOST_BYTES: usize = 25_000;
     pub const MOST_ANCHORS: usize = 200;
 
     /// Leaves out the circuits with the most time to spare, until it fits.

@@ -62,9 +62,12 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
     let search = move |view: &mut View| {
         let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
         while leaf < size && began.elapsed() < READING_TIME {
-            leaf = view.find(&Body::DELIVERY, &filter, leaf..size, |context, day| {
-                deliveries.extend(Delivery::of(context, day))
-            })?;
+            leaf = view.find(
+                |_, body| *body == Body::DELIVERY,
+                &filter,
+                leaf..size,
+                |context, day, _| deliveries.extend(Delivery::of(context.clone(), day)),
+            )?;
         }
         Ok(Deliveries { deliveries, next: tile_of(leaf.min(size)), is_last: leaf >= size })
     };

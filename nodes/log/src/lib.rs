@@ -4,6 +4,7 @@
 //! result to the same files. What a receipt is, and how it is judged, is left to `alibi_records::receipts`; believing what
 //! is read back is left to `alibi-audit`.
 
+pub mod activity;
 mod attempts;
 mod batch;
 mod calendar;
@@ -32,7 +33,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use alibi_replica::Witnesses;
-pub use attempts::{FindAttempts, Vouch};
+pub use attempts::{FindAttempts, Locate, Vouch};
 pub use cosigning::Cosigner;
 pub use head::Head;
 pub use node::{Config, Server, create, run};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::attempts::{Census, FindAttempts, Finder, Vouch};
+use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
@@ -182,6 +182,8 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     let finder = Finder::new(log.clone());
+    let it = finder.clone();
+    serve_readers(node, &log, move |_, reader, role, call: Locate| it.clone().locate(reader, role, call));
     let asker = with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. } | Role::Log { .. }));
     node.serve(asker, move |_, call: FindAttempts| finder.clone().find(call));
     serve_readers(node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
@@ -190,6 +192,7 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
+    serve_readers(node, &log, crate::activity::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
     let it = log.clone();

@@ -189,7 +189,8 @@ impl Endpoint {
                     let first = log.shards[shard].group.replicas[0];
                     network.count(first, "receipts", run.claims().len());
                     network.census.call(self.id, "shards", first);
-                    let (id, saved) = (run.id(), log.save(shard, &context, run, directory));
+                    let at_ns = network.queue.now_ns + time.as_nanos() as u64;
+                    let (id, saved) = (run.id(), log.save(shard, &context, run, at_ns, directory));
                     (time, Input::Answer(waiting, saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)))
                 }
                 None if now < asked + SAVE_PATIENCE => {

@@ -31,6 +31,7 @@ use std::time::Instant;
 
 use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
+use alibi_records::receipts::Shift;
 use alibi_world::World;
 
 pub use census::{Tallies, Tally};
@@ -45,6 +46,16 @@ pub struct Findings {
     /// Those sent in the scored time.
     pub packets: Packets,
     pub census: Tallies,
+    pub shifts: Vec<SavedShift>,
+}
+
+/// A client's word that a stage has stayed too slow.
+#[derive(Debug, serde::Serialize)]
+pub struct SavedShift {
+    /// An index into the world's clients.
+    pub client: usize,
+    pub saved_s: f64,
+    pub shift: Shift,
 }
 
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
@@ -64,9 +75,14 @@ pub fn simulate_split(world: &World, transit: Transit, out: Option<(&Path, f64)>
     let Simulation { mut recorder, log, directory, network, .. } = simulation;
 
     recorder.end()?;
+    let shifts = log.shifts.iter().filter_map(|(key, at_ns, shift)| {
+        let client = (0..world.clients.len()).find(|&it| scenery.cast.member(scenery.cast.client(it)).key == *key)?;
+        Some(SavedShift { client, saved_s: recorder.timeline.micros(*at_ns) as f64 / 1e6, shift: shift.clone() })
+    });
+    let shifts = shifts.collect();
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
     let census = network.census.finish(&scenery, &directory.view);
-    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census })
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census, shifts })
 }
 
 impl Findings {
@@ -77,6 +93,7 @@ impl Findings {
         let each = self.packets.for_each_of(report.offered - report.refused);
         report.more.insert("packets_per_round_trip".into(), serde_json::to_value(each)?);
         report.more.insert("census".into(), serde_json::to_value(&self.census)?);
+        report.more.insert("shifts".into(), serde_json::to_value(&self.shifts)?);
         Ok(report)
     }
 }

@@ -11,7 +11,8 @@ use alibi_lab::parts::{LOG_KEY, Reader, Scenery};
 use alibi_log::SHARD_SILENCE;
 use alibi_records::receipts::tree::{Frontier, TreeHead};
 use alibi_records::receipts::{
-    Checkpoint, Circuit, Circuits, Context, Day, Listing, Logged, NotSaved, Receipt, Record, Run, RunId, Saved,
+    Body, Checkpoint, Circuit, Circuits, Context, Day, Listing, Logged, NotSaved, Receipt, Record, Run, RunId, Saved,
+    Shift,
 };
 use foldhash::HashSet;
 
@@ -28,6 +29,8 @@ pub struct Log {
     pub shards: Vec<Shard>,
     circuits: Circuits,
     saved: HashSet<RunId>,
+    /// Each with its client, and the true time at which it was saved.
+    pub shifts: Vec<(PublicKey, u64, Shift)>,
 }
 
 pub struct Shard {
@@ -40,7 +43,7 @@ impl Log {
         let replicas: Vec<_> = scenery.cast.logs.clone().collect();
         let shard = |replicas: &[NodeId]| Shard { group: Group::new(replicas.to_vec()), records: Vec::new() };
         let shards = replicas.chunks(scenery.world.settings.infrastructure.replicas).map(shard).collect();
-        Self { shards, circuits: Circuits::default(), saved: HashSet::default() }
+        Self { shards, circuits: Circuits::default(), saved: HashSet::default(), shifts: Vec::new() }
     }
 
     /// The shard that would save a run now, and how long that would take. Another stands in for one that is silent.
@@ -57,6 +60,7 @@ impl Log {
         shard: usize,
         context: &Context,
         run: Run,
+        at_ns: u64,
         directory: &Directory,
     ) -> Result<Saved, NotSaved> {
         let circuit = self.circuits.get(&run.context).map_or_else(|| self.circuits.add(context), Ok)?;
@@ -67,6 +71,9 @@ impl Log {
         let record = Record { day: DAY, verdicts: verdicts.collect::<Result<_, _>>()?, run };
         let saved = Saved::committed(record.run.id(), record.verdicts.clone());
         if self.saved.insert(saved.run()) {
+            if let Body::Shift(shift) = &record.run.body {
+                self.shifts.push((context.session.client, at_ns, shift.clone()));
+            }
             self.shards[shard].records.push((circuit, record));
         }
         Ok(saved)

@@ -58,7 +58,7 @@ impl Core {
             || self.dialer.stale && self.dialer.contacts_due > Some(turn.now);
         for circuit in self.circuits.iter_mut().filter(|circuit| circuit.id() != control) {
             let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
-            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited {
+            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited && !circuit.is_watched() {
                 circuit.close();
             }
         }

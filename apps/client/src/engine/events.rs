@@ -63,6 +63,7 @@ impl Core {
                 self.replied(id, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome, left_us, passage } => {
+                outcome.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
@@ -70,6 +71,7 @@ impl Core {
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
+                timings.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {

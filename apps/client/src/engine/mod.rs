@@ -19,6 +19,7 @@ mod payload;
 mod questions;
 mod rhythm;
 mod run;
+mod shifts;
 mod state;
 mod tcp;
 #[cfg(test)]

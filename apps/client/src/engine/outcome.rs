@@ -27,6 +27,7 @@ impl Core {
         }
         let session = self.session.as_mut().expect("a clearance has a session");
         let owed = proving.gate.passed(&proving.course, session);
+        proving.lookout.sent(owed.id().seq);
         if owed.id().seq == 0 {
             tracing::debug!("the first payload of session {} is leaving", owed.id().session);
         }
@@ -116,6 +117,7 @@ impl Core {
         self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));
         if verdict.is_proved() {
             proving.service.proved += 1;
+            proving.lookout.proved(claim.seq);
             self.pause.proved();
             self.traffic.lateness.in_time();
             self.prospects.proved(*endpoint);

@@ -59,6 +59,7 @@ impl Core {
             self.take_back(now);
             self.offers.refuse_unwanted(&self.streams, turn);
             riding |= self.dispatch(turn);
+            self.look_out(turn);
             riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);
             self.ask_questions(turn);

@@ -13,12 +13,13 @@ use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
 use super::health::Health;
+use super::lookout::Lookout;
 use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
 use crate::congestion::path::Path;
-use crate::congestion::slack::Slack;
+use crate::congestion::slack::{Slack, slack_us};
 use crate::congestion::slowness::Slowness;
 use crate::routing::chooser::Choice;
 use crate::turn::{Turn, time};
@@ -79,6 +80,7 @@ pub struct Proving {
     pub memory: Memory,
     pub service: Service,
     pub slowness: Slowness,
+    pub lookout: Lookout,
     /// The cells of its latest reply.
     pub reply_cells: u32,
     pub least_rtt_us: u32,
@@ -99,6 +101,7 @@ impl Proving {
             choice,
             service: Service::default(),
             slowness: Slowness::default(),
+            lookout: Lookout::default(),
             reply_cells: 1,
             least_rtt_us: u32::MAX,
             last: None,
@@ -261,6 +264,20 @@ impl Circuit {
 
     pub fn has_flights(&self) -> bool {
         self.proving.as_ref().is_some_and(|proving| !proving.flights.is_empty())
+    }
+
+    /// Whether its lookout has yet to learn if it stays late.
+    pub fn is_watched(&self) -> bool {
+        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking())
+    }
+
+    /// Shows its lookout a probe's or round trip's times, whatever its role.
+    pub fn watch(&mut self, timings: Timings, now: Stamp) {
+        if let Some(proving) = &mut self.proving
+            && let Some(slack_us) = slack_us(&proving.course, &timings)
+        {
+            proving.lookout.timed(timings.stages, self.health.slack.is_surprise(slack_us), now);
+        }
     }
 
     /// Now, by her clocks and by its endpoint's date, once it has opened.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, files};
 use alibi_protocol::upload::measure;
+use alibi_records::receipts::Cosigners;
 use alibi_records::{Disowned, Network};
 use alibi_verify::Certificate;
 
@@ -16,17 +17,21 @@ pub fn verify(
     paths: &[PathBuf],
     network: &Network,
     disowned: Option<&Disowned>,
+    cosigners: &Cosigners,
 ) -> anyhow::Result<bool> {
     if disowned.is_some_and(|list| !list.is_of(network)) {
         return Err(BadInput::new("the list of disowned anchors is not this network's").into());
     }
     let read = |path: &PathBuf| File::open(path).and_then(measure).map_err(|why| files::blame(path, why));
     let (measured, out) = (paths.iter().map(read).collect::<Result<Vec<_>, _>>()?, &mut io::stdout().lock());
-    let certified = match certificate.check(network, disowned) {
+    let certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
         Ok(certified) => certified,
         Err(why) => return Ok(writeln!(out, "The certificate FAILS: {why}.").map(|()| false)?),
     };
     writeln!(out, "{certified}")?;
+    if cosigners.are_needed() {
+        writeln!(out, "Enough of your cosigners have signed a checkpoint of the log that has this item.")?;
+    }
     let mut passes = certified.word.content_proved;
     match passes {
         true => writeln!(out, "The certificate holds.")?,

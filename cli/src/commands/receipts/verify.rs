@@ -39,7 +39,7 @@ pub struct Verify {
     /// The signed list of disowned anchors [default: disowned.toml beside NETWORK_TOML, if it is there]
     #[arg(long, value_name = "DISOWNED_TOML")]
     disowned: Option<PathBuf>,
-    /// Fail each receipt whose checkpoint this outside cosigner has not signed; may be repeated
+    /// Fail each receipt or certificate whose checkpoint this outside cosigner has not signed; may be repeated
     #[arg(long, value_name = "NAME+ID+KEY")]
     cosigner: Vec<CosignerKey>,
     /// How many of those cosigners are enough [default: all]
@@ -50,7 +50,6 @@ pub struct Verify {
 impl Verify {
     /// Says whether everything holds.
     pub fn run(self) -> anyhow::Result<bool> {
-        let needs_cosigners = !self.cosigner.is_empty();
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
         let trust = network.map(Trust::Network).or(self.fingerprint.map(Trust::Fingerprint)).expect("clap needs one");
@@ -63,11 +62,18 @@ impl Verify {
         let (mut rest, mut start) = (open(&self.file)?, Vec::new());
         (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;
         if let Some(certificate) = Certificate::read(&start).map_err(|why| files::blame(&self.file, why))? {
-            let (Trust::Network(network), false) = (&trust, needs_cosigners) else {
-                return Err(BadInput::new("a certificate needs --network, and has no cosigners").into());
+            let Trust::Network(network) = &trust else {
+                return Err(BadInput::new("a certificate needs --network").into());
             };
             let folder = files::folder_of(&self.file);
-            return super::certificate::verify(&certificate, folder, &self.item_files, network, disowned.as_ref());
+            return super::certificate::verify(
+                &certificate,
+                folder,
+                &self.item_files,
+                network,
+                disowned.as_ref(),
+                &cosigners,
+            );
         }
         if !self.item_files.is_empty() {
             return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());

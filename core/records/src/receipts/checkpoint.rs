@@ -74,6 +74,11 @@ impl Checkpoint {
         Self(self.0 + line + "\n")
     }
 
+    /// Whether it has any signature beside the log's. Only a cosigner's key bears that out.
+    pub fn seems_cosigned(&self) -> bool {
+        self.parts().is_some_and(|(_, lines)| lines.lines().count() > 1)
+    }
+
     /// What is signed, and the lines of signatures.
     pub(super) fn parts(&self) -> Option<(&str, &str)> {
         self.0.find("\n\n").map(|end| (&self.0[..=end], &self.0[end + 2..]))

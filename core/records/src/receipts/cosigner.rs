@@ -66,8 +66,12 @@ impl Cosigners {
         }
     }
 
+    pub fn are_needed(&self) -> bool {
+        self.needed > 0
+    }
+
     /// If too few have signed, the names of the others.
-    pub(super) fn check(&self, checkpoint: &Checkpoint) -> Result<(), String> {
+    pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), String> {
         let (_, lines) = checkpoint.parts().unwrap_or_default();
         let lacking = self.keys.iter().filter(|key| key.line_among(lines, checkpoint).is_none());
         let lacking = Vec::from_iter(lacking.map(CosignerKey::name));

@@ -1,13 +1,13 @@
-//! What a client signs: the opening of a session, a run of claims, or the count that closes it.
+//! What a client signs: the opening of a session, a run of claims, a lasting shift, or the count that closes it.
 
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Signature};
+use alibi_base::{Hash, Identity, PublicKey, Signature};
 use alibi_proof::Reason;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::receipts::{SessionId, Times, with_encoding};
+use crate::receipts::{SessionId, Shift, Times, with_encoding};
 use crate::snapshot::SnapshotId;
 
 /// The most claims under one signature.
@@ -36,9 +36,14 @@ pub enum Body {
     /// From 1 to [`MAX_CLAIMS`], by rising `seq`. They need not be consecutive.
     Claims(Claims),
     /// The session is over, and its claims are those numbered `0..count`, unless that is [`UNKNOWN_COUNT`].
-    Close { count: u64 },
+    Close {
+        count: u64,
+    },
     /// The session may send payload. A long one opens again, under the next number, lest that be taken for a retry.
-    Open { number: u32 },
+    Open {
+        number: u32,
+    },
+    Shift(Shift),
 }
 
 /// What the client measured of one round trip. The verdict is the log's to give.
@@ -92,6 +97,11 @@ impl Run {
         Self::with_body(client, context, Body::DELIVERY)
     }
 
+    /// Signs a shift, under its circuit's context.
+    pub fn shift(client: &Identity, context: Hash, shift: Shift) -> Self {
+        Self::with_body(client, context, Body::Shift(shift))
+    }
+
     /// Signs a session's closing count, under any of its contexts.
     pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
         Self::with_body(client, context, Body::Close { count })
@@ -100,6 +110,10 @@ impl Run {
     fn with_body(client: &Identity, context: Hash, body: Body) -> Self {
         let signature = client.sign_bare(&message(&context, &body));
         Self { context, body, signature }
+    }
+
+    pub fn is_signed_by(&self, client: &PublicKey) -> bool {
+        client.verifies_bare(&message(&self.context, &self.body), &self.signature)
     }
 
     pub fn is_opening(&self) -> bool {
@@ -119,7 +133,7 @@ impl Run {
             Body::Claims(claims) => {
                 (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
             }
-            Body::Close { .. } | Body::Open { .. } => true,
+            Body::Close { .. } | Body::Open { .. } | Body::Shift(_) => true,
         }
     }
 }
@@ -137,14 +151,14 @@ impl Body {
     pub fn claims(&self) -> &[Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } => &[],
+            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) => &[],
         }
     }
 
     pub fn claims_mut(&mut self) -> &mut [Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } => &mut [],
+            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) => &mut [],
         }
     }
 }

@@ -12,6 +12,7 @@
 
 mod census;
 mod evidence;
+mod locating;
 mod trace;
 mod vouching;
 
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub use self::census::Census;
+pub use self::locating::Locate;
 pub use self::trace::Trace;
 pub use self::vouching::Vouch;
 use crate::reading::Reading;

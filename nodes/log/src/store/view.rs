@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::Hash;
+use alibi_records::footing::Located;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Body, Context, Day, SessionId, with_encoding};
@@ -132,27 +133,48 @@ impl View {
         Ok((search.records.segment.day, passed.iter().flat_map(|anchor| gathered.behind(anchor)).collect()))
     }
 
-    /// Hands over the context and day of each record with this body that the filter takes, in the first of these leaves.
+    /// Hands over each `wanted` record that the filter takes, with its context and day, in the first of these leaves.
     /// Returns the first leaf that it has not searched. Nothing is found in what was pruned.
     pub fn find(
         &self,
-        body: &Body,
+        wanted: impl Fn(u64, &Body) -> bool,
         filter: &Filter,
         leaves: Range<u64>,
-        mut take: impl FnMut(Context, Day),
+        mut take: impl FnMut(&Context, Day, &Stored),
     ) -> Result<u64, ReadError> {
         let segment = self.segment_of(leaves.start)?;
-        if segment.pruned.is_some() {
+        if segment.pruned.is_some() || !filter.takes_day(segment.day) {
             return Ok(segment.end());
         }
         let search = self.search(segment)?;
         let Taken { contexts, mut tiles } = search.taken(filter)?;
         tiles.retain(|first| leaves.contains(first));
         let found = search.look(&tiles[..tiles.len().min(TILES_AT_ONCE)], &contexts, leaves.end)?;
-        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(_, stored)| stored.body == *body) {
-            take(search.context(stored.context)?, segment.day);
+        let mut known = HashMap::default();
+        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(leaf, it)| wanted(*leaf, &it.body)) {
+            let context = match known.entry(stored.context) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place.insert(search.context(stored.context)?),
+            };
+            take(context, segment.day, stored);
         }
         Ok(tiles.get(TILES_AT_ONCE).copied().unwrap_or(segment.end()))
+    }
+
+    /// The last record without claims that these sessions have in the segment with this leaf, and in the tree of `size` leaves.
+    pub fn locate(&self, leaf: u64, sessions: BTreeSet<SessionId>, size: u64) -> Result<Option<Located>, ReadError> {
+        let search = self.search(self.segment_of(leaf)?)?;
+        let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
+        for first in tiles.into_iter().rev().filter(|first| *first < size) {
+            let mut found = search.look(&[first], &contexts, size)?.into_iter().flat_map(|tile| tile.found);
+            if let Some((index, stored)) = found.rfind(|(_, stored)| stored.body.claims().is_empty()) {
+                let (context, path) =
+                    (search.context(stored.context)?, self.prove(&[index], size, &HashMap::default())?);
+                let record = stored.into_record(search.records.segment.day, context.hash());
+                return Ok(Some(Located::new(context, record, index, path)));
+            }
+        }
+        Ok(None)
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.

@@ -1,0 +1,21 @@
+//! Probing circuits that have turned late, and telling the log of those that stay so.
+
+use super::state::Core;
+use crate::turn::Turn;
+
+impl Core {
+    pub(super) fn look_out(&mut self, turn: &mut Turn) {
+        let Some(session) = &self.session else { return };
+        for circuit in self.circuits.iter_mut().filter(|circuit| circuit.is_watched()) {
+            let Some(proving) = &mut circuit.proving else { continue };
+            if let Some(shift) = proving.lookout.take_shift(session.sent()) {
+                tracing::debug!(?shift, "a circuit has stayed too slow");
+                let signed = session.shift(&self.profile.identity, &proving.course, shift);
+                signed.into_iter().for_each(|signed| self.outbox.close_session(signed, turn));
+            } else if proving.lookout.wants_probe(turn) && self.traffic.allowance.take(turn) {
+                proving.lookout.probing(turn);
+                circuit.wire.probe(turn.now).ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Telling a lasting shift in a stage's time from a stall.
+//!
+//! **The rule.** A stage has shifted if every time of the circuit, through six looks over three seconds, missed its limit by
+//! more than jitter explains. A stall holds only the packets that meet it, so some look gets through. A longer way holds all.
+//!
+//! Receipts cannot show the difference. Either cause leaves a few late ones, and then the client sends no more payload on that
+//! circuit. So she goes on probing it, even after she has left it, and signs what she finds. See `journal/shifts.md`.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_proof::StageTimes;
+use alibi_records::receipts::Shift;
+
+use crate::turn::Turn;
+
+const LOOKS: u8 = 6;
+/// No ordinary stall covers two looks.
+const GAP: Duration = Duration::from_millis(600);
+/// A circuit that answers none of so many probes in a row is silent, which is no shift.
+const MOST_UNANSWERED: u8 = 4;
+
+#[derive(Default)]
+pub struct Lookout {
+    /// Each stage's least time of late. It falls at once, and rises slowly.
+    usual: Option<StageTimes>,
+    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
+    from_seq: Option<u64>,
+    spell: Option<Box<Spell>>,
+}
+
+/// Times in a row that were all too late.
+struct Spell {
+    least: StageTimes,
+    looks: u8,
+    /// An answer from then on is another look.
+    look_at: Stamp,
+    probe_at: Stamp,
+    unanswered: u8,
+    is_told: bool,
+}
+
+impl Lookout {
+    pub fn sent(&mut self, seq: u64) {
+        self.from_seq.get_or_insert(seq);
+    }
+
+    pub fn proved(&mut self, seq: u64) {
+        self.from_seq = self.from_seq.max(Some(seq + 1));
+    }
+
+    /// Takes the times of a probe or a round trip, and whether it missed its limit by more than jitter explains.
+    pub fn timed(&mut self, times: StageTimes, is_surprise: bool, now: Stamp) {
+        if !is_surprise {
+            for (usual_us, &us) in self.usual.get_or_insert(times).iter_mut().zip(times.iter()) {
+                *usual_us = us.min(*usual_us + us.saturating_sub(*usual_us) / 16);
+            }
+            return self.spell = None;
+        }
+        let begin =
+            || Spell { least: times, looks: 0, look_at: now, probe_at: now, unanswered: 0, is_told: false }.into();
+        let spell = self.spell.get_or_insert_with(begin);
+        spell.least.iter_mut().zip(times.iter()).for_each(|(least_us, &us)| *least_us = us.min(*least_us));
+        if spell.look_at <= now && spell.looks < LOOKS {
+            (spell.looks, spell.look_at, spell.probe_at, spell.unanswered) = (spell.looks + 1, now + GAP, now + GAP, 0);
+        }
+    }
+
+    /// Whether the circuit must stay open for more looks.
+    pub fn is_looking(&self) -> bool {
+        self.from_seq.is_some()
+            && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
+    }
+
+    pub fn wants_probe(&self, turn: &mut Turn) -> bool {
+        self.is_looking() && self.spell.as_ref().is_some_and(|spell| turn.reached(spell.probe_at))
+    }
+
+    pub fn probing(&mut self, turn: &mut Turn) {
+        if let Some(spell) = &mut self.spell {
+            (spell.probe_at, spell.unanswered) = (turn.after(GAP), spell.unanswered + 1);
+        }
+    }
+
+    /// Gives each shift once. The session has `sent` so many round trips.
+    pub fn take_shift(&mut self, sent: u64) -> Option<Shift> {
+        let spell = self.spell.as_mut().filter(|spell| spell.looks == LOOKS && !spell.is_told)?;
+        spell.is_told = true;
+        let (usual, seqs) = (self.usual?, self.from_seq?..sent);
+        let stage = (0..usual.len()).max_by_key(|&stage| spell.least[stage].saturating_sub(usual[stage]))?;
+        Some(Shift { stage: stage as u8, before_us: usual[stage], during_us: spell.least[stage], seqs })
+    }
+}

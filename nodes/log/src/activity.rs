@@ -1,0 +1,104 @@
+//! Telling an editor what her stories' reporters have done since she last asked, in a size that does not grow with that.
+//!
+//! It is the log's bare word, for watching. An audit is what checks it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::{Body, Context, Day, Shift, Times};
+use alibi_records::roster::Role;
+use alibi_rpc::Call;
+use serde::{Deserialize, Serialize};
+
+use crate::Filter;
+use crate::calls::{Read, Reply, Stored};
+use crate::machine::Log;
+use crate::reading::{Reading, narrow};
+use crate::store::{TILE_LEAVES, View};
+
+/// One call searches for about this long.
+const READING_TIME: Duration = Duration::from_millis(500);
+/// The most stories, shifts and circuits in one reply.
+const MOST_STORIES: usize = 10_000;
+const MOST_SHIFTS: usize = 1_000;
+const MOST_CIRCUITS: usize = 200;
+
+/// Asks what came next in all the stories that this key may read.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadActivity {
+    /// The `next` of an earlier reply in this epoch. `None` is the start of the shard's present day.
+    pub from: Option<u64>,
+}
+
+impl Call for ReadActivity {
+    const NAME: &'static str = "log.activity";
+    const MAX_REPLY: usize = Read::MAX_REPLY;
+    type Reply = Reply<Activity>;
+}
+
+/// A story's label, and a reporter.
+pub type Byline = (Option<String>, PublicKey);
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Activity {
+    /// Each story's Proved and Unproved receipts.
+    pub counts: BTreeMap<Option<String>, [u64; 2]>,
+    /// Each byline's latest round trip that has times.
+    pub latest: BTreeMap<Byline, (Context, Vec<u32>)>,
+    /// Each byline's first shift.
+    pub shifts: BTreeMap<Byline, (Context, Day, Shift)>,
+    /// Whether a sender has said that an item is stored.
+    pub has_delivery: bool,
+    pub next: u64,
+    /// Whether that was all that had been saved before the call.
+    pub is_last: bool,
+}
+
+impl Activity {
+    fn take(&mut self, context: &Context, day: Day, stored: &Stored) {
+        let byline = (context.session.story.clone(), context.session.client);
+        self.has_delivery |= stored.body == Body::DELIVERY;
+        if !stored.verdicts.is_empty() && has_room(&self.counts, &byline.0, MOST_STORIES) {
+            let counts = self.counts.entry(byline.0.clone()).or_default();
+            stored.verdicts.iter().for_each(|verdict| counts[usize::from(!verdict.is_proved())] += 1);
+        }
+        let latest = stored.body.claims().iter().rev().find_map(|claim| claim.measured.ok());
+        match (&stored.body, latest) {
+            (Body::Shift(shift), _) if self.shifts.len() < MOST_SHIFTS => {
+                self.shifts.entry(byline).or_insert_with(|| (context.clone(), day, shift.clone()));
+            }
+            (_, Some(Times::Stages(timings))) if has_room(&self.latest, &byline, MOST_CIRCUITS) => {
+                self.latest.insert(byline, (context.clone(), timings.stages.to_vec()));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn has_room<K: Ord, V>(table: &BTreeMap<K, V>, key: &K, most: usize) -> bool {
+    table.len() < most || table.contains_key(key)
+}
+
+pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked: ReadActivity) -> Reply<Activity> {
+    let today = if asked.from.is_none() { Some(log.calendar.today().await?) } else { None };
+    let filter = match narrow(Filter { from: today, ..Filter::default() }, reader, &role) {
+        Ok(scope) => scope,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let share = log.share_of(reader).acquire_owned().await;
+    let (size, from) = (log.replica.read(Log::tree).await?.size, asked.from.unwrap_or(0));
+    let search = move |view: &mut View| {
+        // A search starts at a tile's first leaf.
+        let (_share, began, mut leaf, mut found) =
+            (share, Instant::now(), from - from % TILE_LEAVES, Activity::default());
+        while leaf.max(from) < size && began.elapsed() < READING_TIME {
+            leaf =
+                view.find(|at, _| at >= from, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
+        }
+        let next = leaf.max(from).min(size);
+        Ok(Activity { next, is_last: next == size, ..found })
+    };
+    log.with_view(size, search).await
+}

@@ -1,0 +1,98 @@
+//! A diversion reaches the log in time for an alert, and stalls never do, on virtual time.
+
+use std::ops::Range;
+
+use alibi_world::{Action, Client, Endpoint, Event, Hijack, LastMile, Node, Place, Policy, Relay, Settings, World};
+
+const MADRID: Place = Place { lat: 40.42, lon: -3.70 };
+const PARIS: Place = Place { lat: 48.86, lon: 2.35 };
+const DIVERTED_S: Range<f64> = 40.0..55.0;
+/// An alert is due within 10 s, and a desk asks the log every second.
+const SAVED_WITHIN_S: f64 = 8.5;
+
+fn wifi() -> LastMile {
+    LastMile { delay_ms: 3.0, jitter_ms: 1.0, loss: 0.002, mbit: Some(20.0), stalls_per_s: 0.1, ..LastMile::default() }
+}
+
+fn mobile() -> LastMile {
+    LastMile { delay_ms: 10.0, jitter_ms: 3.0, loss: 0.005, mbit: Some(5.0), stalls_per_s: 0.5, ..LastMile::default() }
+}
+
+/// Reporters in Madrid who avoid a country that their link lets them: one for each rate under each timing.
+fn world(seed: u64, duration_s: f64, last_mile: LastMile, rates_per_minute: &[f64]) -> World {
+    let mut settings = Settings { seed, warmup_s: 5.0, duration_s, ..Settings::default() };
+    settings.infrastructure.shards = 1;
+    let never = if last_mile == mobile() { "CN" } else { "IR" };
+    let policy = Policy { never: never.parse().unwrap(), never_twice: false };
+    let kinds = rates_per_minute.iter().flat_map(|&rate| [(rate, false), (rate, true)]);
+    let reporter = |(per_minute, is_virtual)| {
+        let name = format!("reporter-{per_minute}-{is_virtual}");
+        Client { per_minute, is_virtual, last_mile, ..Client::new(name, MADRID, 0, policy) }
+    };
+    let volunteers = (0..16).map(|number| Relay::new(format!("volunteer-{number}"), [MADRID, PARIS][number % 2]));
+    World {
+        settings,
+        relays: volunteers.chain([Relay::landmark("puerta".into(), MADRID)]).collect(),
+        endpoints: vec![Endpoint { name: "paris".into(), place: PARIS, service_ms: 0.0 }],
+        clients: kinds.map(reporter).collect(),
+        events: Vec::new(),
+    }
+}
+
+/// Diverts all that the reporters send, or all that comes to the bureau. Returns how long each reporter's shift took to be saved.
+fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
+    let mut world = world(seed, DIVERTED_S.end + 10.0, last_mile, &[120.0, 600.0, 6_000.0]);
+    let (country, for_s) = (world.clients[0].policy.never.iter().next().unwrap(), DIVERTED_S.end - DIVERTED_S.start);
+    let own_links = (0..world.clients.len()).map(|client| (Some(Node::Client(client)), None));
+    let links = if at_bureau { vec![(None, Some(Node::Endpoint(0)))] } else { own_links.collect() };
+    let hijack = |(from, to)| Action::Hijack(Hijack { country, share: 1.0, for_s, within_km: None, from, to });
+    world.events = links.into_iter().map(|link| Event { at_s: DIVERTED_S.start, action: hijack(link) }).collect();
+    let findings = alibi_sim::simulate(&world, None).unwrap();
+    assert_eq!(findings.summary.broken_promises(), [""; 0]);
+    for saved in &findings.shifts {
+        assert!(saved.saved_s > DIVERTED_S.start && (at_bureau || saved.shift.stage == 0), "{saved:?}");
+        assert!(saved.shift.during_us > saved.shift.before_us + 20_000, "{saved:?}");
+    }
+    let first = |client| findings.shifts.iter().find(|it| it.client == client).map(|it| it.saved_s - DIVERTED_S.start);
+    (0..world.clients.len()).map(|client| first(client).unwrap_or(f64::INFINITY)).collect()
+}
+
+/// Returns the round trips that were too slow, and the shifts.
+fn stall_for_an_hour(seed: u64, last_mile: LastMile) -> (u64, usize) {
+    let world = world(seed, 3_600.0, last_mile, &[30.0, 300.0]);
+    let findings = alibi_sim::simulate(&world, None).unwrap();
+    let report = serde_json::to_value(findings.report(&world).unwrap()).unwrap();
+    (report["unproved_reasons"]["too_slow"].as_u64().unwrap(), findings.shifts.len())
+}
+
+#[test]
+fn a_diversion_is_in_the_log_in_time_for_an_alert() {
+    for (seed, at_bureau) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let took_s = divert(seed, wifi(), at_bureau);
+        assert!(took_s.iter().all(|took_s| *took_s < SAVED_WITHIN_S), "seed {seed}, {at_bureau}: {took_s:?}");
+    }
+}
+
+#[test]
+fn an_hour_of_wifi_stalls_is_no_shift() {
+    let (too_slow, shifts) = stall_for_an_hour(0, wifi());
+    assert!(too_slow > 100 && shifts == 0, "{shifts} shifts, beside {too_slow} late round trips");
+}
+
+#[test]
+#[ignore = "it gives the figures of journal/shifts.md, for 20 seeds from FIRST_SEED"]
+fn figures() {
+    let first: u64 = std::env::var("FIRST_SEED").unwrap().parse().unwrap();
+    for (name, link) in [("Wi-Fi", wifi()), ("mobile", mobile())] {
+        let each =
+            Vec::from_iter((first..first + 20).flat_map(|seed| [false, true].map(|far| divert(seed, link, far))));
+        for client in 0..each[0].len() {
+            let mut took_s = Vec::from_iter(each.iter().map(|run| run[client]));
+            took_s.sort_by(f64::total_cmp);
+            let late = took_s.iter().filter(|took_s| **took_s >= SAVED_WITHIN_S).count();
+            println!("{name} {client}: median {:.1} s, {late} of 40 late, slowest {:.1?}", took_s[20], &took_s[35..]);
+        }
+        let hours = Vec::from_iter((first..first + 5).map(|seed| stall_for_an_hour(seed, link)));
+        println!("{name}: late round trips and shifts in each hour of four reporters: {hours:?}");
+    }
+}
