@@ -8,7 +8,7 @@ use alibi_base::Identity;
 use alibi_log::calls::{AskScope, Latest, Losses};
 use alibi_log::{Filter, Shards};
 use alibi_proof::Verdict;
-use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
+use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
@@ -257,7 +257,9 @@ fn count(
                 items.push(Item { batch, position, receipt: Some((claim, verdict)) });
             }
         }
-        if tally.opening_or_closing(circuit, &record.run.body) {
+        if let Body::Shift(shift) = &record.run.body {
+            tally.shift(circuit, record.day, shift);
+        } else if tally.opening_or_closing(circuit, &record.run.body) {
             items.push(Item { batch, position, receipt: None });
         }
     }

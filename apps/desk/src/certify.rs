@@ -34,6 +34,12 @@ pub struct Facts {
     pub attempts: Attempts,
 }
 
+impl Facts {
+    pub(crate) fn of(word: &Word) -> Self {
+        Self { content_proved: word.content_proved, attempts: word.attempts }
+    }
+}
+
 pub struct Certifier<'a> {
     shards: &'a Shards,
     network: &'a Network,
@@ -87,7 +93,7 @@ impl<'a> Certifier<'a> {
             }
             sleep(ASK_GAP).await;
         }
-        Ok(word.map(|Word { content_proved, attempts, .. }| Facts { content_proved, attempts }))
+        Ok(word.as_ref().map(Facts::of))
     }
 
     async fn ask(&self, listing: Listing) -> anyhow::Result<Option<(Certificate, Word)>> {

@@ -11,7 +11,7 @@ use alibi_directory::desk::{GetNewsroom, Newsroom};
 use alibi_log::Shards;
 use alibi_parcel::make_folder;
 use alibi_protocol::mail::{ItemId, Shelf};
-use alibi_records::Network;
+use alibi_records::{Disowned, Network};
 use alibi_rpc::Node;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,8 @@ pub struct Desk {
     pub(crate) network: Arc<Network>,
     /// All that is here can be fetched again, but for the list of what she has dismissed.
     pub(crate) data: PathBuf,
+    /// The newest list of disowned anchors that she has seen.
+    pub(crate) disowned: PathBuf,
 }
 
 /// What `item.json` says of an item.
@@ -63,7 +65,12 @@ pub(crate) struct Connection {
 impl Desk {
     /// It uses no network.
     pub fn open(home: &Home) -> Result<Self, BadInput> {
-        Ok(Self { identity: home.identity()?, network: Network::of(home)?.into(), data: home.data().join("desk") })
+        Ok(Self {
+            identity: home.identity()?,
+            network: Network::of(home)?.into(),
+            data: home.data().join("desk"),
+            disowned: Disowned::path_beside(&home.network_path()),
+        })
     }
 
     /// Every item that she has fetched, the oldest first.

@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
@@ -77,7 +78,9 @@ impl Desk {
     /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
     pub async fn fetch(&self, out: &Path, mut tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
         alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
-        let (_turn, mut memory, mut report) = (self.take_turn()?, Memory::of(self)?, Report::default());
+        let desk = self.clone();
+        let _turn = spawn_blocking(move || desk.take_turn()).await??;
+        let (mut memory, mut report) = (Memory::of(self)?, Report::default());
         let Connection { shards, newsroom: known, bureaus } = self.connect().await?;
         let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
         if known.editor.is_unsigned_editor() {

@@ -1,18 +1,25 @@
-//! An editor's desk: fetching her stories' items from every bureau, and replying to their senders.
+//! An editor's desk: fetching her stories' items from every bureau, replying to their senders, and watching the log.
 //!
 //! No proof covers her way to a bureau, so all that takes it is sealed. The desk prints nothing: a sender's words are
 //! only text, and whoever shows them must keep them so.
 
+mod alerts;
+mod app;
 mod bureau;
 mod certify;
 mod desk;
 mod fetch;
+mod folder;
 mod memory;
 mod missing;
 mod remote;
 mod reply;
+mod stories;
 mod take;
+mod watch;
 
+pub use alerts::Alert;
+pub use app::App;
 pub use bureau::Unreached;
 pub use certify::Facts;
 pub use desk::{Desk, Item};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Seek, Write};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::BadInput;
 use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, ids_in, pack};
@@ -27,6 +27,8 @@ const KEPT_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 struct Address {
     bureau: String,
     label: Label,
+    /// The item that it answers.
+    item: Option<ItemId>,
 }
 
 /// A reply that is in a majority of a bureau's stores.
@@ -66,13 +68,25 @@ impl Desk {
         };
         let (id, parcel, draft) = spawn_blocking(seal).await??;
         let label = Label { kind: Kind::Reply, id, shelf: mailbox };
-        write_json(&draft.path().join(ADDRESS), &Address { bureau: bureau.name.clone(), label })?;
+        write_json(&draft.path().join(ADDRESS), &Address { bureau: bureau.name.clone(), label, item: Some(item.id) })?;
         let put = bureau.put(label, Some(&parcel)).await;
         put.with_context(|| format!("the bureau {} has not said that it has the reply", bureau.name))?;
         spawn_blocking(move || draft.finish(&id.to_string()))
             .await?
             .context("the reply is stored, but no copy is kept")?;
         Ok(Replied { id, bureau: bureau.name.clone(), item })
+    }
+
+    /// When she made each of her recent replies to an item.
+    pub(crate) fn replies_to(&self, item: ItemId) -> anyhow::Result<Vec<SystemTime>> {
+        let (all, mut times) = (self.data.join(REPLIES), Vec::new());
+        for path in ids_in(&all, "")?.into_iter().map(|id| all.join(id.to_string()).join(ADDRESS)) {
+            if read_json::<Address>(&path)?.is_some_and(|address| address.item == Some(item)) {
+                times.push(path.metadata()?.modified()?);
+            }
+        }
+        times.sort();
+        Ok(times)
     }
 
     /// Gives a bureau those of her recent replies that it has lost, and drops her copies of older ones.

@@ -21,4 +21,5 @@ pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};
 pub use tally::Tally;
 use times::{describe_reach, describe_stages};
+pub use times::{describe_shift, stages_of};
 pub use tolerance::{Limit, Tolerance};

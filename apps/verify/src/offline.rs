@@ -396,6 +396,7 @@ impl Opened {
             return Err("the bundle's report is not what its receipts show");
         }
         // It keeps every fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
+        report.shifts = stated.shifts;
         stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
         Ok(Sealed { by, editor_on: permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
     }

@@ -35,7 +35,7 @@ impl Miss {
 
     pub fn title(self) -> &'static str {
         match self {
-            Self::Long => "Long detours",
+            Self::Long => "Long delays",
             Self::Doubtful => "Doubtful places or times",
             Self::Lost => "Lost cells",
             Self::Narrow => "Narrow misses",
@@ -61,7 +61,7 @@ impl Outcome {
         match self {
             Self::WeakerPolicy => "Weaker policy",
             Self::OldBorders => "Old borders",
-            Self::Missed(Miss::Long) => "Long detour",
+            Self::Missed(Miss::Long) => "Long delay",
             Self::Missed(Miss::Doubtful) => "Doubtful",
             Self::Missed(Miss::Lost) => "Lost cell",
             Self::Missed(Miss::Narrow) => "Narrow miss",

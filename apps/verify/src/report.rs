@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use alibi_base::Hash;
 use alibi_places::describe;
 use alibi_proof::{Country, Policy, Reason};
-use alibi_records::receipts::{ClaimId, Day, Filter};
+use alibi_records::receipts::{ClaimId, Day, Filter, Shift};
 use serde::{Deserialize, Serialize};
 
 use crate::{Miss, Tolerance};
@@ -99,7 +100,12 @@ pub struct Report {
     pub by_released_rule: u64,
     /// The Unproved round trips by kind, tolerated or not, the worst of each first.
     pub misses: BTreeMap<Miss, Finding>,
-    /// How many of those exposed no content, since they carried pieces of items whose keys never left.
+    /// The lasting shifts that reporters' clients found, the largest first.
+    pub shifts: Finding,
+    /// All of those, by their circuits' hashes.
+    #[serde(skip)]
+    pub shifted: BTreeMap<Hash, Vec<Shift>>,
+    /// How many of the Unproved exposed no content, since they carried pieces of items whose keys never left.
     pub keyed: BTreeMap<Miss, u64>,
     /// The files and other items that sessions name, and those with no receipt that may have exposed content.
     pub items: u64,
@@ -200,6 +206,9 @@ impl fmt::Display for Report {
             examples.iter().try_for_each(|example| writeln!(f, "  {}", example.replace(char::is_control, " ")))
         };
         self.faults.iter().try_for_each(|(fault, finding)| section(fault.headline(), finding, ""))?;
+        if self.shifts.count > 0 {
+            section("Lasting shifts, such as a diversion causes", &self.shifts, "")?;
+        }
         for (&kind, finding) in &self.misses {
             let tolerated = self.tolerates(kind, finding.count);
             section(kind.title(), finding, if tolerated { ", tolerated" } else { "" })?;

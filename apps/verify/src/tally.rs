@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Context, Day, Filter, ItemMark, SessionId, UNKNOWN_COUNT, same_story,
+    Body, Circuit, Claim, ClaimId, Context, Day, Filter, ItemMark, SessionId, Shift, UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
 
 use crate::report::EXAMPLES;
 use crate::standing::{Entered, Standing};
-use crate::{Assessor, Fault, Finding, Miss, Outcome, Question, Report, describe_reach};
+use crate::{Assessor, Fault, Finding, Miss, Outcome, Question, Report, describe_reach, describe_shift};
 
 /// Its memory grows with the sessions that it meets, and not with their Proved receipts.
 pub struct Tally {
@@ -19,6 +19,8 @@ pub struct Tally {
     assessor: Assessor,
     /// The latest few of the receipts that do not hold, the very latest first.
     worst: BTreeMap<Outcome, Vec<Failure>>,
+    /// The rise of each shift that the report names.
+    rises_us: Vec<u32>,
     /// The countries that every receipt with the verdict Proved avoided, once there is one.
     all_avoided: Option<BTreeSet<Country>>,
     sessions: HashMap<SessionId, Session>,
@@ -58,10 +60,10 @@ struct Session {
 
 impl Tally {
     pub fn new(Question { scope, policy, tolerance }: Question) -> Self {
-        let (worst, all_avoided, sessions, awaited_stories, awaited_reporters) = Default::default();
+        let (worst, rises_us, all_avoided, sessions, awaited_stories, awaited_reporters) = Default::default();
         let (assessor, report) =
             (Assessor::new(policy.clone()), Report { scope, policy, tolerance, ..Report::default() });
-        Self { report, assessor, worst, all_avoided, sessions, awaited_stories, awaited_reporters }
+        Self { report, assessor, worst, rises_us, all_avoided, sessions, awaited_stories, awaited_reporters }
     }
 
     /// Makes it a fault if a story or reporter that the filter names has no receipt, as a misspelt one has none.
@@ -122,6 +124,23 @@ impl Tally {
             }
             Body::Close { count } => self.session(circuit).counts.insert(count),
             _ => false,
+        }
+    }
+
+    /// Counts a shift once, however often it was saved.
+    pub fn shift(&mut self, circuit: &Circuit, day: Day, shift: &Shift) {
+        let (known, found) = (self.report.shifted.entry(circuit.hash()).or_default(), &mut self.report.shifts);
+        let Err(place) = known.binary_search_by_key(&shift.seqs.start, |known| known.seqs.start) else { return };
+        known.insert(place, shift.clone());
+        found.count += 1;
+        let (place, context) =
+            (self.rises_us.partition_point(|rise_us| *rise_us >= shift.rise_us()), circuit.context());
+        if place < EXAMPLES {
+            let whose = format!("{day}, reporter {:.12}, session {}", context.session.client, circuit.session());
+            found.examples.insert(place, format!("{whose}: {}", describe_shift(context, shift)));
+            found.examples.truncate(EXAMPLES);
+            self.rises_us.insert(place, shift.rise_us());
+            self.rises_us.truncate(EXAMPLES);
         }
     }
 

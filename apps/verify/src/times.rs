@@ -2,7 +2,7 @@
 
 use alibi_base::PublicKey;
 use alibi_proof::{Borders, Policy, SPEED_M_PER_S, Stage};
-use alibi_records::receipts::{Context, Limits, Times};
+use alibi_records::receipts::{Context, Limits, Shift, Times};
 
 /// How many of the countries in reach are named.
 const COUNTRIES_NAMED: usize = 8;
@@ -33,6 +33,21 @@ pub fn describe_stage(name: &str, stage: &Stage, rtt_us: u32) -> String {
         Some(limit_us) => format!("{name}: {} of at most {}", ms(rtt_us), ms(limit_us)),
         None => format!("{name}: {}", ms(rtt_us)),
     }
+}
+
+/// The ends of each of a circuit's stages, from the reporter on.
+pub fn stages_of(context: &Context) -> Vec<String> {
+    name_stages(context.landmarks().map(|anchor| anchor.key))
+}
+
+pub fn describe_shift(context: &Context, Shift { stage, before_us, during_us, .. }: &Shift) -> String {
+    format!(
+        "{} rose from {} to {}, which is time for a detour of {} km",
+        stages_of(context).get(usize::from(*stage)).map_or("a stage".into(), |ends| format!("the stage from {ends}")),
+        ms(*before_us),
+        ms(*during_us),
+        reach_km(during_us.saturating_sub(*before_us), &context.policy)
+    )
 }
 
 /// One line for each stage, and one for the legs that a released receipt timed.

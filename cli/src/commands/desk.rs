@@ -1,11 +1,14 @@
 //! `alibi desk`.
 
+use std::io::{Write, stdout};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home, files};
 use alibi_client::Reporter;
-use alibi_desk::{Absence, Absent, Desk, Fetched, Report};
+use alibi_desk::{Absence, Absent, Alert, App, Desk, Fetched, Report};
+use alibi_web::Server;
 use serde_json::json;
 
 use super::letters::{self, files_in_words, plain, time_in_words};
@@ -23,6 +26,20 @@ pub enum Command {
 
 #[derive(clap::Subcommand)]
 pub enum Task {
+    /// Serve a page on this machine that shows items as they come, takes replies, and alerts on diversions
+    App {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// Where to write the items [default: `items` in the editor's folder]
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+        /// The page's port on 127.0.0.1 [default: any free one]
+        #[arg(long)]
+        port: Option<u16>,
+        /// A program to run for each alert. It gets no arguments, and one line of JSON on standard input
+        #[arg(long, value_name = "PATH")]
+        on_alert: Option<PathBuf>,
+    },
     /// Write each item of your stories, from every bureau, as a folder; exits 0 only if none is missing
     Fetch {
         #[command(flatten)]
@@ -81,6 +98,11 @@ impl EditorArgs {
 pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match task {
+        Task::App { editor, out, port, on_alert } => {
+            let program = on_alert.as_deref().map(runnable).transpose()?;
+            let app = App::open(editor.open()?.1, out.unwrap_or_else(|| editor.home.join("items")))?;
+            runtime.block_on(serve(app, port.unwrap_or(0), program.as_deref()))?;
+        }
         Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
         Task::Reply { editor, item, text, paths, bureau } => {
             let (desk, home) = editor.open()?;
@@ -93,6 +115,28 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
         Task::Dismiss { editor, item } => println!("Dismissed {}.", editor.open()?.0.dismiss(&item)?),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A program that cannot be run must not wait for the first diversion to say so.
+fn runnable(path: &Path) -> Result<PathBuf, BadInput> {
+    let blame = |why| files::blame(path, format!("{why}; --on-alert takes one program's path, without arguments"));
+    let about = path.metadata().map_err(blame)?;
+    if !about.is_file() || about.mode() & 0o111 == 0 {
+        return Err(files::blame(path, "it is not a program that can be run"));
+    }
+    std::path::absolute(path).map_err(blame)
+}
+
+async fn serve(app: App, port: u16, on_alert: Option<&Path>) -> anyhow::Result<()> {
+    let server = Server::bind(port).await?;
+    println!("{}", server.url());
+    eprintln!("Open that address in a browser, and keep it to yourself. Ctrl-C stops the page and its alerts.");
+    let tell = |Alert { sender, story, bureau, day, words, .. }: &Alert| {
+        let story = story.as_deref().unwrap_or_default();
+        // Whoever read the address may have closed the pipe.
+        writeln!(stdout(), "{}", plain(&format!("ALERT  {day}  from {sender}  {story:?}  to {bureau}: {words}"))).ok();
+    };
+    app.run(server, on_alert, tell).await
 }
 
 async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()> {

@@ -175,7 +175,7 @@ async fn an_audit_rechecks_the_times_sorts_the_misses_and_shows_its_tolerance() 
     let audit = |options: &str, code| room.alibi(&format!("audit --home editor --story lossy {options}"), code);
     let failed = audit("--never CN,RU", 1);
     let in_order = [
-        "Long detours (2)",
+        "Long delays (2)",
         "-3: ",
         "reached CN, RU\n",
         "-2: ",
@@ -190,7 +190,7 @@ async fn an_audit_rechecks_the_times_sorts_the_misses_and_shows_its_tolerance() 
         .fold(failed.as_str(), |rest, words| rest.split_once(words).unwrap_or_else(|| panic!("{words}: {failed}")).1);
     assert_says(&audit("--never AU", 1), "Unproved round trips (5)");
     assert_says(&audit("--tolerate lost=2%,narrow=1,long=2", 1), "Unproved round trips (2)");
-    assert_says(&audit("--tolerate lost=100%,narrow=100%", 1), "Long detours: 2");
+    assert_says(&audit("--tolerate lost=100%,narrow=100%", 1), "Long delays: 2");
     audit("--tolerate 5%", 2);
     let tolerant = audit("--tolerate lost=2.1%,narrow=1,long=2 --bundle lossy.bundle", 0);
     for printed in [tolerant, room.alibi("verify lossy.bundle --network editor/network.toml", 0)] {

@@ -1,6 +1,9 @@
 //! The receipt log and the editor's commands, against real directory and log processes.
 
+mod alerts;
 mod auditing;
+#[path = "../browser/mod.rs"]
+mod browser;
 mod cosigning;
 mod counting;
 mod cut_off;

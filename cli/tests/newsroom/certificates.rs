@@ -1,6 +1,11 @@
 //! An item's certificate.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use alibi_base::{Hash, Identity};
+use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::{Newsroom, noise};
 
@@ -45,4 +50,67 @@ fn a_certificate_is_small_and_holds_offline_for_its_own_files_alone() {
     let certificate = room.path(&one).join("certificate.json");
     fs::write(&certificate, fs::read_to_string(&certificate).unwrap().replace("\"ana\"", "\"bo\"")).unwrap();
     verify(&one, "photos/7.jpg").fails(1, "The certificate FAILS");
+}
+
+/// Signs every checkpoint. The log's own tests show what a real one refuses.
+struct Cosigner(Identity);
+
+impl Cosigner {
+    fn id(&self) -> [u8; 4] {
+        *Hash::of_parts(&[b"example.org\n\x04", &self.0.public().0]).0.first_chunk().unwrap()
+    }
+
+    fn key(&self) -> String {
+        let key = BASE64_STANDARD.encode([&[4][..], &self.0.public().0].concat());
+        format!("example.org+{:08x}+{key}", u32::from_be_bytes(self.id()))
+    }
+
+    fn answer(&self, mut connection: &TcpStream) -> Option<()> {
+        let (mut request, mut offer) = (BufReader::new(connection), String::new());
+        let head = Vec::from_iter((&mut request).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())?;
+        request.take(length).read_to_string(&mut offer).ok()?;
+        let signature =
+            self.0.sign_bare(format!("cosignature/v1\ntime 0\n{}\n", offer.split("\n\n").nth(1)?).as_bytes());
+        let signature = BASE64_STANDARD.encode([&self.id()[..], &[0; 8], &signature.0].concat());
+        write!(connection, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n\u{2014} example.org {signature}\n").ok()
+    }
+}
+
+#[test]
+fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_can_require_it() {
+    let mut room = Newsroom::start();
+    let ([ours, other], address) =
+        ([1, 2].map(|seed| Cosigner(Identity::from_seed([seed; 32]))), room.network.address(7850));
+    for name in room.network.names().into_iter().filter(|name| name.starts_with("log-")) {
+        let (path, key) = (room.network.home_of(&name).join("node.toml"), ours.key());
+        let settings = fs::read_to_string(&path).unwrap_or_default();
+        fs::write(path, format!("{settings}\n[[cosigner]]\nurl = 'http://{address}'\nkey = '{key}'\n")).unwrap();
+        room.network.kill(&name);
+        room.network.start_node(&name);
+    }
+    let [one, another] = ["one", "another"].map(|text| room.seal(&format!("--message {text}")));
+    let path = |item: &str| format!("edna-items/{item}/certificate.json");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    let (key, other) = (format!(" --cosigner {}", ours.key()), format!(" --cosigner {}", other.key()));
+    let verify = |item, options: &str| room.run(&format!("verify {} --network edna/network.toml{options}", path(item)));
+    verify(&one, "").ok();
+    verify(&one, &key).fails(1, "no cosigned checkpoint");
+
+    let listener = TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|connection| _ = ours.answer(&connection)));
+    crate::common::eventually("both are cosigned", || {
+        room.fetch("edna");
+        let told = [&one, &another].map(|item| verify(item, &key));
+        told.iter().all(|ran| ran.out.contains("Enough of your cosigners")).then_some(()).ok_or(told)
+    });
+    verify(&one, &format!("{key}{other} --cosigners-needed 1")).ok();
+    verify(&one, &format!("{key}{other}")).fails(1, "too few cosigners");
+
+    let read = |item| serde_json::from_slice::<serde_json::Value>(&fs::read(room.path(&path(item))).unwrap()).unwrap();
+    let mut mixed = read(&one);
+    mixed["cosigned"] = read(&another)["cosigned"].take();
+    fs::write(room.path(&path(&one)), mixed.to_string()).unwrap();
+    verify(&one, &key).fails(1, "to have the item");
 }

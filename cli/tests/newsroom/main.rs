@@ -1,8 +1,11 @@
 //! Sealed items and replies, on a network made by `alibi init`.
 
+#[path = "../browser/mod.rs"]
+mod browser;
 mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
+mod desk_page;
 mod editors;
 mod losses;
 mod round;

@@ -38,3 +38,14 @@ fn hijacked_one_way() -> World {
     world.events.push(madrid::hijack(2.0, 6.0, "CN", Node::Client(0), None));
     world
 }
+
+#[test]
+fn a_key_that_opens_a_detoured_piece_is_caught() {
+    // The hijack ends, so that the pieces go again and their keys can leave.
+    let mut world = lisbon_to_paris(&["CN"], 3, 30.0);
+    world.events.push(madrid::hijack(2.0, 3.0, "CN", Node::Client(0), None));
+    for plant in ["KeyOfUnproved", "KeyReused"] {
+        let sound = catches(plant, &world, Fault::ContentExposed);
+        assert!(["pieces_detoured", "keys_sent"].iter().all(|count| sound[count].as_u64() > Some(0)));
+    }
+}

@@ -40,6 +40,10 @@ pub enum Fault {
     SurveyOutlastsSleep,
     /// A proved disc has only its timer's radius.
     ProvedDiscUnwidened,
+    /// An Unproved piece's key leaves too.
+    KeyOfUnproved,
+    /// An Unproved piece's bytes go again under the same key.
+    KeyReused,
     // No world shows the rest to the judge, so `tools/planted-bugs` names a test that catches each.
     /// The first stage allows nothing for her travel.
     NoTravel,

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use alibi_world::{Action, Node, World};
+use alibi_world::{Action, Node, Policy, World};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use crate::blows::Blow;
 use crate::comparison::Comparison;
+use crate::exposure::Exposure;
 use crate::freshness::{Freshness, LEASE_MS};
 use crate::inequality::{Limits, Reference};
 use crate::offer::Offer;
@@ -25,6 +26,7 @@ pub struct Judge {
     world: Arc<World>,
     summary: Summary,
     routes: Routes,
+    exposure: Exposure,
     freshness: Freshness,
     snapshots: Vec<SnapshotUse>,
     sessions: HashMap<u128, SessionUse>,
@@ -41,6 +43,7 @@ impl Judge {
         Self {
             summary: Summary::new(&world),
             routes: Routes::default(),
+            exposure: Exposure::default(),
             freshness: Freshness::new(&world),
             snapshots: vec![SnapshotUse::default(); world.clients.len()],
             sessions: HashMap::default(),
@@ -91,6 +94,13 @@ impl Judge {
         counts.detoured += u64::from(detoured);
         counts.echo_sent += u64::from(is_virtual);
         counts.echo_detoured += u64::from(is_virtual && detoured);
+        if let Some(cargo) = &trip.cargo {
+            let never_once = Policy { never_twice: false, ..trip.policy };
+            let has_crossed = detoured && self.routes.breach(&legs, never_once, &[]).is_some();
+            self.exposure.note(sent.id, cargo, has_crossed);
+            counts.pieces_detoured += u64::from(has_crossed && cargo.piece.is_some());
+            counts.keys_sent += cargo.keys.len() as u64;
+        }
         let landmarks = sent.relays.iter().filter(|&&relay| world.relays[relay].landmark).map(|&it| Node::Relay(it));
         let unsteady = landmarks.chain(sent.endpoint.map(Node::Endpoint)).any(|anchor| !world.is_steady(anchor));
         let facts = Facts {
@@ -153,6 +163,7 @@ impl Judge {
     /// Every receipt that was not read back by now is lost.
     pub fn finish(mut self) -> Summary {
         self.trips.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
+        self.exposure.exposed().for_each(|id| self.summary.faults.add(Fault::ContentExposed, id));
         for id in self.sessions.values().flat_map(SessionUse::overruns) {
             self.summary.faults.add(Fault::PayloadAfterCount, id);
         }

@@ -7,6 +7,7 @@
 mod blows;
 mod ceiling;
 mod comparison;
+mod exposure;
 mod faults;
 mod freshness;
 mod inequality;
@@ -22,6 +23,7 @@ mod summary;
 mod timeline;
 mod whole_run;
 
+pub use exposure::Cargo;
 pub use faults::Fault;
 pub use judge::Judge;
 pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Timing, Trip, TripId};

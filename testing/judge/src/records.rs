@@ -7,6 +7,8 @@ use std::ops::Range;
 use alibi_world::{Countries, Node, Place, Policy, World};
 use serde::{Deserialize, Serialize};
 
+use crate::Cargo;
+
 /// What ties a round trip to its receipt.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TripId {
@@ -48,6 +50,8 @@ pub struct Trip {
     pub offered_us: i64,
     pub refused_us: Option<i64>,
     pub sent: Option<Sent>,
+    /// `None` unless its request is part of an upload.
+    pub cargo: Option<Cargo>,
 }
 
 /// What became of a round trip whose payload left.
@@ -110,7 +114,16 @@ impl Sent {
 impl Trip {
     /// An offer, which counts as refused until it is sent.
     pub fn offered(client: usize, policy: Policy, offered_us: i64) -> Self {
-        Self { client, policy, outcome: Outcome::Refused, reason: None, offered_us, refused_us: None, sent: None }
+        Self {
+            client,
+            policy,
+            outcome: Outcome::Refused,
+            reason: None,
+            offered_us,
+            refused_us: None,
+            sent: None,
+            cargo: None,
+        }
     }
 
     /// Writes this round trip's line of `history.jsonl`. `spell` gives an id and its session as in exported receipts.

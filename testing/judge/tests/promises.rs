@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use alibi_judge::{Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Timing, Trip, TripId};
+use alibi_judge::{
+    Cargo, Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Timing, Trip, TripId,
+};
 use alibi_world::{Action, Client, Endpoint, Event, Node, Place, Policy, Relay, Which, World};
 
 const LISBON: Place = Place::new(38.72, -9.14);
@@ -475,4 +477,19 @@ fn a_dead_or_paused_instance_does_not_reach_the_directory_for_its_bureau() {
         judge.receipt(&receipt(&record));
         assert_eq!(judge.finish().found(Fault::DirectoryUnreachable), found, "{events:?}");
     }
+}
+
+#[test]
+fn a_piece_is_exposed_only_if_it_crossed_a_forbidden_country_and_is_plain_or_its_key_left() {
+    // RFC 8439, A.1: how the stream of the key of zeros begins.
+    const SEALED: [u8; 8] = [0x76, 0xb8, 0xe0, 0xad, 0xa0, 0xf1, 0x3d, 0x90];
+    let is_exposed = |by, piece, key| {
+        let (mut judge, mut first) = (Judge::new(world()), unproved(1));
+        first.sent.legs[1] = vec![vec![MADRID, by, LISBON]];
+        judge.offer(&[Trip { cargo: Some(Cargo { piece: None, keys: vec![[key; 32]] }), ..trip(&honest(2)) }]);
+        judge.offer(&[Trip { cargo: Some(Cargo { piece: Some(piece), keys: Vec::new() }), ..trip(&first) }]);
+        judge.finish().broken_promises().iter().any(|line| line.starts_with(Fault::ContentExposed.describe()))
+    };
+    assert!(is_exposed(MOSCOW, SEALED, 0) && is_exposed(MOSCOW, [0; 8], 1));
+    assert!(!is_exposed(MOSCOW, SEALED, 1) && !is_exposed(SEVILLE, SEALED, 0));
 }

@@ -24,6 +24,7 @@ pub mod parts {
     pub use crate::hostile::Mischief;
     pub use crate::load::arrivals::Arrivals;
     pub use crate::load::talk::{Change, News, Reporter, What};
+    pub use crate::load::uploads::Uploads;
     pub use crate::run::output::Output;
     pub use crate::run::readback::Reader;
     pub use crate::run::recorder::Recorder;

@@ -7,7 +7,7 @@ use alibi_base::{Peer, Stamp, codec};
 use alibi_client::engine::{Action, Core, DriverState, Wiring};
 use alibi_client::{Kept, Slot};
 use alibi_earth::NodeId;
-use alibi_lab::parts::{Change, NODE_PORT, Reporter, What};
+use alibi_lab::parts::{Change, NODE_PORT, Reporter, Uploads, What};
 use alibi_onion::LinkId;
 
 use crate::groups::SYNC;
@@ -42,6 +42,7 @@ pub struct Client {
     id: NodeId,
     index: usize,
     core: Core,
+    uploads: Uploads,
     /// If her network blocks UDP. Any other blocks TCP.
     tcp: Option<Tcp>,
     unwritten: Vec<Action>,
@@ -60,7 +61,8 @@ impl Client {
         let blocked =
             |clients: usize| (clients as f64 * simulation.scenery.world.settings.network.udp_blocked) as usize;
         let tcp = (blocked(index) < blocked(index + 1)).then(Tcp::default);
-        let mut client = Self { id, index, core, tcp, unwritten: Vec::new(), sync_due: None, due: now };
+        let mut client =
+            Self { id, index, core, uploads: Uploads::default(), tcp, unwritten: Vec::new(), sync_due: None, due: now };
         client.carry_out(now, simulation);
         client
     }
@@ -113,8 +115,9 @@ impl Client {
         let Home { reporter, disk, .. } = &mut homes[self.index];
         match input {
             Input::Offer { tag, at_ns } => {
-                let stirred = self.core.offer(reporter.offer(tag), now, shared);
-                simulation.tell_of(at_ns, self.index, What::Offered { tag });
+                let (offer, what) = self.uploads.offer(reporter, tag);
+                let stirred = self.core.offer(offer, now, shared);
+                simulation.tell_of(at_ns, self.index, what);
                 return stirred;
             }
             Input::Change(Change::Rate(_)) => {}
@@ -152,7 +155,7 @@ impl Client {
         for action in std::mem::take(&mut simulation.shared.actions) {
             match action {
                 Action::Tell(_, event) => {
-                    let mut what = simulation.homes[self.index].reporter.news(event);
+                    let mut what = self.uploads.news(&simulation.homes[self.index].reporter, event);
                     if let Some(What::Ended { last_payload_ns, .. }) = &mut what {
                         *last_payload_ns = simulation.hosts[self.id as usize].clock.first_read_at(*last_payload_ns);
                     }

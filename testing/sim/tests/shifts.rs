@@ -59,7 +59,7 @@ fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
 
 /// Returns the round trips that were too slow, and the shifts.
 fn stall_for_an_hour(seed: u64, last_mile: LastMile) -> (u64, usize) {
-    let world = world(seed, 3_600.0, last_mile, &[30.0, 300.0]);
+    let world = world(seed, 3_600.0, last_mile, &[30.0, 600.0]);
     let findings = alibi_sim::simulate(&world, None).unwrap();
     let report = serde_json::to_value(findings.report(&world).unwrap()).unwrap();
     (report["unproved_reasons"]["too_slow"].as_u64().unwrap(), findings.shifts.len())

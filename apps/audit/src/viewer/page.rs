@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Verdict};
-use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Times};
-use alibi_verify::{Assessor, Fault, Finding, Outcome, Report};
+use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Shift, Times};
+use alibi_verify::{Assessor, Fault, Finding, Miss, Outcome, Report};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 
@@ -39,6 +39,16 @@ struct Listed {
     claim: Claim,
     day: Day,
     verdict: Verdict,
+}
+
+impl Listed {
+    /// The lasting shift in which it was late or lost.
+    fn shift<'a>(&self, outcome: Outcome, report: &'a Report) -> Option<&'a Shift> {
+        matches!(outcome, Outcome::Missed(Miss::Long | Miss::Lost | Miss::Narrow)).then_some(())?;
+        let shifts = report.shifted.get(&self.circuit.hash())?;
+        let begun = &shifts[..shifts.partition_point(|shift| shift.seqs.start <= self.claim.seq)];
+        begun.last().filter(|shift| shift.seqs.contains(&self.claim.seq))
+    }
 }
 
 /// What the listed receipts share, each thing once.
@@ -123,13 +133,22 @@ impl Page {
             let latest = last.entry(id(listed)).or_insert(added);
             *latest = added.max(*latest);
         }
-        let group = |(outcome, listed): (&Outcome, &BTreeMap<(_, u64), Listed>)| {
-            let rows =
-                listed.iter().filter(|((_, added), listed)| last[&id(listed)] == *added).map(|(_, listed)| listed);
-            let rows = rows.map(|listed| shared.row(listed, &self.assessor)).collect();
-            Group { outcome: outcome.name(), holds: outcome.holds(), rows }
-        };
-        let groups = self.receipts.iter().map(group).filter(|group| !group.rows.is_empty()).collect();
+        let (mut shifted, mut groups) = (Vec::new(), Vec::new());
+        for (outcome, listed) in &self.receipts {
+            let mut rows = Vec::new();
+            for (_, listed) in listed.iter().filter(|((_, added), listed)| last[&id(listed)] == *added) {
+                let row = shared.row(listed, &self.assessor);
+                match listed.shift(*outcome, report) {
+                    Some(shift) => shifted.push((Reverse(shift.rise_us()), row)),
+                    None => rows.push(row),
+                }
+            }
+            groups.push(Group { outcome: outcome.name(), holds: outcome.holds(), rows });
+        }
+        shifted.sort_by_key(|(rise, _)| *rise);
+        let rows = shifted.into_iter().map(|(_, row)| row).collect();
+        groups.insert(0, Group { outcome: "Lasting shift", holds: false, rows });
+        groups.retain(|group| !group.rows.is_empty());
         #[derive(Serialize)]
         struct Data {
             report: String,
@@ -175,12 +194,14 @@ impl Page {
     }
 }
 
-/// Each fault with its worst case, and any tolerance.
+/// The largest shifts, each fault with its worst case, and any tolerance.
 fn findings(report: &Report) -> Vec<String> {
     let faults = report.faults.iter().map(|(fault, Finding { count, examples })| {
         let shown = if *fault == Fault::Unproved { examples.len() } else { examples.len().min(1) };
         format!("{} ({count}). {}", fault.headline(), examples[..shown].join("; "))
     });
     let tolerance = (!report.tolerance.is_none()).then(|| format!("The editor tolerates {}", report.tolerance));
-    faults.chain(tolerance).collect()
+    let Finding { count, examples } = &report.shifts;
+    let shifts = (1..).zip(examples).map(|(rank, shift)| format!("Lasting shift {rank} of {count}. {shift}"));
+    shifts.chain(faults).chain(tolerance).collect()
 }

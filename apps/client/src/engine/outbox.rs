@@ -13,7 +13,7 @@ use alibi_onion::LinkId;
 use alibi_proof::Verdict;
 use alibi_protocol::{Claims, Up};
 use alibi_prover::{Sealed, SignedClaim, Timed};
-use alibi_records::receipts::{Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
+use alibi_records::receipts::{Body, Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
 
 use super::rhythm::Rhythm;
 use crate::congestion::allowance::Allowance;
@@ -225,6 +225,12 @@ impl Outbox {
         self.queue(Signed::new(count, Vec::new()), turn);
     }
 
+    /// Sends a shift ahead of all else.
+    pub fn alert(&mut self, shift: SignedClaim, turn: &mut Turn) {
+        self.queue(Signed::new(shift, Vec::new()), turn);
+        self.queued.rotate_right(1);
+    }
+
     fn queue(&mut self, signed: Signed, turn: &mut Turn) {
         turn.act(Action::Write(Slot::Run(signed.claim.id()), Some(signed.claim.encode())));
         self.queued.push_back(Signed { since: Some(turn.now), ..signed });
@@ -262,8 +268,10 @@ impl Outbox {
             return false;
         }
         let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
-        while let Some(signed) = self.queued.pop_front_if(|_| {
-            self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
+        while let Some(signed) = self.queued.pop_front_if(|signed| {
+            let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
+            let mut take = || if is_shift { allowance.take_for_alert(true, turn) } else { allowance.take(turn) };
+            self.flying.len() < window && (riding && self.flying.len() == before || take())
         }) {
             let sealed = signed.claim.context();
             let notice_within = signed.lingers_until.and(expected).map_or(Duration::ZERO, |_| NOTICE_LINGERS);

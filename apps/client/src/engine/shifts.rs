@@ -11,8 +11,10 @@ impl Core {
             if let Some(shift) = proving.lookout.take_shift(session.sent()) {
                 tracing::debug!(?shift, "a circuit has stayed too slow");
                 let signed = session.shift(&self.profile.identity, &proving.course, shift);
-                signed.into_iter().for_each(|signed| self.outbox.close_session(signed, turn));
-            } else if proving.lookout.wants_probe(turn) && self.traffic.allowance.take(turn) {
+                signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
+            } else if proving.lookout.wants_probe(turn)
+                && self.traffic.allowance.take_for_alert(proving.lookout.is_steady(), turn)
+            {
                 proving.lookout.probing(turn);
                 circuit.wire.probe(turn.now).ok();
             }

@@ -276,7 +276,7 @@ impl Circuit {
         if let Some(proving) = &mut self.proving
             && let Some(slack_us) = slack_us(&proving.course, &timings)
         {
-            proving.lookout.timed(timings.stages, self.health.slack.is_surprise(slack_us), now);
+            proving.lookout.timed(timings.stages, slack_us, self.health.slack, now);
         }
     }
 

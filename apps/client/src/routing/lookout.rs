@@ -12,6 +12,7 @@ use alibi_base::Stamp;
 use alibi_proof::StageTimes;
 use alibi_records::receipts::Shift;
 
+use crate::congestion::slack::Slack;
 use crate::turn::Turn;
 
 const LOOKS: u8 = 6;
@@ -19,10 +20,12 @@ const LOOKS: u8 = 6;
 const GAP: Duration = Duration::from_millis(600);
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
 const MOST_UNANSWERED: u8 = 4;
+/// An overload's queues differ by more than this from one answer to the next.
+const STEADY_US: u32 = 12_000;
 
 #[derive(Default)]
 pub struct Lookout {
-    /// Each stage's least time of late. It falls at once, and rises slowly.
+    /// Each stage's least time.
     usual: Option<StageTimes>,
     /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
     from_seq: Option<u64>,
@@ -31,6 +34,11 @@ pub struct Lookout {
 
 /// Times in a row that were all too late.
 struct Spell {
+    /// As it was when the spell began, lest the shift come to pass for jitter.
+    slack: Slack,
+    /// What the latest had to spare, and whether that was like the one before.
+    slack_us: i32,
+    is_steady: bool,
     least: StageTimes,
     looks: u8,
     /// An answer from then on is another look.
@@ -49,19 +57,31 @@ impl Lookout {
         self.from_seq = self.from_seq.max(Some(seq + 1));
     }
 
-    /// Takes the times of a probe or a round trip, and whether it missed its limit by more than jitter explains.
-    pub fn timed(&mut self, times: StageTimes, is_surprise: bool, now: Stamp) {
-        if !is_surprise {
-            for (usual_us, &us) in self.usual.get_or_insert(times).iter_mut().zip(times.iter()) {
-                *usual_us = us.min(*usual_us + us.saturating_sub(*usual_us) / 16);
-            }
+    /// Takes the times of a probe or a round trip, what it had to spare, and what the circuit usually has.
+    pub fn timed(&mut self, times: StageTimes, slack_us: i32, slack: Slack, now: Stamp) {
+        lower(self.usual.get_or_insert(times), &times);
+        if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
             return self.spell = None;
         }
-        let begin =
-            || Spell { least: times, looks: 0, look_at: now, probe_at: now, unanswered: 0, is_told: false }.into();
-        let spell = self.spell.get_or_insert_with(begin);
-        spell.least.iter_mut().zip(times.iter()).for_each(|(least_us, &us)| *least_us = us.min(*least_us));
+        let begin = || Spell {
+            slack,
+            slack_us,
+            is_steady: false,
+            least: times,
+            looks: 0,
+            look_at: now,
+            probe_at: now,
+            unanswered: 0,
+            is_told: false,
+        };
+        let spell = self.spell.get_or_insert_with(|| begin().into());
+        spell.is_steady = std::mem::replace(&mut spell.slack_us, slack_us).abs_diff(slack_us) <= STEADY_US;
+        lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
+            // The first look may have met a stall in another stage, or only part of the shift.
+            if spell.looks == 1 {
+                spell.least = times;
+            }
             (spell.looks, spell.look_at, spell.probe_at, spell.unanswered) = (spell.looks + 1, now + GAP, now + GAP, 0);
         }
     }
@@ -70,6 +90,10 @@ impl Lookout {
     pub fn is_looking(&self) -> bool {
         self.from_seq.is_some()
             && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
+    }
+
+    pub fn is_steady(&self) -> bool {
+        self.spell.as_ref().is_some_and(|spell| spell.is_steady)
     }
 
     pub fn wants_probe(&self, turn: &mut Turn) -> bool {
@@ -90,4 +114,8 @@ impl Lookout {
         let stage = (0..usual.len()).max_by_key(|&stage| spell.least[stage].saturating_sub(usual[stage]))?;
         Some(Shift { stage: stage as u8, before_us: usual[stage], during_us: spell.least[stage], seqs })
     }
+}
+
+fn lower(least: &mut StageTimes, times: &StageTimes) {
+    least.iter_mut().zip(times.iter()).for_each(|(least_us, &us)| *least_us = us.min(*least_us));
 }

@@ -1,7 +1,10 @@
 use alibi_base::{Identity, PublicKey};
 use alibi_proof::{Alliance, Country, Disc, Policy, Timing, Timings};
-use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::footing::Located;
+use alibi_records::receipts::tree::TreeHead;
+use alibi_records::receipts::{Anchor, Basis, Context, Day, Hop, ItemTag, Record, Run, Session};
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::snapshot::CircuitKey;
 use alibi_records::word::Way;
 use serde_json::Value;
 
@@ -58,6 +61,56 @@ fn certificate(files: u64, change: impl FnOnce(&mut Word)) -> Certificate {
     let mut word = word();
     change(&mut word);
     Certificate::new(listing(files), word.sign(&key(1)))
+}
+
+/// The closing count of a session of six landmarks, as the first leaf of a trillion. `signer` stands for the sender.
+fn footing(word: &Word, signer: u8, cosigners: usize) -> Footing {
+    let anchor = Anchor { key: ANCHOR, circuit_key: CircuitKey([8; 32]), disc: word.circuits[0].way.anchors[0].1 };
+    let context = Context {
+        session: Session {
+            client: word.sender,
+            nonce: [9; 16],
+            shard: 0,
+            story: word.story.clone(),
+            item: Some(word.item),
+        },
+        policy: word.policy.clone(),
+        borders: Hash::ZERO,
+        endpoint_name: word.circuits[0].way.bureau.clone(),
+        endpoint: anchor,
+        hops: vec![Hop::SteadyLandmark(anchor); 6],
+        basis: Basis::Stages { timing: Timing::Own, link: Link::Udp },
+    };
+    let record =
+        Record { day: Day(11), run: Run::close(&key(signer), context.hash(), 6), verdicts: Default::default() };
+    let path = vec![Hash::ZERO; 40];
+    let root = path.iter().fold(record.leaf(), |left, right| alibi_records::merkle::node_hash(&left, right));
+    let checkpoint = Checkpoint::sign(&network(), 0, &TreeHead { size: 1 << path.len(), root }, &key(1));
+    let line = format!("\u{2014} {} {}", "n".repeat(64), "A".repeat(104));
+    let checkpoint = (0..cosigners).fold(checkpoint, |so_far, _| so_far.with_line(&line));
+    Footing::new(checkpoint, &Located::new(context, record, 0, path))
+}
+
+#[test]
+fn a_checkpoint_counts_only_with_the_senders_own_record_of_that_item_story_and_policy() {
+    let flaw = |footing| certificate(1, |_| {}).with(footing).check(&network(), None).err();
+    assert_eq!(flaw(footing(&word(), 2, 1)), None);
+    let others = [
+        (word(), 3),
+        (Word { sender: key(3).public(), ..word() }, 3),
+        (Word { item: ItemTag([4; 16]), ..word() }, 2),
+        (Word { story: None, ..word() }, 2),
+        (Word { policy: Policy::default(), ..word() }, 2),
+    ];
+    for (word, signer) in others {
+        assert_eq!(flaw(footing(&word, signer, 1)), Some(Uncertified::NotInCheckpoint));
+    }
+    let json = serde_json::to_vec(&footing(&word(), 2, 0)).unwrap();
+    for at in 0..json.len() {
+        let mut changed = json.clone();
+        changed[at] ^= 1;
+        assert!(serde_json::from_slice(&changed).ok().is_none_or(|footing| flaw(footing).is_some()), "byte {at}");
+    }
 }
 
 /// Each way to change one number, truth or text in it.
@@ -161,6 +214,7 @@ fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
         (word.sender_name, word.story) = (Some(name.clone()), Some(name));
     });
     let word = certificate.log.verify(&network()).unwrap();
-    assert!(certificate.to_json().len() < Certificate::MOST_BYTES);
+    let length = certificate.clone().with(footing(word, 2, 15)).to_json().len();
+    assert!(length < Certificate::MOST_BYTES, "{length}");
     assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);
 }

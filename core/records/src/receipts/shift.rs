@@ -15,3 +15,9 @@ pub struct Shift {
     /// The session's round trips from after the last that this circuit had proved, until the shift was found.
     pub seqs: Range<u64>,
 }
+
+impl Shift {
+    pub fn rise_us(&self) -> u32 {
+        self.during_us.saturating_sub(self.before_us)
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use alibi_base::planted::{Fault, planted};
 use alibi_protocol::upload::frame;
 
 use super::{Key, Piece, WINDOW_BYTES};
@@ -68,7 +69,10 @@ impl Sealer {
             }
         };
         let ticket = (!plain.is_empty()).then(|| {
-            let key = Key::fresh();
+            let mut key = Key::fresh();
+            if planted(Fault::KeyReused) {
+                *key.0 = alibi_base::Hash::of("planted", &offset).0;
+            }
             piece.sealed.clone_from(&plain);
             key.apply(0, &mut piece.sealed);
             self.unjudged.insert(offset, (key, plain));
@@ -80,7 +84,7 @@ impl Sealer {
     /// A piece that was sent more than once is not Proved.
     pub fn judge(&mut self, Ticket(offset): Ticket, is_proved: bool) {
         let (key, plain) = self.unjudged.remove(&offset).expect("a ticket is for a piece with no verdict");
-        if is_proved {
+        if is_proved || planted(Fault::KeyOfUnproved) {
             self.proved.insert(offset, key);
         } else {
             self.unproved.insert(offset, plain);

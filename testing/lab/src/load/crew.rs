@@ -13,6 +13,7 @@ use anyhow::Context;
 
 use super::arrivals::Arrivals;
 use super::talk::{self, Change, News, Order, Reporter, Setup, What};
+use super::uploads::Uploads;
 
 /// News waits this long at most, so that the runner isn't woken for each piece.
 const NEWS_EVERY_NS: u64 = 20_000_000;
@@ -29,6 +30,7 @@ struct Crew {
     start_gap_ns: u64,
     next_start_ns: u64,
     arrivals: Arrivals,
+    uploads: Uploads,
     /// The time of load, once it is known.
     load_ns: Option<(u64, u64)>,
     tag_base: u64,
@@ -80,6 +82,7 @@ impl Crew {
         Ok(Self {
             driver: Driver::open(setup.network, &setup.data, socket)?,
             arrivals: Arrivals::new(setup.reporters.len(), setup.seed),
+            uploads: Uploads::default(),
             reporters: Vec::new(),
             unstarted: setup.reporters.into_iter(),
             contacts: setup.contacts.into_iter().map(Arc::new).collect(),
@@ -149,8 +152,9 @@ impl Crew {
         while let Some((at_ns, place)) = self.arrivals.pop(now_ns.min(until_ns)) {
             self.offers = self.offers.wrapping_add(1);
             let ((id, reporter), tag) = (&self.reporters[place], self.tag_base | u64::from(self.offers));
-            self.news.push(News { client: reporter.client, at_ns, what: What::Offered { tag } });
-            self.driver.offer(*id, reporter.offer(tag));
+            let (offer, what) = self.uploads.offer(reporter, tag);
+            self.news.push(News { client: reporter.client, at_ns, what });
+            self.driver.offer(*id, offer);
         }
     }
 
@@ -175,7 +179,8 @@ impl Crew {
         Ok(self.driver.poll(wait, |id, at, event| {
             let reporter = &self.reporters[id.0 as usize].1;
             self.closed += usize::from(event == Event::Closed);
-            self.news.extend(reporter.news(event).map(|what| News { client: reporter.client, at_ns: at.raw_ns, what }));
+            let what = self.uploads.news(reporter, event);
+            self.news.extend(what.map(|what| News { client: reporter.client, at_ns: at.raw_ns, what }));
         })?)
     }
 }

@@ -4,6 +4,7 @@ pub mod arrivals;
 pub mod crew;
 mod reporter;
 pub mod talk;
+pub mod uploads;
 
 use std::collections::BTreeMap;
 use std::io::BufReader;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alibi_base::{Identity, Private};
-use alibi_client::{Bureaus, Event, Offer, Profile, Refusal};
+use alibi_client::{Bureaus, Event, Profile, Refusal};
 use alibi_proof::Timing;
 use alibi_protocol::Contacts;
 use alibi_protocol::service::Reply;
@@ -57,39 +57,30 @@ impl Reporter {
         alibi_proof::Policy::new(never, self.policy.never_twice)
     }
 
-    pub fn offer(&self, tag: u64) -> Offer {
-        Offer::message(tag, echo::SERVICE, self.request(tag))
-    }
-
-    /// `None` if it is nothing to the judge.
-    pub fn news(&self, event: Event) -> Option<What> {
-        Some(match event {
-            Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
-            Event::Sent { tag, id, relays, instance, snapshot, shard } => {
-                What::Sent { tag, id, relays, instance, snapshot, shard }
-            }
-            Event::Replied { tag, reply: Reply::Body(body) } => {
-                What::Replied { tag, intact: body == echo::reply(&self.request(tag % Offer::TAGS)) }
-            }
-            Event::Replied { tag, reply: Reply::Failed(_) } => What::Failed { tag },
-            Event::Counted { tag } => What::Counted { tag },
-            Event::Ended { tag, last_payload, verdict, cells, retry, .. } => {
-                What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict, cells, retry }
-            }
-            Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
-            Event::Ready(_) | Event::Blocked(_) => What::Settled,
-            Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
-                What::Replied { tag, intact: false }
-            }
-            Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
-                return None;
-            }
-        })
-    }
-
-    fn request(&self, tag: u64) -> Vec<u8> {
+    pub(super) fn request(&self, tag: u64) -> Vec<u8> {
         echo::request(tag, self.request_bytes, self.reply_bytes)
     }
+}
+
+/// `None` if it is nothing to the judge. The caller has checked any reply that may be the service's.
+pub(super) fn news(event: Event) -> Option<What> {
+    Some(match event {
+        Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
+        Event::Sent { tag, id, relays, instance, snapshot, shard } => {
+            What::Sent { tag, id, relays, instance, snapshot, shard }
+        }
+        Event::Replied { tag, reply: Reply::Failed(_) } => What::Failed { tag },
+        Event::Counted { tag } => What::Counted { tag },
+        Event::Ended { tag, last_payload, verdict, cells, retry, .. } => {
+            What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict, cells, retry }
+        }
+        Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
+        Event::Ready(_) | Event::Blocked(_) => What::Settled,
+        Event::Replied { tag, .. } => What::Replied { tag, intact: false },
+        Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
+            return None;
+        }
+    })
 }
 
 /// A refusal's kind, without its particulars.

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use alibi_base::{PublicKey, codec};
+use alibi_judge::Cargo;
 use alibi_proof::{Point, Verdict};
 use alibi_protocol::Contacts;
 use alibi_records::Network;
@@ -102,6 +103,7 @@ pub enum What {
     Settled,
     Offered {
         tag: u64,
+        cargo: Option<Cargo>,
     },
     Refused {
         tag: u64,

@@ -142,7 +142,9 @@ impl<'a> Recorder<'a> {
         match what {
             What::Asks(policy) => self.policies[client] = policy,
             What::Settled => drop(self.settled.insert(client)),
-            What::Offered { tag } => drop(self.open.insert(tag, Trip::offered(client, policy, at_us))),
+            What::Offered { tag, cargo } => {
+                drop(self.open.insert(tag, Trip { cargo, ..Trip::offered(client, policy, at_us) }))
+            }
             What::Refused { tag, cause } => {
                 let trip = self.trip(tag);
                 (trip.reason, trip.refused_us) = (Some(cause), Some(at_us));
@@ -176,8 +178,9 @@ impl<'a> Recorder<'a> {
     }
 
     fn retry(&mut self, tag: u64, next: u64) {
-        let &mut Trip { client, policy, offered_us, .. } = self.trip(tag);
-        self.open.insert(next, Trip::offered(client, policy, offered_us));
+        let &mut Trip { client, policy, offered_us, ref cargo, .. } = self.trip(tag);
+        let again = Trip { cargo: cargo.clone(), ..Trip::offered(client, policy, offered_us) };
+        self.open.insert(next, again);
         let first = *self.firsts.entry(tag).or_insert(tag);
         self.firsts.insert(next, first);
         self.retried.entry(first).or_default().others += 1;

@@ -18,6 +18,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 pub const SERVICE: &str = "echo";
 /// Starts a request that names its reply's length. No text starts with this byte.
 const SIZED: u8 = 0xff;
+/// That byte, the reply's length and the request's tag.
+pub const NAMING_BYTES: usize = 11;
 /// A frame's id and length.
 const HEADER_BYTES: usize = 12;
 /// Services share threads, since one busy thread is woken far less often than many quiet ones.
@@ -25,10 +27,10 @@ const SERVICES_A_THREAD: usize = 8;
 
 /// A request that differs for each `tag`. It is never shorter than the bytes that name the reply's length and the tag.
 pub fn request(tag: u64, request_bytes: u32, reply_bytes: u32) -> Vec<u8> {
-    let mut request = noise(tag, (request_bytes as usize).clamp(11, MAX_BODY_BYTES));
+    let mut request = noise(tag, (request_bytes as usize).clamp(NAMING_BYTES, MAX_BODY_BYTES));
     let [high, low] = ((reply_bytes as usize).min(MAX_BODY_BYTES) as u16).to_be_bytes();
     request[..3].copy_from_slice(&[SIZED, high, low]);
-    request[3..11].copy_from_slice(&tag.to_be_bytes());
+    request[3..NAMING_BYTES].copy_from_slice(&tag.to_be_bytes());
     request
 }
 

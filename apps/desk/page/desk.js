@@ -1,0 +1,84 @@
+// The list of items, and those that are missing.
+
+import { byId, call, count, el, live, size, when } from "../../web/page/web.js";
+import { factsOf, open, refresh } from "./item.js";
+import { showWatch } from "./watch.js";
+
+/**
+ * @typedef {import("./item.js").Item} Item
+ * @typedef {{id: string, story: string, sender: string | null, bureau: string, day: string, absence: string}} Absent
+ * @typedef {{items: Item[], absent: Absent[], unfetched: [string, string][], for_others: number, troubles: string[],
+ *   is_fetching: boolean, checked_ms: number | null}} List
+ */
+
+const PAGE_ROWS = 200;
+const story = byId("story", HTMLSelectElement);
+/** @type {{items: Item[], chosen: string | null, rows: number, drawn: string}} */
+const view = { items: [], chosen: null, rows: PAGE_ROWS, drawn: "" };
+
+/** @param {List} list */
+function show({ is_fetching, checked_ms, troubles, ...content }) {
+  const checked = checked_ms ? `Checked at ${new Date(checked_ms).toLocaleTimeString()}` : "";
+  byId("checked", HTMLElement).textContent = is_fetching ? "Checking the bureaus…" : checked;
+  byId("troubles", HTMLElement).textContent = troubles.slice(0, 5).map((why) => `You may not have every item: ${why}`).join("\n");
+  // Drawing the same list again would take the focus from her.
+  if (view.drawn === (view.drawn = JSON.stringify(content))) return;
+  const { items, absent, unfetched, for_others } = content;
+  view.items = items.sort((one, other) => other.written_ms - one.written_ms);
+  const stories = [...new Set(items.map((item) => item.story))].sort();
+  story.replaceChildren(new Option("All stories", ""), ...stories.map((label) => new Option(label, label, false, label === story.value)));
+  byId("missing", HTMLElement).replaceChildren(...absent.map(absence), ...unfetched.map(([id, why]) => trouble(id, "Not fetched", "bad", why)));
+  const others = for_others ? `${count(for_others, "item")} came before you edited the story, and you cannot open those.` : "";
+  byId("aside", HTMLElement).textContent = others || (items.length ? "" : "No item has come yet.");
+  items.filter((item) => item.id === view.chosen).forEach(refresh);
+  drawItems();
+}
+
+function drawItems() {
+  const matching = view.items.filter((item) => !story.value || item.story === story.value);
+  byId("items", HTMLElement).replaceChildren(...matching.slice(0, view.rows).map(row));
+  byId("older", HTMLElement).hidden = matching.length <= view.rows;
+}
+
+/** @param {Item} item */
+function row(item) {
+  const holds = item.files ? `${count(item.files, "file")}, ${size(item.files_bytes)}` : "a message";
+  const button = el("button", { value: item.id, ariaCurrent: String(item.id === view.chosen) },
+    el("span", { className: "row" }, el("strong", { className: "grow text" }, item.sender), el("span", { className: "quiet" }, when(item.written_ms))),
+    el("span", { className: "quiet" }, el("bdi", {}, item.story), ` · ${holds}`),
+    el("span", { className: "row" }, ...factsOf(item, true)));
+  button.onclick = () => {
+    view.chosen = item.id;
+    for (const other of byId("items", HTMLElement).children) other.ariaCurrent = String(other === button);
+    open(item);
+  };
+  return button;
+}
+
+/** @param {Absent} absent */
+function absence({ id, story, sender, bureau, day, absence }) {
+  const sent = [el("bdi", {}, sender ?? "A former reporter"), " delivered an item of ", el("bdi", {}, story), ` to ${bureau} on ${day}. `];
+  return absence === "missing"
+    ? trouble(id, "Missing", "bad", ...sent, "No store has it. It comes again when the sender’s outbox next runs.")
+    : trouble(id, "Gone", "", ...sent, "It has left the stores since an editor fetched it.");
+}
+
+/** @type {(id: string, title: string, tone: string, ...words: (Node | string)[]) => HTMLElement} */
+function trouble(id, title, tone, ...words) {
+  const dismiss = el("button", { className: "plain" }, "Dismiss");
+  dismiss.onclick = () => {
+    dismiss.disabled = true;
+    call(`items/${id}/dismiss`, {}).catch((why) => dismiss.replaceWith(why.message));
+  };
+  const head = el("div", { className: "row" }, el("span", { className: `badge ${tone}` }, title), el("span", { className: "grow quiet" }, id.slice(0, 6)), dismiss);
+  return el("li", {}, head, el("p", { className: "quiet text" }, ...words));
+}
+
+story.onchange = drawItems;
+byId("older", HTMLElement).onclick = () => {
+  view.rows += PAGE_ROWS;
+  drawItems();
+};
+byId("fetch", HTMLElement).onclick = () => call("fetch", {});
+live("items", show);
+live("watch", showWatch);

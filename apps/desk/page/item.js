@@ -1,0 +1,128 @@
+// One item: reading it, verifying its files, and replying.
+
+import { byId, call, count, el, size, when } from "../../web/page/web.js";
+
+/**
+ * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
+ * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
+ *   facts: {content_proved: boolean, attempts: Attempts} | null}} Item
+ * @typedef {{path: string, size: number}} Listed
+ * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, replied_ms: number[]}} Opened
+ */
+
+const PAGE_FILES = 500;
+const [reply, attach, copy] = [byId("reply", HTMLTextAreaElement), byId("attach", HTMLInputElement), byId("copy", HTMLInputElement)];
+/** @type {(id: string) => HTMLElement} */
+const part = (id) => byId(id, HTMLElement);
+/**
+ * Each item has its own draft, so that words meant for one reporter never go to another.
+ * @type {Map<string, {message: string, files: File[], isSending: boolean, tone: string, note: string}>}
+ */
+const drafts = new Map();
+let shown = "";
+
+/** Both facts about an item. @type {(item: Item, isBrief?: boolean) => HTMLElement[]} */
+export function factsOf({ facts }, isBrief = false) {
+  /** @type {(tone: string, text: string) => HTMLElement} */
+  const badge = (tone, text) => el("span", { className: `badge ${tone}` }, text);
+  if (!facts) return [badge("warn", "No certificate")];
+  const { unproved, unclosed, missing, is_partial, is_unanswered } = facts.attempts;
+  const isOpen = unclosed || missing || is_partial || is_unanswered;
+  const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
+  return [
+    facts.content_proved ? badge("good", "All content Proved") : badge("bad", "Content NOT all Proved"),
+    badge(unproved || isOpen ? "warn" : "", isOpen ? `${trips}, and others may have no receipt` : trips),
+  ];
+}
+
+/** @type {(id: string, tone: string, ...words: (Node | string)[]) => void} */
+function say(id, tone, ...words) {
+  part(id).className = `notice ${tone}`;
+  part(id).replaceChildren(...words);
+}
+
+/** @type {(item: Item, verb: string, path: string) => string} */
+const route = (item, verb, path) => `items/${item.id}/${verb}/${encodeURIComponent(path)}`;
+/** @type {(path: string) => string} */
+const nameOf = (path) => path.replace(/^files\//, "");
+
+/** @param {Item} item */
+export async function open(item) {
+  shown = item.id;
+  [part("nothing").hidden, part("item").hidden, part("more-files").hidden] = [true, false, true];
+  ["message", "files", "verified", "certificate", "uncertified", "replied"].forEach((id) => part(id).replaceChildren());
+  part("sender").textContent = item.sender;
+  part("about").replaceChildren(el("bdi", {}, item.story), ` · written ${when(item.written_ms)} · stored at ${item.bureau} · ${item.id.slice(0, 6)}`);
+  byId("save-certificate", HTMLAnchorElement).href = route(item, "file", "certificate.json");
+  byId("save-listing", HTMLAnchorElement).href = route(item, "file", "files.json");
+  copy.onchange = () => {
+    for (const file of [...(copy.files ?? [])]) verify(item, file.name, call(route(item, "verify-copy", file.name), file));
+    copy.value = "";
+  };
+  showDraft(item);
+  const opened = await refresh(item);
+  if (!opened) return;
+  part("message").textContent = opened.message;
+  part("files").replaceChildren();
+  listFiles(item, opened.files);
+}
+
+/** Shows what can change while she reads. @param {Item} item */
+export async function refresh(item) {
+  part("facts").replaceChildren(...factsOf(item));
+  /** @type {Opened} */
+  const opened = await call(`items/${item.id}`).catch((why) => ({ message: "", files: [], certificate: { Err: why.message }, replied_ms: [] }));
+  if (shown !== item.id) return null;
+  // No fact stands without its certificate.
+  if (opened.certificate.Err) part("facts").replaceChildren();
+  part("uncertified").textContent = opened.certificate.Err ?? "";
+  part("certificate").textContent = opened.certificate.Ok ?? "";
+  part("replied").textContent = opened.replied_ms.length ? `You replied on ${opened.replied_ms.map(when).join("; ")}.` : "";
+  return opened;
+}
+
+/** @type {(item: Item, files: Listed[]) => void} */
+function listFiles(item, files) {
+  part("files").append(...files.slice(0, PAGE_FILES).map(({ path, size: bytes }) => el("li", {},
+    el("a", { className: "text", href: route(item, "file", path), download: "" }, nameOf(path)),
+    el("span", { className: "quiet" }, size(bytes)),
+    el("button", { className: "plain", onclick: () => verify(item, nameOf(path), call(route(item, "verify", path), {})) }, "Verify"))));
+  part("more-files").hidden = files.length <= PAGE_FILES;
+  part("more-files").onclick = () => listFiles(item, files.slice(PAGE_FILES));
+}
+
+/** @type {(item: Item, name: string, asked: Promise<string>) => Promise<void>} */
+async function verify(item, name, asked) {
+  /** @type {(tone: string, ...words: (Node | string)[]) => unknown} */
+  const tell = (tone, ...words) => shown === item.id && say("verified", tone, el("bdi", {}, name), ...words);
+  tell("", " is being checked…");
+  await asked.then(
+    (path) => {
+      const alias = nameOf(path) === name ? [] : [" as ", el("bdi", {}, nameOf(path))];
+      tell("good", " is exactly what ", el("bdi", {}, item.sender), " sent", ...alias, ". The certificate holds.");
+    },
+    (why) => tell("bad", `: ${why.message}.`));
+}
+
+/** @param {Item} item */
+function showDraft(item) {
+  if (shown !== item.id) return;
+  const draft = drafts.get(item.id) ?? { message: "", files: [], isSending: false, tone: "", note: "" };
+  drafts.set(item.id, draft);
+  const [picked, send] = [new DataTransfer(), byId("send", HTMLButtonElement)];
+  draft.files.forEach((file) => picked.items.add(file));
+  [reply.value, attach.files] = [draft.message, picked.files];
+  reply.disabled = attach.disabled = send.disabled = draft.isSending;
+  say("sent", draft.tone, draft.note);
+  reply.oninput = attach.onchange = () => Object.assign(draft, { message: reply.value, files: [...(attach.files ?? [])] });
+  send.onclick = async () => {
+    Object.assign(draft, { isSending: true, tone: "", note: "Sealing and sending…" });
+    showDraft(item);
+    const head = JSON.stringify({ message: draft.message, files: draft.files.map((file) => [file.name, file.size]) });
+    const outcome = await call(`items/${item.id}/reply`, new Blob([head, "\n", ...draft.files])).then(
+      ({ bureau }) => ({ message: "", files: [], tone: "good", note: `Your reply is sealed, and stored at ${bureau} for the reporter to fetch.` }),
+      (why) => ({ tone: "bad", note: `The reply failed: ${why.message}.` }));
+    Object.assign(draft, outcome, { isSending: false });
+    showDraft(item);
+  };
+}

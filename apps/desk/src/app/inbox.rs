@@ -1,0 +1,78 @@
+//! The page's list of items, which fetches keep up to date.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use alibi_protocol::mail::ItemId;
+use serde::Serialize;
+use tokio::sync::Notify;
+use tokio::sync::watch::Sender;
+use tokio::time::timeout;
+
+use crate::folder::Folder;
+use crate::watch::unix_ms;
+use crate::{Absent, Desk, Facts, Fetched, Report};
+
+/// A sender who was cut off tells the log of no delivery, and a store that loses an item tells nobody.
+const FETCH_EVERY: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+pub struct Inbox {
+    desk: Desk,
+    pub out: PathBuf,
+    pub list: Sender<List>,
+}
+
+#[derive(Default, Serialize)]
+pub struct List {
+    items: Vec<Fetched>,
+    absent: Vec<Absent>,
+    unfetched: Vec<(ItemId, String)>,
+    for_others: usize,
+    troubles: Vec<String>,
+    is_fetching: bool,
+    /// When every bureau and the log last answered.
+    checked_ms: Option<u64>,
+}
+
+impl Inbox {
+    /// It starts with the items that are on her disk, so she can read them offline.
+    pub fn open(desk: &Desk, out: PathBuf) -> anyhow::Result<Self> {
+        let items = desk.items()?.into_iter().filter_map(|item| {
+            let folder = Some(Folder::new(desk, &out, item.id)).filter(|folder| folder.path.exists())?;
+            let facts = folder.certified(|it| Facts::of(it.word)).ok();
+            Some(Fetched { item, folder: folder.path, is_new: false, facts })
+        });
+        let list = Sender::new(List { items: items.collect(), ..List::default() });
+        Ok(Self { desk: desk.clone(), out, list })
+    }
+
+    pub async fn keep_fetching(&self, wanted: &Notify) {
+        loop {
+            self.list.send_modify(|list| list.is_fetching = true);
+            let report = self.desk.fetch(&self.out, |new| self.list.send_modify(|list| list.add(new))).await;
+            let is_answered = report.as_ref().is_ok_and(|report| report.troubles.is_empty());
+            self.list.send_modify(|list| list.take(report));
+            timeout(if is_answered { FETCH_EVERY } else { RETRY_AFTER }, wanted.notified()).await.ok();
+        }
+    }
+}
+
+impl List {
+    fn add(&mut self, new: &Fetched) {
+        self.items.retain(|known| known.item.id != new.item.id);
+        self.items.push(new.clone());
+    }
+
+    fn take(&mut self, report: anyhow::Result<Report>) {
+        self.is_fetching = false;
+        let Report { items, unfetched, absent, for_others, troubles } = match report {
+            Ok(report) => report,
+            Err(why) => return self.troubles = vec![format!("{why:#}")],
+        };
+        (self.items, self.absent, self.for_others) = (items, absent, for_others);
+        self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
+        self.troubles = troubles.iter().map(|why| format!("{why:#}")).collect();
+        self.checked_ms = troubles.is_empty().then(|| unix_ms(SystemTime::now())).or(self.checked_ms);
+    }
+}

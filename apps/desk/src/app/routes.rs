@@ -1,0 +1,118 @@
+//! What the page may ask. `alibi-web` has decided who may.
+
+use std::fs::File;
+use std::io::{self, BufRead};
+use std::sync::Arc;
+
+use alibi_base::Hash;
+use alibi_parcel::{Draft, MESSAGE, Sources};
+use alibi_protocol::mail::ItemId;
+use alibi_records::item::Listed;
+use alibi_verify::Listing;
+use alibi_web::{Answer, assets, download, live};
+use anyhow::Context;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::TryStreamExt;
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use super::{App, upload};
+use crate::Replied;
+use crate::folder::{Folder, inside};
+use crate::watch::unix_ms;
+
+type Shared = State<Arc<App>>;
+
+/// What an item holds.
+#[derive(Serialize)]
+struct Opened {
+    message: String,
+    files: Vec<Listed>,
+    /// What `alibi verify` prints, or why it fails.
+    certificate: Result<String, String>,
+    replied_ms: Vec<u64>,
+}
+
+pub fn all(app: Arc<App>) -> Router {
+    let page = assets(&[
+        ("", include_str!("../../page/desk.html")),
+        ("desk/page/desk.css", include_str!("../../page/desk.css")),
+        ("desk/page/desk.js", include_str!("../../page/desk.js")),
+        ("desk/page/item.js", include_str!("../../page/item.js")),
+        ("desk/page/watch.js", include_str!("../../page/watch.js")),
+    ]);
+    Router::new()
+        .route("/items", live(app.inbox.list.subscribe()))
+        .route("/watch", live(app.watch.state.subscribe()))
+        .route("/fetch", post(async |State(app): Shared| app.watch.delivered.notify_one()))
+        .route("/clear", post(async |State(app): Shared, Json(ids): Json<Vec<Hash>>| app.watch.clear(&ids)))
+        .route("/items/{id}", get(open))
+        .route("/items/{id}/file/{path}", get(give_file))
+        .route("/items/{id}/verify/{path}", post(verify_own))
+        .route("/items/{id}/verify-copy/{name}", post(verify_copy))
+        .route("/items/{id}/reply", post(reply))
+        .route("/items/{id}/dismiss", post(dismiss))
+        .with_state(app)
+        .merge(page)
+}
+
+impl App {
+    fn folder(&self, id: ItemId) -> Folder {
+        Folder::new(&self.desk, &self.inbox.out, id)
+    }
+}
+
+/// It may be read only off the async threads.
+fn reader(body: Body) -> impl BufRead + Send {
+    SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(io::Error::other)))
+}
+
+async fn open(State(app): Shared, Path(id): Path<ItemId>) -> Answer<Json<Opened>> {
+    let open = move || {
+        let folder = app.folder(id);
+        let message = std::fs::read_to_string(folder.path.join(MESSAGE)).context(MESSAGE)?;
+        let files = Listing::read(&folder.path)?.files.into_iter().filter(|file| file.path != MESSAGE).collect();
+        let certificate = folder.certified(|it| it.to_string()).map_err(|why| format!("{why:#}"));
+        let replied_ms = app.desk.replies_to(id)?.into_iter().map(unix_ms).collect();
+        anyhow::Ok(Opened { message, files, certificate, replied_ms })
+    };
+    Ok(Json(spawn_blocking(open).await??))
+}
+
+async fn give_file(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Response> {
+    let file = tokio::fs::File::open(inside(&app.folder(id).path, &path)?).await?;
+    Ok(download(path.rsplit('/').next().unwrap_or_default(), file))
+}
+
+async fn verify_own(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Json<String>> {
+    let folder = app.folder(id);
+    Ok(Json(spawn_blocking(move || folder.verify(&path, File::open(inside(&folder.path, &path)?)?)).await??))
+}
+
+async fn verify_copy(State(app): Shared, Path((id, name)): Path<(ItemId, String)>, body: Body) -> Answer<Json<String>> {
+    let file = reader(body);
+    Ok(Json(spawn_blocking(move || app.folder(id).verify(&name, file)).await??))
+}
+
+async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer<Json<Replied>> {
+    let (body, shared) = (reader(body), app.clone());
+    let gather = move || {
+        let draft = Draft::begin_in(&shared.desk.data.join("uploads"))?;
+        let (message, paths) = upload::receive(body, draft.path())?;
+        anyhow::Ok((Sources::gather(message.into_bytes(), &paths, &shared.home)?, draft))
+    };
+    let (sources, _draft) = spawn_blocking(gather).await??;
+    Ok(Json(app.desk.reply(&id.to_string(), sources, None).await?))
+}
+
+async fn dismiss(State(app): Shared, Path(id): Path<ItemId>) -> Answer<()> {
+    let desk = app.desk.clone();
+    spawn_blocking(move || desk.dismiss(&id.to_string())).await??;
+    app.watch.delivered.notify_one();
+    Ok(())
+}

@@ -1,0 +1,225 @@
+//! Following the log, for a live view of each story and for alerts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use alibi_base::{Hash, PublicKey, files};
+use alibi_log::Shards;
+use alibi_log::activity::{Activity, ReadActivity};
+use alibi_records::receipts::Circuits;
+use anyhow::{Context, anyhow};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize, Serializer};
+use tokio::sync::Notify;
+use tokio::sync::watch::Sender;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::alerts::Alerts;
+use crate::desk::{newsroom, read_json, write_json};
+use crate::stories::{Reporter, Stories};
+use crate::{Alert, Desk};
+
+const FILE: &str = "alerts.json";
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const ANSWER_TIME: Duration = Duration::from_secs(10);
+/// An alert goes out without its sender's name after this long.
+const NAME_TIME: Duration = Duration::from_secs(1);
+/// New and restored shards are found this often.
+const FIND_EVERY: Duration = Duration::from_secs(60);
+/// The waits before each try at the editor's program.
+const TRIES_S: [u64; 3] = [0, 1, 4];
+const MOST_SHOWN: usize = 50;
+
+pub struct Watch {
+    desk: Desk,
+    pub state: Sender<State>,
+    /// Rings when there may be a new item to fetch.
+    pub delivered: Notify,
+    geometry: Circuits,
+}
+
+#[derive(Default)]
+pub struct State {
+    kept: Kept,
+    stories: Stories,
+    names: BTreeMap<PublicKey, String>,
+    /// The shards that were read to their ends a moment ago, so that what they tell of next is new.
+    current: BTreeSet<u16>,
+    troubles: BTreeMap<Part, String>,
+}
+
+/// Both are written together, so a desk that was stopped misses no shift.
+#[derive(Default, Serialize, Deserialize)]
+struct Kept {
+    /// For each shard, its epoch and where to read on.
+    read: BTreeMap<u16, (String, u64)>,
+    alerts: Alerts,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    Finding,
+    Shard(u16),
+    Disk,
+    Program,
+}
+
+/// What the page is told.
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let open = || self.kept.alerts.0.iter().filter(|kept| !kept.is_cleared).map(|kept| &kept.alert);
+        let told = serde_json::json!({
+            "is_watching": !self.current.is_empty() && !self.troubles.keys().any(|part| matches!(part, Part::Shard(_))),
+            "alerts": Vec::from_iter(open().take(MOST_SHOWN)),
+            "more_alerts": open().skip(MOST_SHOWN).count(),
+            "stories": self.stories,
+            "troubles": Vec::from_iter(self.troubles.values()),
+        });
+        told.serialize(to)
+    }
+}
+
+pub fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+impl Watch {
+    pub fn open(desk: &Desk) -> anyhow::Result<Self> {
+        let kept = read_json(&desk.data.join(FILE)).context("remove this file to start without the earlier alerts")?;
+        let state = Sender::new(State { kept: kept.unwrap_or_default(), ..State::default() });
+        Ok(Self { desk: desk.clone(), state, delivered: Notify::new(), geometry: Circuits::default() })
+    }
+
+    /// Reads every shard for ever. One that fails holds up no other.
+    pub async fn follow(&self) {
+        let mut shards = self.find().await;
+        loop {
+            let reads = join_all(shards.numbers().map(|shard| self.follow_shard(&shards, shard)));
+            let found = tokio::select! {
+                _ = reads, if !shards.numbers().is_empty() => unreachable!("each goes on for ever"),
+                found = async { sleep(FIND_EVERY).await; self.find().await } => found,
+            };
+            shards = found;
+            self.save();
+        }
+    }
+
+    async fn find(&self) -> Shards {
+        loop {
+            let found = Shards::find(&self.desk.network, &self.desk.identity).await;
+            if let Some(shards) = self.note(Part::Finding, found.context("The log cannot be found")) {
+                if let Ok(Ok(list)) = timeout(NAME_TIME, alibi_directory::disowned(&shards.directory)).await
+                    && list.is_of(&self.desk.network)
+                {
+                    self.note(Part::Disk, files::write_toml(&self.desk.disowned, &list).map_err(Into::into));
+                }
+                return shards;
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    async fn follow_shard(&self, shards: &Shards, shard: u16) {
+        // A restored shard has other records at the same places.
+        let epoch = shards.register(shard).map(|held| held.epoch.to_string()).unwrap_or_default();
+        loop {
+            let (began, read) = (Instant::now(), self.state.borrow().kept.read.get(&shard).cloned());
+            let from = read.filter(|(read_in, _)| *read_in == epoch).map(|(_, from)| from);
+            let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from })).await;
+            let told = told.unwrap_or_else(|_| Err(anyhow!("log shard {shard} does not answer")));
+            match self.note(Part::Shard(shard), told.context("Alerts will be late")) {
+                Some(activity) => {
+                    self.learn_names(shards, &activity).await;
+                    self.take(shard, &epoch, &activity);
+                    if !activity.is_last {
+                        continue;
+                    }
+                }
+                None => self.state.send_modify(|state| _ = state.current.remove(&shard)),
+            }
+            tokio::time::sleep_until(began + ASK_EVERY).await;
+        }
+    }
+
+    async fn learn_names(&self, shards: &Shards, activity: &Activity) {
+        let keys = activity.shifts.keys().chain(activity.latest.keys()).map(|(_, key)| *key);
+        let unknown = BTreeSet::from_iter(keys.filter(|key| !self.state.borrow().names.contains_key(key)));
+        if !unknown.is_empty()
+            && let Ok(Ok(told)) = timeout(NAME_TIME, newsroom(shards, unknown.into_iter().collect())).await
+        {
+            self.state.send_modify(|state| state.names.extend(told.reporters));
+        }
+    }
+
+    fn take(&self, shard: u16, epoch: &str, activity: &Activity) {
+        let (now_ms, mut has_alert) = (unix_ms(SystemTime::now()), false);
+        self.state.send_modify(|State { kept, stories, names, current, .. }| {
+            let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
+            let is_live = current.contains(&shard);
+            for ((_, key), found) in &activity.shifts {
+                has_alert |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
+            }
+            if is_live {
+                activity.counts.iter().for_each(|(story, counts)| stories.count(story, *counts, now_ms));
+                for ((story, key), (context, times_us)) in &activity.latest {
+                    stories.show(story, Reporter::new(name(key), context, times_us, &self.geometry, now_ms));
+                }
+            }
+            current.extend(activity.is_last.then_some(shard));
+            kept.read.insert(shard, (epoch.into(), activity.next));
+        });
+        if activity.has_delivery {
+            self.delivered.notify_one();
+        }
+        if has_alert {
+            self.save();
+        }
+    }
+
+    /// Tells of each alert for ever, and hands it to her program. One that was cut short is announced again at the next start.
+    pub async fn announce(&self, program: Option<&Path>, mut tell: impl FnMut(&Alert)) {
+        let mut changes = self.state.subscribe();
+        loop {
+            let due = |state: &State| Some(state.kept.alerts.0.iter().rfind(|kept| !kept.is_announced)?.alert.clone());
+            let Some(alert) = due(&changes.borrow_and_update()) else {
+                changes.changed().await.expect("the sender is ours");
+                continue;
+            };
+            tell(&alert);
+            for (program, wait_s) in program.into_iter().flat_map(|program| TRIES_S.map(|wait_s| (program, wait_s))) {
+                sleep(Duration::from_secs(wait_s)).await;
+                let handed = alert.hand_to(program).await;
+                if self.note(Part::Program, handed.with_context(|| format!("{} failed", program.display()))).is_some() {
+                    break;
+                }
+            }
+            self.state.send_modify(|state| state.kept.alerts.change(alert.id, |kept| kept.is_announced = true));
+            self.save();
+        }
+    }
+
+    pub fn clear(&self, ids: &[Hash]) {
+        let clear = |alerts: &mut Alerts| ids.iter().for_each(|id| alerts.change(*id, |kept| kept.is_cleared = true));
+        self.state.send_modify(|state| clear(&mut state.kept.alerts));
+        self.save();
+    }
+
+    fn save(&self) {
+        let saved = write_json(&self.desk.data.join(FILE), &self.state.borrow().kept);
+        self.note(Part::Disk, saved.context("Alerts cannot be kept"));
+    }
+
+    /// Shows a part's trouble until that part next works.
+    fn note<T>(&self, part: Part, outcome: anyhow::Result<T>) -> Option<T> {
+        self.state.send_if_modified(|state| match &outcome {
+            Ok(_) => state.troubles.remove(&part).is_some(),
+            Err(why) => {
+                let is_new = state.troubles.insert(part, format!("{why:#}")).is_none();
+                is_new.then(|| tracing::warn!("{why:#}"));
+                true
+            }
+        });
+        outcome.ok()
+    }
+}

@@ -1,0 +1,92 @@
+//! What becomes of a client's word that a stage has shifted. The simulator's tests show when a client gives it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use alibi_records::receipts::{Run, Shift};
+use serde_json::Value;
+
+use super::browser::{Browser, Running};
+use super::*;
+
+/// It would make a file in a shell, and an element in a page.
+const STORY: &str = "$(touch made) <img src=x>";
+
+/// Saves a session whose second and fourth round trips are late. Only the second is in the shift, which is saved twice.
+async fn shift(room: &Newsroom, story: &str, during_us: u32) -> ClaimId {
+    let mut reporter = room.reporter(story, never(&["RU"])).await;
+    let shift = Shift { stage: 1, before_us: 6_000, during_us, seqs: 1..2 };
+    let shift = Signed { run: Run::shift(&reporter.identity, reporter.context().hash(), shift), ..reporter.open() };
+    let claims = reporter.run(room.snapshot, [true, false, true, false]);
+    for signed in [&reporter.open(), &claims, &shift, &shift, &reporter.close()] {
+        room.save(signed).await;
+    }
+    ClaimId { session: reporter.context().session.id(), seq: 1 }
+}
+
+fn desk(room: &Newsroom, home: &str) -> Running {
+    let program = room.rig.path().join(format!("{home}.sh"));
+    fs::write(&program, format!("#!/bin/sh\n[ $# = 0 ] && cat >> {home}.alerts\n")).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o700)).unwrap();
+    Running::start(room.rig.command().args(["desk", "app", "--home", home, "--on-alert"]).arg(program))
+}
+
+/// Waits until the program has had the shift to this time, and returns all that it has had.
+async fn alerts_until(room: &Newsroom, home: &str, during_us: u32) -> Vec<Value> {
+    let read = async || {
+        let text = fs::read_to_string(room.rig.path().join(format!("{home}.alerts"))).ok()?;
+        let alerts: Vec<Value> = text.lines().map(serde_json::from_str).collect::<Result<_, _>>().ok()?;
+        alerts.iter().any(|alert| alert["during_us"] == during_us).then_some(alerts)
+    };
+    eventually("an alert", read).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shift_reaches_its_own_editors_page_and_program_as_text_even_if_her_desk_was_stopped() {
+    let room = Newsroom::start().await;
+    let mut running = desk(&room, "editor");
+    let url = running.url();
+    let mut page = Browser::open(&url);
+    page.shows("#watching", "Watching");
+    assert_says(&room.alibi("desk app --home editor", 2), "served already");
+    assert_says(&room.alibi("desk app --home editor --on-alert editor/network.toml", 2), "not a program");
+
+    shift(&room, STORY, 40_000).await;
+    let alerts = alerts_until(&room, "editor", 40_000).await;
+    assert!(alerts.len() == 1 && alerts[0]["story"] == STORY && alerts[0]["stage"] == 2, "{alerts:?}");
+    page.shows("#alert-list", STORY);
+    page.shows("#alert-list", "to bureau rose from 6.000 ms to 40.000 ms");
+    assert!(page.eval("document.images.length") == 0 && !room.rig.path().join("made").exists());
+    page.click("#clear");
+    page.until("document.getElementById('alerts').hidden");
+    page.assert_clean(&url);
+
+    drop(running);
+    shift(&room, "other", 50_000).await;
+    let other = room.rig.enrol("other", Role::auditor(Some(vec!["other".into()]))).await.unwrap();
+    room.rig.home("other", &other).unwrap();
+    let _running = ["editor", "other"].map(|home| desk(&room, home));
+    assert_eq!(alerts_until(&room, "editor", 50_000).await.last().unwrap()["is_live"], false);
+    shift(&room, "other", 60_000).await;
+    assert_eq!(alerts_until(&room, "other", 60_000).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_names_the_largest_shift_first_and_its_page_ranks_their_receipts_above_other_delays() {
+    let room = Newsroom::start().await;
+    let [less, more] = [shift(&room, STORY, 40_000).await, shift(&room, STORY, 90_000).await];
+    let told = room.alibi("audit --home editor --page audit.html --bundle all.bundle --tolerate narrow=4", 0);
+    let shifts = told.split_once("such as a diversion causes (2):\n").expect(&told).1;
+    assert_says(shifts.lines().next().unwrap(), "to 90.000 ms");
+    assert_says(&room.alibi("verify all.bundle --network editor/network.toml", 0), "to 90.000 ms");
+
+    let mut page = Browser::open(&format!("file://{}", room.rig.path().join("audit.html").display()));
+    page.shows("#findings li", "Lasting shift 1 of 2");
+    let kinds =
+        page.eval("[...document.querySelectorAll('#rows td:last-child')].slice(0, 4).map((cell) => cell.textContent)");
+    assert_eq!(kinds, serde_json::json!(["Lasting shift", "Lasting shift", "Narrow miss", "Narrow miss"]));
+    for (row, id) in [(1, more), (2, less)] {
+        page.click(&format!("#rows tr:nth-child({row})"));
+        page.shows("#facts", &id.to_string());
+    }
+}
