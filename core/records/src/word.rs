@@ -79,7 +79,7 @@ impl KeyStart {
 }
 
 impl Word {
-    /// As JSON. The longest policy and so many anchors leave room for one circuit.
+    /// As JSON. It leaves a certificate room for a checkpoint. The longest policy fits with one circuit.
     pub const MOST_BYTES: usize = 25_000;
     pub const MOST_ANCHORS: usize = 200;
 
@@ -88,10 +88,11 @@ impl Word {
         self.rests_on.take_if(|anchors| anchors.len() > Self::MOST_ANCHORS);
         self.circuits.sort_by_cached_key(|circuit| circuit.spare_us(&self.policy));
         let is_long = |word: &Self| serde_json::to_vec(word).map_or(true, |json| json.len() > Self::MOST_BYTES);
-        while is_long(&self)
-            && let Some(circuit) = self.circuits.pop()
-        {
-            self.left_out += circuit.receipts;
+        while self.circuits.len() > 1 && is_long(&self) {
+            self.left_out += self.circuits.pop().map_or(0, |circuit| circuit.receipts);
+        }
+        if is_long(&self) {
+            self.rests_on = None;
         }
         SignedWord { signature: log_key.sign(PURPOSE, &codec::encode(&self)), word: self }
     }

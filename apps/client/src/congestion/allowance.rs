@@ -289,14 +289,6 @@ impl Allowance {
         allowed
     }
 
-    /// The same for a cell on which an alert depends. A detour passes for a queue, so this waits only in an overload,
-    /// and not even then for a delay that `is_steady`.
-    pub fn take_for_alert(&mut self, is_steady: bool, turn: &mut Turn) -> bool {
-        let allowed = is_steady || self.overloaded_until.max(self.quiet_until) <= turn.now || self.allows(turn);
-        self.spend(f32::from(allowed));
-        allowed
-    }
-
     /// No debt holds her up for over a second.
     pub fn spend(&mut self, cells: f32) {
         self.saved = (self.saved - cells).max(-self.per_s);

@@ -69,6 +69,11 @@ impl Core {
             }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
+            // The delay on a circuit that she has left must not slow her on the others.
+            WireEvent::Probed { outcome: Ok(timings), .. } if circuit.is_watched() && !circuit.is_chosen() => {
+                circuit.health.heard_endpoint(turn.now);
+                circuit.watch(timings, turn.now);
+            }
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
                 timings.into_iter().for_each(|timings| circuit.watch(timings, turn.now));

@@ -270,8 +270,7 @@ impl Outbox {
         let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
         while let Some(signed) = self.queued.pop_front_if(|signed| {
             let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
-            let mut take = || if is_shift { allowance.take_for_alert(true, turn) } else { allowance.take(turn) };
-            self.flying.len() < window && (riding && self.flying.len() == before || take())
+            self.flying.len() < window && (riding && self.flying.len() == before || is_shift || allowance.take(turn))
         }) {
             let sealed = signed.claim.context();
             let notice_within = signed.lingers_until.and(expected).map_or(Duration::ZERO, |_| NOTICE_LINGERS);

@@ -20,8 +20,6 @@ const LOOKS: u8 = 6;
 const GAP: Duration = Duration::from_millis(600);
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
 const MOST_UNANSWERED: u8 = 4;
-/// An overload's queues differ by more than this from one answer to the next.
-const STEADY_US: u32 = 12_000;
 
 #[derive(Default)]
 pub struct Lookout {
@@ -36,9 +34,6 @@ pub struct Lookout {
 struct Spell {
     /// As it was when the spell began, lest the shift come to pass for jitter.
     slack: Slack,
-    /// What the latest had to spare, and whether that was like the one before.
-    slack_us: i32,
-    is_steady: bool,
     least: StageTimes,
     looks: u8,
     /// An answer from then on is another look.
@@ -63,19 +58,9 @@ impl Lookout {
         if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
             return self.spell = None;
         }
-        let begin = || Spell {
-            slack,
-            slack_us,
-            is_steady: false,
-            least: times,
-            looks: 0,
-            look_at: now,
-            probe_at: now,
-            unanswered: 0,
-            is_told: false,
-        };
+        let begin =
+            || Spell { slack, least: times, looks: 0, look_at: now, probe_at: now, unanswered: 0, is_told: false };
         let spell = self.spell.get_or_insert_with(|| begin().into());
-        spell.is_steady = std::mem::replace(&mut spell.slack_us, slack_us).abs_diff(slack_us) <= STEADY_US;
         lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
             // The first look may have met a stall in another stage, or only part of the shift.
@@ -90,10 +75,6 @@ impl Lookout {
     pub fn is_looking(&self) -> bool {
         self.from_seq.is_some()
             && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
-    }
-
-    pub fn is_steady(&self) -> bool {
-        self.spell.as_ref().is_some_and(|spell| spell.is_steady)
     }
 
     pub fn wants_probe(&self, turn: &mut Turn) -> bool {
