@@ -69,8 +69,10 @@ impl Core {
             }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
-            // The delay on a circuit that she has left must not slow her on the others.
-            WireEvent::Probed { outcome: Ok(timings), .. } if circuit.is_watched() && !circuit.is_chosen() => {
+            // Looking for a shift must not slow her on other circuits.
+            WireEvent::Probed { trip, outcome: Ok(timings) }
+                if circuit.proving.as_ref().is_some_and(|it| it.lookout.probe == Some(trip)) =>
+            {
                 circuit.health.heard_endpoint(turn.now);
                 circuit.watch(timings, turn.now);
             }

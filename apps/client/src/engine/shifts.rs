@@ -12,10 +12,9 @@ impl Core {
                 tracing::debug!(?shift, "a circuit has stayed too slow");
                 let signed = session.shift(&self.profile.identity, &proving.course, shift);
                 signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
-            } else if circuit.health.is_fit() && proving.lookout.wants_probe(turn) {
-                // One that is not fit is being probed already. These few wait for no allowance, since a detour passes for a queue.
-                proving.lookout.probing(turn);
-                circuit.wire.probe(turn.now).ok();
+            } else if proving.lookout.wants_probe(!circuit.health.is_fit(), turn) {
+                // These few wait for no allowance, since a detour passes for a queue.
+                proving.lookout.probing(circuit.wire.probe(turn.now).ok(), turn);
             }
         }
     }

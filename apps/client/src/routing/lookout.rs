@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_onion::client::Trip;
 use alibi_proof::StageTimes;
 use alibi_records::receipts::Shift;
 
@@ -28,12 +29,17 @@ pub struct Lookout {
     /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
     from_seq: Option<u64>,
     spell: Option<Box<Spell>>,
+    /// Its own latest.
+    pub probe: Option<Trip>,
 }
 
 /// Times in a row that were all too late.
 struct Spell {
     /// As it was when the spell began, lest the shift come to pass for jitter.
     slack: Slack,
+    /// What the latest had to spare, and whether any two in a row have been alike. That is `None` after only one.
+    slack_us: Option<i32>,
+    is_steady: Option<bool>,
     least: StageTimes,
     looks: u8,
     /// An answer from then on is another look.
@@ -58,9 +64,20 @@ impl Lookout {
         if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
             return self.spell = None;
         }
-        let begin =
-            || Spell { slack, least: times, looks: 0, look_at: now, probe_at: now, unanswered: 0, is_told: false };
+        let begin = || Spell {
+            slack,
+            slack_us: None,
+            is_steady: None,
+            least: times,
+            looks: 0,
+            look_at: now,
+            probe_at: now,
+            unanswered: 0,
+            is_told: false,
+        };
         let spell = self.spell.get_or_insert_with(|| begin().into());
+        let is_alike = |before_us: i32| before_us.abs_diff(slack_us) as f32 <= slack.reach_us();
+        spell.is_steady = spell.is_steady.max(spell.slack_us.replace(slack_us).map(is_alike));
         lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
             // The first look may have met a stall in another stage, or only part of the shift.
@@ -77,11 +94,14 @@ impl Lookout {
             && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
     }
 
-    pub fn wants_probe(&self, turn: &mut Turn) -> bool {
-        self.is_looking() && self.spell.as_ref().is_some_and(|spell| turn.reached(spell.probe_at))
+    /// A delay that keeps changing is a queue, so it adds no probes to those of a circuit that `is_doubted`.
+    pub fn wants_probe(&self, is_doubted: bool, turn: &mut Turn) -> bool {
+        let spell = self.spell.as_ref().filter(|spell| !is_doubted || spell.is_steady != Some(false));
+        self.is_looking() && spell.is_some_and(|spell| turn.reached(spell.probe_at))
     }
 
-    pub fn probing(&mut self, turn: &mut Turn) {
+    pub fn probing(&mut self, probe: Option<Trip>, turn: &mut Turn) {
+        self.probe = probe;
         if let Some(spell) = &mut self.spell {
             (spell.probe_at, spell.unanswered) = (turn.after(GAP), spell.unanswered + 1);
         }
