@@ -12,8 +12,7 @@ impl Core {
                 tracing::debug!(?shift, "a circuit has stayed too slow");
                 let signed = session.shift(&self.profile.identity, &proving.course, shift);
                 signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
-            } else if proving.lookout.wants_probe(!circuit.health.is_fit(), turn) {
-                // These few wait for no allowance, since a detour passes for a queue.
+            } else if proving.lookout.may_probe(!circuit.health.is_fit(), &mut self.traffic.allowance, turn) {
                 proving.lookout.probing(circuit.wire.probe(turn.now).ok(), turn);
             }
         }

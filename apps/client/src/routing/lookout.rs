@@ -13,6 +13,7 @@ use alibi_onion::client::Trip;
 use alibi_proof::StageTimes;
 use alibi_records::receipts::Shift;
 
+use crate::congestion::allowance::Allowance;
 use crate::congestion::slack::Slack;
 use crate::turn::Turn;
 
@@ -37,9 +38,11 @@ pub struct Lookout {
 struct Spell {
     /// As it was when the spell began, lest the shift come to pass for jitter.
     slack: Slack,
-    /// What the latest had to spare, and whether any two in a row have been alike. That is `None` after only one.
-    slack_us: Option<i32>,
-    is_steady: Option<bool>,
+    /// What the latest two had to spare.
+    recent_us: [Option<i32>; 2],
+    /// Whether any time was like one of the two before it, and how many since were not. One may have met a stall.
+    was_alike: bool,
+    unlike: u8,
     least: StageTimes,
     looks: u8,
     /// An answer from then on is another look.
@@ -66,8 +69,9 @@ impl Lookout {
         }
         let begin = || Spell {
             slack,
-            slack_us: None,
-            is_steady: None,
+            recent_us: [None; 2],
+            was_alike: false,
+            unlike: 0,
             least: times,
             looks: 0,
             look_at: now,
@@ -77,7 +81,9 @@ impl Lookout {
         };
         let spell = self.spell.get_or_insert_with(|| begin().into());
         let is_alike = |before_us: i32| before_us.abs_diff(slack_us) as f32 <= slack.reach_us();
-        spell.is_steady = spell.is_steady.max(spell.slack_us.replace(slack_us).map(is_alike));
+        let is_alike = spell.recent_us.into_iter().flatten().any(is_alike);
+        (spell.recent_us, spell.was_alike) = ([Some(slack_us), spell.recent_us[0]], spell.was_alike || is_alike);
+        spell.unlike = if is_alike { 0 } else { spell.unlike.saturating_add(1) };
         lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
             // The first look may have met a stall in another stage, or only part of the shift.
@@ -94,10 +100,13 @@ impl Lookout {
             && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
     }
 
-    /// A delay that keeps changing is a queue, so it adds no probes to those of a circuit that `is_doubted`.
-    pub fn wants_probe(&self, is_doubted: bool, turn: &mut Turn) -> bool {
-        let spell = self.spell.as_ref().filter(|spell| !is_doubted || spell.is_steady != Some(false));
-        self.is_looking() && spell.is_some_and(|spell| turn.reached(spell.probe_at))
+    /// A detour passes for a queue, and new circuits then use up the allowance. So a steady delay is probed without it.
+    /// One that keeps changing may be an overload, and adds nothing to the probes of a circuit that `is_doubted`.
+    pub fn may_probe(&self, is_doubted: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
+        self.spell.as_ref().filter(|spell| self.is_looking() && turn.reached(spell.probe_at)).is_some_and(|spell| {
+            let is_steady = spell.unlike < 2 && spell.unanswered < 2 && (spell.was_alike || !is_doubted);
+            is_steady || !is_doubted && allowance.take(turn)
+        })
     }
 
     pub fn probing(&mut self, probe: Option<Trip>, turn: &mut Turn) {

@@ -19,6 +19,9 @@ const LEAST_REQUEST_BYTES: usize = 128;
 /// A frame begins with its length.
 const LENGTH_BYTES: usize = 4;
 
+/// Keys by their offsets, an offset, and a piece.
+type Frame = (Vec<(u64, [u8; 32])>, u64, Vec<u8>);
+
 #[derive(Default)]
 pub struct Uploads {
     /// By client.
@@ -68,7 +71,7 @@ impl Uploads {
 }
 
 fn overhear(frame: &[u8]) -> Cargo {
-    let (keys, _offset, sealed): (Vec<(u64, [u8; 32])>, u64, Vec<u8>) =
-        codec::decode(&frame[LENGTH_BYTES..]).expect("a frame has keys by their offsets, an offset, and a piece");
+    let (keys, _offset, sealed): Frame =
+        codec::decode(&frame[LENGTH_BYTES..]).expect("the product's frames have this form");
     Cargo { piece: sealed.first_chunk().copied(), keys: keys.into_iter().map(|(_, key)| key).collect() }
 }
