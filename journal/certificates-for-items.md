@@ -20,7 +20,20 @@ by [the same rule as `send-file`](attempts-at-the-witnesses.md). Any replica giv
 
 The size is bounded by a test with the longest policy, 256 circuits of six anchors and 10,000 files. The log leaves out the circuits with the most time to spare until its word fits.
 
+## Cosigners
+
+A cosigner signs only checkpoints, so it cannot sign the log's word itself.
+
+| Option | Outcome |
+|---|---|
+| Attach a cosigned checkpoint | Rejected. Any public checkpoint would do, so it would show nothing of the item. |
+| Make the word a leaf | Not built. Every leaf is a client's signed run, and each fetch would be a write. A false word would be as false inside the tree. |
+| Attach a cosigned checkpoint, and prove that it has one record which the sender signed for the item | Chosen. An audit of that same history then finds the item's receipts, and can belie the word. |
+
+The record's context leaves out its policy, which the word has. A fetch reads one checkpoint for each shard, however many items it gets.
+To leave room for 15 cosigners and a path of 40 hashes, the word shrank from 29,000 bytes to 25,000. The longest policy then left room for no circuit, so the list of anchors now goes before the last circuit does.
+
 ## What it lacks
 
-The log's word is a signature, with no proof of inclusion and no cosigner. So it rests on the log not lying, where an audit's export lets outside cosigners catch a log that does.
+The counts and times still rest on the log not lying. Only an audit rechecks them.
 An editor can fetch an item before its sender's closing count is saved. The desk therefore waits up to 3 s for that, and renews a certificate whose count is open.

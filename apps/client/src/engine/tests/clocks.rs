@@ -273,7 +273,7 @@ fn delay_that_changes_sides_costs_no_proof() {
 
 #[test]
 fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
-    for (seed, never_twice) in [(62, false), (63, true)] {
+    let proved = |seed, never_twice| {
         let mut sim = working_with(seed, |profile| {
             ask_twice(profile, never_twice);
             profile.max_unproved = Some(1_000);
@@ -284,9 +284,13 @@ fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
         }
         sim.run_s(10);
         let trips = sim.history();
-        assert!(trips.values().filter(|trip| trip.is_proved()).count() > 150);
         assert!(trips.values().all(|trip| trip.verdict() != SUSPENDED && trip.sent.is_some() == trip.saved.is_some()));
-    }
+        trips.values().filter(|trip| trip.is_proved()).count()
+    };
+    assert!((62..122).all(|seed| proved(seed, false) > 150));
+    // With so little slack, one run proves anything from 100 to 210 by its draws alone.
+    let mean = (62..122).map(|seed| proved(seed, true)).sum::<usize>() / 60;
+    assert!(mean > 150, "{mean}");
 }
 
 #[test]

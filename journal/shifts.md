@@ -1,0 +1,42 @@
+# Telling a diversion from a stall
+
+## The problem
+
+An audit called every round trip that was over 5 ms late a "long detour". On Wi-Fi nearly all of those are stalls, so a real diversion of 15 s was one line among 2,175.
+An editor should hear of a diversion within 10 s, and hear nothing in an hour of stalls.
+
+## Why the receipts cannot do it
+
+The first plan was a detector at the desk, over each stage's times in the receipts. Reading the client ended that before any code was written.
+After one round trip that is late by more than jitter, the client holds its payload and probes, and probes get no receipts. So a stall and a diversion each leave one late receipt, or a few that were in flight together.
+If the diversion takes every route, no later receipt comes at all, and the log's only clock is the day. Silence would then be the sign, and an idle reporter gives the same.
+
+So the one detector is in the client, which has the probes. It signs a new kind of run, which goes ahead of the claims and so does not share their wait of up to 4.4 s.
+The desk and the audit only read those. The price is that receipts from earlier releases show no shifts.
+
+## The rule
+
+Every answer through six looks, 0.6 s apart, is late by more than jitter explains. A stall delays some packets, and a longer way delays all.
+Six looks was chosen by arithmetic and never changed: on the mobile link below, about 3% of probes meet a stall, and five more in a row is one case in 40 million.
+
+A shift that stays within the limit raises nothing. Those round trips are Proved, and an upload's own queue is such a shift.
+
+## When to probe
+
+That was the hard part. A detour looks like a queue, so the client's allowance comes into force just when the looks are needed. But probes that ignore the allowance feed a real overload.
+Each row is 240 diversions of 15 s on Wi-Fi, on seeds 0 to 19 of `testing/sim/tests/shifts.rs`. "Late" is not in the log within 8.5 s.
+
+| Commit | The probes | Late | What it cost |
+|---|---|---|---|
+| 7652d9d5 | Wait for the allowance | 44 | Tries at new circuits took all of the allowance. |
+| Not kept | Wait for it only in an overload | 5 | A stall during the diversion passed for an overload. Leaving a detour took 2.3 s, against a limit of 2, since the probes spent the allowance and fed the circuit's health. |
+| 3b8e48f5 | The same, but never while the last two times agree | 2 | One stall still starved the rest. |
+| 09c1712a | Go free, but only once the circuit's own probes have ended | 14 | Those own probes wait for the allowance. |
+| 84e9b7e4 | Go free, unless a doubted circuit's times have never agreed. Only the detector hears them. | 1 | After a burst, a nearly full machine proved 73% where it had proved 99%. Round trips that were in flight together agree in any queue. |
+| Kept | Go free until two times in a row are unlike those before | 1 | That machine regains its rate. |
+
+Two guesses about the figures in a shift were wrong. A stall in one stage, just before a diversion of another, made both stages' least times look unchanged, so the first look no longer counts toward them.
+I had first blamed the running estimate of the usual time, and replaced it with the circuit's least. That was simpler, and did not help.
+
+One of the client's tests wanted over 150 proofs of one seed, which gave 155, and 136 once the probes had moved its draws. Over 60 seeds the mean is 167 without the detector and 165 with it, with a spread of about 27 in both.
+So that test now holds the mean of those 60 to the same limit.
