@@ -36,6 +36,9 @@ pub enum Task {
         /// The page's port on 127.0.0.1 [default: any free one]
         #[arg(long)]
         port: Option<u16>,
+        /// Only print the address, and open no browser
+        #[arg(long)]
+        no_browser: bool,
         /// A program to run for each alert. It gets no arguments, and one line of JSON on standard input
         #[arg(long, value_name = "PATH")]
         on_alert: Option<PathBuf>,
@@ -98,10 +101,12 @@ impl EditorArgs {
 pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match task {
-        Task::App { editor, out, port, on_alert } => {
+        Task::App { editor, out, port, no_browser, on_alert } => {
             let program = on_alert.as_deref().map(runnable).transpose()?;
             let app = App::open(editor.open()?.1, out.unwrap_or_else(|| editor.home.join("items")))?;
-            runtime.block_on(serve(app, port.unwrap_or(0), program.as_deref()))?;
+            let server = runtime.block_on(Server::bind(port.unwrap_or(0)))?;
+            let _shown = (!no_browser).then(|| server.show_in_browser());
+            runtime.block_on(serve(app, server, program.as_deref()))?;
         }
         Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
         Task::Reply { editor, item, text, paths, bureau } => {
@@ -127,8 +132,7 @@ fn runnable(path: &Path) -> Result<PathBuf, BadInput> {
     std::path::absolute(path).map_err(blame)
 }
 
-async fn serve(app: App, port: u16, on_alert: Option<&Path>) -> anyhow::Result<()> {
-    let server = Server::bind(port).await?;
+async fn serve(app: App, server: Server, on_alert: Option<&Path>) -> anyhow::Result<()> {
     println!("{}", server.url());
     eprintln!("Open that address in a browser, and keep it to yourself. Ctrl-C stops the page and its alerts.");
     let tell = |Alert { sender, story, bureau, day, words, .. }: &Alert| {

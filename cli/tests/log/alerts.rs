@@ -28,7 +28,7 @@ fn desk(room: &Newsroom, home: &str) -> Running {
     let program = room.rig.path().join(format!("{home}.sh"));
     fs::write(&program, format!("#!/bin/sh\n[ $# = 0 ] && cat >> {home}.alerts\n")).unwrap();
     fs::set_permissions(&program, fs::Permissions::from_mode(0o700)).unwrap();
-    Running::start(room.rig.command().args(["desk", "app", "--home", home, "--on-alert"]).arg(program))
+    Running::start(room.rig.command().args(["desk", "app", "--no-browser", "--home", home, "--on-alert"]).arg(program))
 }
 
 /// Waits until the program has had the shift to this time, and returns all that it has had.

@@ -23,7 +23,7 @@ fn choose(page: &mut Browser, id: &str, name: &str, text: &str) {
 #[test]
 fn an_editor_reads_saves_verifies_and_answers_an_item_whose_words_stay_text() {
     let room = Newsroom::start();
-    let mut running = Running::start(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let mut running = Running::start(&mut room.network.command(&["desk", "app", "--no-browser", "--home", "edna"]));
     let url = running.url();
     let mut page = Browser::open(&url);
     fs::create_dir(room.path("photos")).unwrap();
@@ -82,7 +82,7 @@ fn an_item_that_its_bureau_has_lost_is_shown_as_missing_until_she_dismisses_it()
         let told = room.fetch("edna");
         told["absent"][0].is_object().then_some(()).ok_or(told)
     });
-    let mut running = Running::start(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let mut running = Running::start(&mut room.network.command(&["desk", "app", "--no-browser", "--home", "edna"]));
     let mut page = Browser::open(&running.url());
     page.shows("#missing", "Missing");
     page.shows("#missing", "ana delivered an item of harbour to paris");

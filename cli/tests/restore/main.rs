@@ -1,8 +1,10 @@
 //! Whatever is restored, the operator's orders stand, reporters carry on, and saved receipts can be rechecked.
 
+mod archived;
 mod closing;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowd;
 mod dates;
 mod doubting;
 mod forgetting;
@@ -52,7 +54,7 @@ impl Network {
         self.add_editor(&editor);
         let ran = self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]);
         self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
-        (ran, fs::read_to_string(self.path("all.jsonl")).unwrap().lines().count())
+        (ran, self.exported("all.jsonl").len())
     }
 
     fn snapshot(&self) -> u64 {
