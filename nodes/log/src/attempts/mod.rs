@@ -12,8 +12,8 @@
 
 mod census;
 mod evidence;
-mod locating;
 mod handover;
+mod locating;
 mod trace;
 mod vouching;
 
@@ -28,8 +28,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub use self::census::Census;
-pub use self::locating::Locate;
 pub use self::handover::hand_over;
+pub use self::locating::Locate;
 pub use self::trace::Trace;
 pub use self::vouching::Vouch;
 use crate::reading::Reading;
