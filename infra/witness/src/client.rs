@@ -57,6 +57,13 @@ impl Witnesses {
         self.sets().newest.clone()
     }
 
+    /// The set from which the operator's next change starts. It may be a lone witness whose successors never ran.
+    pub async fn set_to_change(&self, timeout: Duration) -> Result<WitnessSet, Error> {
+        let apart = Self { sets: Arc::new(Sets::new(self.set()).into()), ..self.clone() };
+        apart.sets().wants_only_the_set = true;
+        Ok(apart.read_once(Question::fresh(None), timeout).await?.set)
+    }
+
     /// Every register, from a quorum that answered after this call began.
     pub async fn read_all(&self, timeout: Duration) -> Result<Reading, Error> {
         self.read_whole_moves(None, timeout).await

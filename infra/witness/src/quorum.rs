@@ -1,6 +1,8 @@
 //! Gathering the answers of a quorum, of whichever set is in force.
 //!
 //! A quorum that serves one set shows that set to be in force: the next serves only once a quorum of this one is sealed.
+//! That holds with one witness on an old disk, since two quorums share two. A set of one has no such second, so it counts
+//! only for a caller that knows of no later set.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,11 +24,13 @@ pub(crate) struct Sets {
     pub newest: WitnessSet,
     /// The highest generation that a witness was seen to serve.
     served: u64,
+    /// The caller uses no register, so a lone witness counts although it may have been succeeded.
+    pub wants_only_the_set: bool,
 }
 
 impl Sets {
     pub fn new(newest: WitnessSet) -> Self {
-        Self { newest, served: 0 }
+        Self { newest, served: 0, wants_only_the_set: false }
     }
 
     /// Takes the set of a `network.toml` that was handed out.
@@ -57,7 +61,8 @@ impl Sets {
 
     fn counts(&self, peer: &Peer, standing: &Standing) -> bool {
         let Standing { set, .. } = standing;
-        standing.serves() && set.has(&peer.key) && set.founded == self.newest.founded && set.generation >= self.served
+        let least = if set.quorum() == 1 && !self.wants_only_the_set { self.newest.generation } else { self.served };
+        standing.serves() && set.has(&peer.key) && set.founded == self.newest.founded && set.generation >= least
     }
 }
 

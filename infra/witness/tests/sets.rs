@@ -234,14 +234,35 @@ async fn the_registers_outlive_every_first_witness_and_callers_follow() {
 #[tokio::test]
 async fn a_set_of_one_serves_until_enough_of_its_successors_run() {
     let (mut rig, first) = (Rig::new(1).await, Held::default());
+    let (writer, lone) = (rig.writer(), rig.client().set());
     rig.change_to(&[0, 1, 2, 3]);
     rig.add(1).await;
     sleep(A_WHILE).await;
-    swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
+    swap(&writer, &first, "a", PATIENCE).await.unwrap();
+    assert_eq!(rig.client().set_to_change(PATIENCE).await.unwrap(), lone);
     rig.add(2).await;
     rig.add(3).await;
     rig.await_serving(&[0, 1, 2, 3]).await;
     rig.servers[0] = None;
+    assert!(has(&held(&rig.client()).await, "a"));
+}
+
+#[tokio::test]
+async fn a_witness_on_the_disk_that_it_had_when_alone_is_no_quorum() {
+    let (mut rig, first) = (Rig::new(1).await, Held::default());
+    let alone = rig.image(0);
+    rig.change_to(&[0, 1, 2, 3]);
+    for host in 1..4 {
+        rig.add(host).await;
+    }
+    rig.await_serving(&[0, 1, 2, 3]).await;
+    swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
+    rig.servers.fill_with(|| None);
+    rig.put_back(0, &alone).await;
+    assert!(rig.client().read_all(A_WHILE).await.is_err());
+    for host in 1..4 {
+        rig.start(host).await;
+    }
     assert!(has(&held(&rig.client()).await, "a"));
 }
 

@@ -137,7 +137,7 @@ impl Session {
     /// Names `new` witnesses, perhaps in the place of an `old` one, and returns their homes. They then join by themselves.
     pub async fn change_witnesses(&self, old: Option<SocketAddr>, new: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
         let mut folder = self.folder.lock()?;
-        let in_force = self.registers().await?.set;
+        let in_force = self.witnesses()?.set_to_change(READ_TIME).await.context(NO_QUORUM)?;
         let named = folder.network.witnesses.clone().context("network.toml names no witnesses")?;
         let is_named = |address: &SocketAddr| named.members.iter().any(|peer| peer.address == *address);
         if in_force.generation >= named.generation && in_force != named {
@@ -191,13 +191,13 @@ impl Session {
         let mut folder = self.folder.lock()?;
         let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
         let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
-        let (reading, now, keys) = tokio::join!(
-            witnesses.read_all(READ_TIME),
+        let (in_force, now, keys) = tokio::join!(
+            witnesses.set_to_change(READ_TIME),
             self.latest_clock(&replicas),
             self.check_keys_by(None, &replicas)
         );
         let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
-        ensure!(reading.is_err(), BadInput::new(advice));
+        ensure!(in_force.is_err(), BadInput::new(advice));
         let (old, now) = (witnesses.set(), keys.map(|()| now.as_secs())?);
         let same = || old.members.iter().map(|peer| peer.address).collect();
         let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };
