@@ -76,7 +76,7 @@ impl Intake {
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.worker.replica.leading().and(self.worker.replica.in_force())?;
-        let weight = call.runs.len().max(call.contexts.len()).max(1);
+        let weight = call.runs.len().max(call.contexts.len()).max(call.credentials.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
@@ -111,8 +111,8 @@ impl Intake {
         if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));
         }
-        if client.is_some_and(|client| !checker.knows(&client)) {
-            return Ok(Err(NotSaved::NotEnrolled));
+        if let Some(Err(why)) = client.map(|(client, credential)| checker.take_credential(client, credential)) {
+            return Ok(Err(why));
         }
         self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await?;
@@ -192,6 +192,7 @@ impl Worker {
         for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
             callers.push((call.runs.len(), answer, room));
             all.contexts.extend(call.contexts);
+            all.credentials.extend(call.credentials);
             all.runs.extend(call.runs);
         }
         let began = Instant::now();
@@ -207,8 +208,7 @@ impl Worker {
     /// one memory of it which outlasts a power cut, beside its own disks and its witnesses'.
     async fn compare_snapshots(&self) -> anyhow::Result<()> {
         let compare = async || {
-            let latest =
-                |log: &Log| log.segments().iter().rfind(|it| it.pruned.is_none() && it.heads_bytes > 0).cloned();
+            let latest = |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0).cloned();
             if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
                 && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
             {
@@ -224,7 +224,7 @@ impl Worker {
         compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
         let day = self.calendar.today().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
-        let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));
+        let prepare = move || worker.prepare(day, worker.checker.check(call));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();
