@@ -4,6 +4,8 @@
 //! result to the same files. What a receipt is, and how it is judged, is left to `alibi_records::receipts`; believing what
 //! is read back is left to `alibi-audit`.
 
+pub mod activity;
+pub mod archiving;
 mod attempts;
 mod batch;
 mod calendar;
@@ -32,7 +34,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use alibi_replica::Witnesses;
-pub use attempts::{FindAttempts, Vouch};
+pub use attempts::{FindAttempts, Locate, Vouch};
 pub use cosigning::Cosigner;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
@@ -40,7 +42,7 @@ pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};
 pub use released_mark::pass_on_marks;
 pub use restoring::{Loss, Restoring};
 pub use retention::{Pruned, SignedPruned};
-pub use shards::Shards;
+pub use shards::{Shards, is_archived};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES};
 pub use submitter::{Haste, SHARD_SILENCE, Submitter};

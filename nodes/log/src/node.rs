@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::attempts::{Census, FindAttempts, Finder, Vouch, hand_over};
+use crate::archiving::{self, Configured};
+use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch, hand_over};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
@@ -95,6 +96,7 @@ impl Server {
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
         let cosigning = Cosigning::new(home.config::<Config>()?.cosigners)?;
+        let configured = Configured::of(home)?;
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -134,7 +136,10 @@ impl Server {
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        let archive = configured.as_ref().map(|it| it.archive.clone());
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
+        let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
+        archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
@@ -186,6 +191,8 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     let finder = Finder::new(log.clone());
+    let it = finder.clone();
+    serve_readers(node, &log, move |_, reader, role, call: Locate| it.clone().locate(reader, role, call));
     let asker = with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. } | Role::Log { .. }));
     node.serve(asker, move |_, call: FindAttempts| finder.clone().find(call));
     serve_readers(node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
@@ -194,6 +201,7 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
+    serve_readers(node, &log, crate::activity::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
     let it = log.clone();
