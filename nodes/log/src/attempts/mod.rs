@@ -13,6 +13,7 @@
 mod census;
 mod evidence;
 mod handover;
+mod locating;
 mod trace;
 mod vouching;
 
@@ -28,6 +29,7 @@ use tokio::sync::Semaphore;
 
 pub use self::census::Census;
 pub use self::handover::hand_over;
+pub use self::locating::Locate;
 pub use self::trace::Trace;
 pub use self::vouching::Vouch;
 use crate::reading::Reading;
