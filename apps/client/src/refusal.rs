@@ -4,9 +4,10 @@ use alibi_base::version::Mismatch;
 use alibi_proof::Reason;
 use alibi_protocol::Dismissal;
 use alibi_records::receipts::NotSaved;
+use serde::{Deserialize, Serialize};
 
 /// `Display` gives the cause and the remedy, for the reporter.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("{0}")]
     Plan(alibi_protocol::advice::Refusal),
@@ -41,10 +42,7 @@ pub enum Refusal {
     NoIpv6Relay,
     #[error("the volunteers' relays that you know have only IPv6, and this machine has no route to them")]
     NoIpv6Route,
-    #[error(
-        "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved, \
-         `alibi join` with a new invitation finds it, and keeps your key"
-    )]
+    #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
     BureauSilent,
     #[error(
         "the bureau answers, but its inbox does not show that it can store anything; try again later, or choose another bureau"

@@ -3,7 +3,9 @@
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
 mod confirmation;
+pub mod credential;
 mod disowned;
+pub mod footing;
 pub mod inquiry;
 pub mod item;
 pub mod masthead;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
+use alibi_directory::calls::Enrolment;
 use alibi_directory::desk::GetMasthead;
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
-use alibi_protocol::Down;
 use alibi_protocol::service::{Failure, Reply, Request, ServiceList};
+use alibi_protocol::{Dismissal, Down};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -27,16 +28,20 @@ use crate::config::{Protocol, Service};
 use crate::errands::Errands;
 use crate::framed::Framed;
 use crate::newsroom::masthead;
+use crate::porch::{Held, Porch};
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
 
 /// How often a worker looks at its registration, and at the latest for services' overdue replies.
 const TICK: Duration = Duration::from_millis(200);
+/// Enough for an election in the directory.
+const LOOK_UP_TIME: Duration = Duration::from_secs(3);
 
 /// What an errand came back with. The circuits bound how many are under way.
 enum Done {
     Reply(Asker, Reply),
     Control(Waiting, Option<Down>),
+    LookUp(PublicKey, Result<Enrolment, Dismissal>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
 
@@ -47,6 +52,9 @@ struct Worker {
     framed: BTreeMap<String, Framed<Asker>>,
     circuits: Reception,
     arrivals: Arrivals,
+    porch: Porch,
+    /// Whether a handshake may have left something to do.
+    has_set_up: bool,
     /// The longest that a datagram has lain in the socket since the last tick.
     longest_wait: Option<Duration>,
     outbox: Outbox,
@@ -72,12 +80,14 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
-        circuits: Reception::new(backend.key, keys, &mut rand::rng())
+        circuits: Reception::new(backend.key, keys, backend.directory.admissions().clone(), &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
         ailments,
         arrivals: Arrivals::new()?,
+        porch: Porch::default(),
+        has_set_up: false,
         longest_wait: None,
         outbox: Outbox::default(),
         errands: Errands::new()?,
@@ -108,6 +118,7 @@ pub fn run(
         worker.transmit(socket);
         worker.write_services();
         is_tick.then(|| worker.publish_metrics(thread));
+        worker.set_up_one(now, ready[0] && inbox.is_full());
     }
     Ok(())
 }
@@ -118,9 +129,10 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 
 impl Worker {
     /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
-    fn wait(&self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
-        let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
-        let timeout = Timespec::try_from(clock::until(due)).ok();
+    fn wait(&mut self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
+        let due = self.circuits.deadline().into_iter().chain(self.porch.deadline()).fold(next_tick, Stamp::min);
+        let is_idle = !std::mem::take(&mut self.has_set_up);
+        let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
         let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
         let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
         rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;
@@ -152,10 +164,24 @@ impl Worker {
             let arrived = reading.arrival(&datagram);
             self.longest_wait = self.longest_wait.max(Some(now.at_least_since(arrived)));
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            if !self.circuits.receive(arrived, packet, &backend.directory) {
-                self.outbox.decline(&datagram);
+            match self.porch.hold(now, &packet) {
+                Held::No if self.circuits.receive(arrived, packet, &backend.directory) => continue,
+                Held::No | Held::Yes => {}
+                Held::TurnedAway(visitor) => self.circuits.turn_away(now, &visitor),
             }
+            self.outbox.decline(&datagram);
         }
+    }
+
+    /// Does one handshake, once the turn's cells have left.
+    fn set_up_one(&mut self, turn_began: Stamp, is_behind: bool) {
+        let Some(mut visitor) = self.porch.next(turn_began, is_behind) else { return };
+        let now = clock::now();
+        self.has_set_up = true;
+        if visitor.is_overdue(now) {
+            return self.circuits.turn_away(now, &visitor);
+        }
+        visitor.packets().for_each(|packet| _ = self.circuits.receive(now, packet, &self.backend.directory));
     }
 
     fn read_services(&mut self, ready: &[bool], now: Stamp) {
@@ -170,8 +196,7 @@ impl Worker {
         self.framed.values_mut().for_each(|framed| framed.write(cx, answer));
     }
 
-    /// Acts on the circuits' events, and then on all that errands and streams have brought.
-    fn act(&mut self, now: Stamp) {
+    fn start_errands(&mut self, now: Stamp) {
         while let Some(errand) = self.circuits.next_errand(now, &self.backend.directory) {
             match errand {
                 Errand::Serve { asker, client, request } => self.serve(asker, client, request, now),
@@ -180,8 +205,14 @@ impl Worker {
                     self.errands.start(async move { Done::Control(waiting, backend.answer(question).await) });
                 }
                 Errand::Feedback(feedback) => self.backend.planners.feedback([feedback]),
+                Errand::LookUp(key) => self.look_up(key),
             }
         }
+    }
+
+    /// Acts on the circuits' events, and then on all that errands and streams have brought.
+    fn act(&mut self, now: Stamp) {
+        self.start_errands(now);
         while let Some(done) = self.errands.finished() {
             match done {
                 Done::Reply(asker, reply) => {
@@ -190,6 +221,11 @@ impl Worker {
                 }
                 Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
                 Done::Control(_, None) => {}
+                Done::LookUp(key, found) => {
+                    self.circuits.looked_up(&key, found, now, &self.backend.directory);
+                    // The cells that came with her create have waited too.
+                    self.start_errands(now);
+                }
                 Done::Directory { updates, roster_changed } => {
                     self.recheck(roster_changed);
                     self.follow(updates);
@@ -227,10 +263,21 @@ impl Worker {
         self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
     }
 
+    fn look_up(&self, key: PublicKey) {
+        let directory = self.backend.directory.clone();
+        self.errands.start(async move {
+            match tokio::time::timeout(LOOK_UP_TIME, directory.look_up(key)).await {
+                Ok(Ok(found)) => Done::LookUp(key, found.ok_or(Dismissal::NotEnrolled)),
+                _ => Done::LookUp(key, Err(Dismissal::NotReady)),
+            }
+        });
+    }
+
     fn publish_metrics(&mut self, thread: usize) {
         let mut tally = self.circuits.take_tally();
         (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count());
         tally.publish(thread);
+        self.backend.failed_setups.lock().add(clock::now(), tally.setups.failures());
         (thread == 0).then(|| self.backend.publish_standing());
     }
 
@@ -245,7 +292,7 @@ impl Worker {
     fn recheck(&mut self, roster_changed: bool) {
         let view = self.backend.directory.view();
         if self.circuits.recheck(&view, roster_changed) {
-            self.backend.streams.retain(|client| view.roster.is_client(client));
+            self.backend.streams.retain(|client| !view.revocations.has(client));
         }
     }
 

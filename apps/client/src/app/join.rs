@@ -19,13 +19,14 @@ struct Joined {
 
 /// Redeems the invitation, and makes a home. If it is cut short, running it again finishes the job.
 pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
-    join_with(home, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
+    join_with(home, None, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
 }
 
 /// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set her
-/// town, and the home is complete only after it has.
+/// town, and the home is complete only after it has. `key` is that of a locked home.
 pub fn join_with(
     home: Home,
+    key: Option<Identity>,
     invitation: &Invitation,
     change: impl Fn(&Settings) -> Result<Settings, BadInput>,
     set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
@@ -36,7 +37,7 @@ pub fn join_with(
     // Of two at once, the second then finds a complete home, and not one that it may give another key.
     let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
     let mut reporter =
-        if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
+        if home.config_path().exists() { join_again(home, key, invitation)? } else { make_home(home, invitation)? };
     set_up(&reporter)?;
     // The settings come last, since they are what marks the home as complete.
     reporter.change_settings(change)?;
@@ -54,7 +55,7 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
-    redeem(&identity, invitation, &invitation.contacts)?;
+    redeem(&identity, invitation, &invitation.contacts, &invitation.network.snapshot_keys)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -65,11 +66,11 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
 
 /// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
 /// network's present hosts: it must not enrol a key that was revoked.
-fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+fn join_again(home: Home, key: Option<Identity>, invitation: &Invitation) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
         |it: &Reporter| it.network.snapshot_keys.iter().any(|key| invitation.network.snapshot_keys.contains(key));
-    let reporter = Reporter::open(home.clone()).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
+    let reporter = Reporter::open_with(home.clone(), key).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
     let is_hers = match read::<Joined>(&joined_path(&home)) {
         Ok(joined) => joined.invitation == invitation.identity().public(),
         Err(_) => *reporter.contacts == invitation.contacts,
@@ -82,11 +83,12 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
             .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
         contacts = Contacts { volunteers: contacts.volunteers, ..known };
     }
-    match knock(&contacts, reporter.identity.clone(), None)? {
+    // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
+    match knock(&contacts, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&reporter.identity, invitation, &contacts)?
+            redeem(&reporter.identity, invitation, &contacts, &[])?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(cause) => return Err(cause.into()),
@@ -94,12 +96,17 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     Ok(reporter)
 }
 
-fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+fn redeem(
+    identity: &Identity,
+    invitation: &Invitation,
+    contacts: &Contacts,
+    sign_keys: &[PublicKey],
+) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let outcome = match knock(contacts, guest, Some(redemption))? {
+    let outcome = match knock(contacts, sign_keys, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, sign_keys, identity.clone(), None)?,
         called => called,
     };
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {

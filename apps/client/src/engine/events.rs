@@ -37,7 +37,10 @@ impl Core {
         let circuit = &mut self.circuits[id];
         match event {
             WireEvent::Ready { welcome } => {
-                let Welcome { record, date_s, is_ailing, services } = Welcome::decode(&welcome);
+                let Welcome { record, date_s, is_ailing, credential, services } = Welcome::decode(&welcome);
+                if let Some(new) = credential.filter(|new| self.credential.replace(*new) != Some(*new)) {
+                    turn.keep(Slot::Credential, &new);
+                }
                 circuit.calendar = Calendar::new(date_s, &circuit.wire);
                 self.session.iter_mut().for_each(|session| session.welcomed(id, date_s));
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
@@ -63,13 +66,22 @@ impl Core {
                 self.replied(id, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome, left_us, passage } => {
+                outcome.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
+            // Looking for a shift must not slow her on other circuits.
+            WireEvent::Probed { trip, outcome: Ok(timings) }
+                if circuit.proving.as_ref().is_some_and(|it| it.lookout.probe == Some(trip)) =>
+            {
+                circuit.health.heard_endpoint(turn.now);
+                circuit.watch(timings, turn.now);
+            }
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
+                timings.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {
@@ -192,7 +204,7 @@ impl Core {
         }
         let circuit = &self.circuits[id];
         if circuit.proving.is_none() || matches!(ending, Ending::Endpoint { .. }) {
-            self.dialer.failed(circuit.link(), &circuit.relays, circuit.built, ending);
+            self.dialer.failed(circuit.link(), &circuit.relays, ending);
         }
         let is_false_start = self.progress.head_start == HeadStart::Taken(id) && circuit.calendar.is_none();
         if is_false_start {

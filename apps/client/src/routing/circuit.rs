@@ -8,17 +8,19 @@ use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Policy, Reason, Timing, Timings};
 use alibi_protocol::{Hello, Up};
 use alibi_prover::{Calendar, Course, Gate, Moment, Outcome, Session, Tuning};
+use alibi_records::credential::Credential;
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
 use super::health::Health;
+use super::lookout::Lookout;
 use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
 use crate::congestion::allowance::Allowance;
 use crate::congestion::own_link::Service;
 use crate::congestion::path::Path;
-use crate::congestion::slack::Slack;
+use crate::congestion::slack::{Slack, slack_us};
 use crate::congestion::slowness::Slowness;
 use crate::routing::chooser::Choice;
 use crate::turn::{Turn, time};
@@ -79,6 +81,7 @@ pub struct Proving {
     pub memory: Memory,
     pub service: Service,
     pub slowness: Slowness,
+    pub lookout: Lookout,
     /// The cells of its latest reply.
     pub reply_cells: u32,
     pub least_rtt_us: u32,
@@ -99,6 +102,7 @@ impl Proving {
             choice,
             service: Service::default(),
             slowness: Slowness::default(),
+            lookout: Lookout::default(),
             reply_cells: 1,
             least_rtt_us: u32::MAX,
             last: None,
@@ -166,14 +170,20 @@ pub struct Draw<'a> {
     pub slack: Slack,
 }
 
-fn hello(identity: &Identity, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
-    move |binding| Hello::new(identity, &binding.0, sender).encode()
+fn hello(identity: &Identity, credential: Option<Credential>, sender: u64) -> impl FnOnce(&Binding) -> Vec<u8> {
+    move |binding| Hello::new(identity, credential, &binding.0, sender).encode()
 }
 
 impl Circuit {
     /// A circuit for control messages alone. `None` if a hop's key is no key.
-    pub fn bootstrap(route: &Route, link: Link, identity: &Identity, turn: &mut Turn) -> Option<Self> {
-        let hello = hello(identity, turn.shared.sender);
+    pub fn bootstrap(
+        route: &Route,
+        link: Link,
+        identity: &Identity,
+        credential: Option<Credential>,
+        turn: &mut Turn,
+    ) -> Option<Self> {
+        let hello = hello(identity, credential, turn.shared.sender);
         let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
         let entry = Peer { key: route.hops[0].key, address: route.hops[0].address };
         Some(Self::new(
@@ -186,9 +196,14 @@ impl Circuit {
         ))
     }
 
-    pub fn for_payload(draw: Draw<'_>, identity: &Identity, turn: &mut Turn) -> Result<Self, Reason> {
+    pub fn for_payload(
+        draw: Draw<'_>,
+        identity: &Identity,
+        credential: Option<Credential>,
+        turn: &mut Turn,
+    ) -> Result<Self, Reason> {
         let (Draw { session, policy, nodes, choice, tuning, slack }, hello) =
-            (draw, hello(identity, turn.shared.sender));
+            (draw, hello(identity, credential, turn.shared.sender));
         let (course, wire) =
             Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
         let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);
@@ -261,6 +276,20 @@ impl Circuit {
 
     pub fn has_flights(&self) -> bool {
         self.proving.as_ref().is_some_and(|proving| !proving.flights.is_empty())
+    }
+
+    /// Whether its lookout has yet to learn if it stays late.
+    pub fn is_watched(&self) -> bool {
+        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking())
+    }
+
+    /// Shows its lookout a probe's or round trip's times, whatever its role.
+    pub fn watch(&mut self, timings: Timings, now: Stamp) {
+        if let Some(proving) = &mut self.proving
+            && let Some(slack_us) = slack_us(&proving.course, &timings)
+        {
+            proving.lookout.timed(timings.stages, slack_us, self.health.slack, now);
+        }
     }
 
     /// Now, by her clocks and by its endpoint's date, once it has opened.

@@ -26,8 +26,6 @@ const RACERS: usize = 3;
 pub const STAGGER: Duration = Duration::from_millis(120);
 const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// The wait for an endpoint that does not know her key to read the directory again.
-const READ_WAIT: Duration = Duration::from_millis(500);
 /// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
 const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
@@ -51,6 +49,8 @@ pub struct Call<'a> {
     pub bureaus: &'a [PublicKey],
     pub ipv6_only: bool,
     pub suspects: Option<&'a Suspects>,
+    /// The newest snapshot that she has used, or 0.
+    pub newest_used: u64,
 }
 
 /// The furthest that a circuit got before it failed, since one was last open. Silence is blamed on nothing beyond that.
@@ -217,7 +217,9 @@ impl Dialer {
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
         let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
-        if hopeful.count() >= RACERS || !is_clear || !turn.reached(lane.next_at) {
+        let is_due = hopeful.count() < RACERS && is_clear && turn.reached(lane.next_at);
+        let found = (is_clear && self.reach == Reach::AllRelays).then(|| self.find_bureau(call, link, turn)).flatten();
+        if !is_due && found.is_none() {
             return None;
         }
         let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
@@ -228,10 +230,19 @@ impl Dialer {
         lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
         let lane = &self.lanes[link as usize];
-        let bureau = self.destination(call, lane.attempts)?;
+        let bureau = found.as_ref().or_else(|| self.destination(call, lane.attempts))?;
         let ([entry, middle, exit], endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
         [entry, middle, exit].iter().for_each(|relay| self.lanes[link as usize].penalise(relay.key, TRIED_M));
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+    }
+
+    /// An instance that is new to her, if a volunteer has just named one.
+    fn find_bureau(&mut self, call: &Call, link: Link, turn: &mut Turn) -> Option<Bureau> {
+        let known = self.cached.iter().chain([&*self.invited]).flat_map(|contacts| &contacts.bureaus);
+        let is_known = |named: &Bureau| {
+            known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
+        };
+        self.lanes[link as usize].roll_call.find_bureau(call.newest_used, is_known, turn)
     }
 
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
@@ -291,13 +302,13 @@ impl Dialer {
         (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
     }
 
-    /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
+    /// Whether an endpoint has turned her key away, which it does only on the directory's word.
     pub fn is_turned_away(&self) -> bool {
         self.trouble == Some(Refusal::Dismissed(Dismissal::NotEnrolled))
     }
 
-    /// Takes the end of a bootstrap circuit, and when she began to build it.
-    pub fn failed(&mut self, link: Link, relays: &[PublicKey], built: Stamp, ending: &Ending) {
+    /// Takes the end of a bootstrap circuit.
+    pub fn failed(&mut self, link: Link, relays: &[PublicKey], ending: &Ending) {
         let lane = &mut self.lanes[link as usize];
         match *ending {
             Ending::Hop { hop, cause } => {
@@ -320,17 +331,7 @@ impl Dialer {
                     _ => None,
                 });
             }
-            _ => {
-                let mut told = dismissal(ending);
-                if let Some(Dismissal::NotYetKnown { read_age_ms }) = told {
-                    let called_for = self.calling_since.map_or(Duration::ZERO, |since| built.at_least_since(since));
-                    match called_for.as_millis() >= read_age_ms.into() {
-                        true => told = Some(Dismissal::NotEnrolled),
-                        false => lane.next_at = lane.next_at.min(built + READ_WAIT),
-                    }
-                }
-                self.trouble = told.map(Refusal::Dismissed).or(self.trouble.take());
-            }
+            _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
         }
     }
 
@@ -384,27 +385,5 @@ pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
     match ending {
         Ending::Endpoint { reason } => codec::decode(reason).ok(),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_read_since_she_first_called_turns_her_key_away() {
-        let (mut dialer, start) = (Dialer::new(Arc::default(), None, STAGGER), Stamp::default());
-        dialer.calling_since = Some(start);
-        let told = [(0, 100), (2_000, 2_100), (4_000, 4_100), (4_500, 2_000)].map(|(built_ms, read_age_ms)| {
-            let ending = Ending::Endpoint { reason: codec::encode(&Dismissal::NotYetKnown { read_age_ms }) };
-            dialer.failed(
-                Link::Udp,
-                &[PublicKey([1; 32]); LEAST_RELAYS],
-                start + Duration::from_millis(built_ms),
-                &ending,
-            );
-            dialer.is_turned_away()
-        });
-        assert_eq!(told, [false, false, false, true]);
     }
 }

@@ -13,6 +13,8 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::archive::ArchiveState;
+use super::waiting::Muster;
 use super::{Cause, Problem, TIMEOUT};
 use crate::Session;
 use crate::replicas::Group;
@@ -29,8 +31,11 @@ pub struct GroupState {
     pub shard: Option<u16>,
     /// Only one that a majority answers.
     pub leader: Option<SocketAddr>,
+    #[serde(skip)]
+    muster: Muster,
     replicas: Vec<ReplicaState>,
     receipts: Option<Receipts>,
+    archive: Option<ArchiveState>,
 }
 
 #[derive(Serialize)]
@@ -76,16 +81,18 @@ impl Session {
                 replica.faults.push((Cause::ReplicaRemoved, REMOVED.into()));
             }
         }
-        let receipts = match leader.filter(|_| group.shard.is_some()) {
-            Some(leader) => self.receipts(leader).await,
-            None => None,
+        let (receipts, archive) = match leader.filter(|_| group.shard.is_some()) {
+            Some(leader) => tokio::join!(self.receipts(leader), self.archive_state(leader)),
+            None => (None, None),
         };
         GroupState {
             name: group.to_string(),
             shard: group.shard,
             leader: leader.map(|it| it.address),
+            muster: muster(&answers),
             replicas,
             receipts,
+            archive,
         }
     }
 
@@ -145,6 +152,16 @@ impl Session {
     }
 }
 
+fn muster(answers: &[(Peer, Result<alibi_replica::Status, Error>)]) -> Muster {
+    let down = Vec::from_iter(answers.iter().filter(|(_, answer)| answer.is_err()).map(|(peer, _)| peer.address));
+    let waits = |own: &alibi_replica::Status| match &own.phase {
+        Phase::Recovering { waiting_for } => waiting_for.iter().any(|peer| down.contains(&peer.address)),
+        _ => false,
+    };
+    let waiting = answers.iter().filter(|(_, answer)| answer.as_ref().is_ok_and(waits));
+    Muster { count: answers.len(), waiting: waiting.map(|(peer, _)| peer.address).collect(), down }
+}
+
 /// A replica's part in its group, and what is wrong with that.
 fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) {
     let (state, cause) = match &own.phase {
@@ -202,6 +219,10 @@ impl GroupState {
         self.replicas.iter().map(|replica| replica.address)
     }
 
+    pub fn warning(&self) -> Option<String> {
+        self.leader.and(self.muster.warning(&self.name))
+    }
+
     pub fn name_of(&self, replica: SocketAddr) -> String {
         format!("{} {} {replica}", self.name, if self.leader == Some(replica) { "leader" } else { "replica" })
     }
@@ -209,12 +230,13 @@ impl GroupState {
     pub fn problems(&self) -> Vec<Problem> {
         let whole = match self.up().next() {
             None => Cause::GroupDown.of(&self.name, "it is down: none of its replicas answers"),
-            Some(_) => Cause::NoQuorum.of(&self.name, "it has no quorum"),
+            Some(_) => Cause::NoQuorum.of(&self.name, self.muster.why_stopped()),
         };
         let each = self.replicas.iter().flat_map(|replica| {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
         });
-        self.leader.is_none().then_some(whole).into_iter().chain(each).collect()
+        let archive = self.archive.iter().flat_map(|archive| archive.problems(&self.name));
+        self.leader.is_none().then_some(whole).into_iter().chain(each).chain(archive).collect()
     }
 }
 
@@ -230,6 +252,7 @@ impl fmt::Display for GroupState {
             release.iter().try_for_each(|release| write!(f, ", release {release}"))?;
             writeln!(f)?;
         }
+        self.archive.iter().try_for_each(|archive| write!(f, "{archive}"))?;
         let Some(Receipts { proved, unproved }) = &self.receipts else { return Ok(()) };
         write!(f, "  receipts: {proved} Proved")?;
         unproved.iter().try_for_each(|(reason, count)| write!(f, ", {count} Unproved ({reason})"))?;

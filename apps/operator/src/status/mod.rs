@@ -1,15 +1,18 @@
 //! `alibi status`: one look at the whole network.
 
+mod archive;
 mod bureaus;
 mod groups;
 pub(crate) mod landmarks;
 mod listing;
 mod problem;
+mod waiting;
 mod witnesses;
 
 use std::fmt;
 use std::time::Duration;
 
+use alibi_directory::calls::Extract;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -63,11 +66,17 @@ impl Session {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
             } else {
-                Cause::DirectoryUnread.of("the directory", "it cannot be read, so nothing else can be found")
+                Cause::DirectoryUnread
+                    .of("the directory", "it cannot be read, so no bureau, relay or planner can be found")
             };
             Status { problems: vec![problem], ..Status::default() }
         });
+        if status.listing.is_none() && directory.leader.is_none() {
+            let shards = self.folder.groups().unwrap_or_default().into_iter().filter(|group| group.shard.is_some());
+            status.groups = join_all(shards.map(|shard| self.group_state(shard))).await;
+        }
         status.groups.insert(0, directory);
+        status.notes.extend(status.groups.iter().filter_map(GroupState::warning));
         status.notes.extend(witnesses.notes(status.groups.iter().flat_map(GroupState::addresses)));
         status.problems.extend(witnesses.problems());
         status.witnesses = witnesses;
@@ -85,8 +94,9 @@ impl Session {
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
         let registers = self.registers().await;
-        let (view, ledger) = self.read(self.folder.orders().unwrap_or_default().directory).await?;
-        *folder_fault = self.folder.record(|orders| orders.see(&view, &ledger.done)).err();
+        let extract = self.read(self.folder.orders().unwrap_or_default()).await?;
+        *folder_fault = self.keep(&extract).await.err();
+        let Extract { view, headcount, .. } = extract;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
         let saving = async {
@@ -94,7 +104,7 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
+        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings, headcount));
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));

@@ -60,8 +60,15 @@ pub struct Hello<'a> {
 
 /// A welcome or a reason is at most [`MAX_GREETING_BYTES`] long.
 pub enum Decision<T> {
-    Accept { data: T, welcome: Vec<u8> },
-    Refuse { reason: Vec<u8> },
+    Accept {
+        data: T,
+        welcome: Vec<u8>,
+    },
+    Refuse {
+        reason: Vec<u8>,
+    },
+    /// Nothing is answered or kept, so the caller may pass the same create in again later.
+    Defer,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -225,7 +232,7 @@ impl<T> Endpoint<T> {
             return self.entries.get_mut(handle)?.circuit.greet(create.check, &mut self.loose.sink());
         }
         let mut opened = (self.gate.open(now, create, self.entries.len() < self.limits.circuits))
-            .map_err(|cause| self.reject(now, create, cause))
+            .map_err(|cause| self.reject(now, create.from, create.id, cause))
             .ok()?;
         let payload = std::mem::take(&mut opened.payload);
         let orders: EndpointOrders<'_> = get(&payload)?;
@@ -236,6 +243,7 @@ impl<T> Endpoint<T> {
         let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload, link }) {
             Decision::Accept { data, welcome } => (Some(data), Ok(checked(welcome))),
             Decision::Refuse { reason } => (None, Err(checked(reason))),
+            Decision::Defer => return None,
         };
         let link = self.gate.link(create, &orders.link_secret);
         let mode = Mode { carries_payload, shape, stamps: Checker::new(shape, &orders.nonce) };
@@ -254,9 +262,16 @@ impl<T> Endpoint<T> {
         Some(())
     }
 
-    fn reject(&mut self, now: Stamp, create: &Create<'_>, cause: Cause) {
+    /// Answers a create for which the caller has no time, unless it repeats that of a circuit which is here.
+    pub fn turn_away(&mut self, now: Stamp, from: SocketAddr, id: LinkId) {
+        if !self.handles.contains_key(&id) && !self.has_slept {
+            self.reject(now, from, id, Cause::Busy);
+        }
+    }
+
+    fn reject(&mut self, now: Stamp, from: SocketAddr, id: LinkId, cause: Cause) {
         *(if cause == Cause::Busy { &mut self.rejected.busy } else { &mut self.rejected.stale_key }) += 1;
-        self.gate.reject(now, create.from, create.id, cause, &mut self.loose.sink());
+        self.gate.reject(now, from, id, cause, &mut self.loose.sink());
     }
 
     /// Those since the last call.

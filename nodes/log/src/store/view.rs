@@ -8,18 +8,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::Hash;
+use alibi_records::footing::Located;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Body, Context, Day, SessionId, with_encoding};
 use alibi_records::word::KeyStart;
-use alibi_replica::Files;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use super::ahead::SEGMENTS_AHEAD;
 use super::index::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
-use super::{Dictionaries, Naming, Segment, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
+use super::{
+    Ahead, Archive, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree,
+};
 use crate::Filter;
 use crate::calls::{Cursor, Page, Stored};
 
@@ -51,7 +54,8 @@ type TileHashes = HashMap<u64, Vec<Hash>>;
 
 /// The log as it was at one moment.
 pub struct View {
-    files: Files,
+    files: Source,
+    ahead: Arc<Ahead>,
     segments: Vec<Segment>,
     spared: Arc<Spared>,
     dictionaries: Arc<Dictionaries>,
@@ -60,8 +64,22 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(files: Files, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { files, segments, spared, dictionaries, given: Filter::default() }
+    pub fn new(files: Source, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
+        Self { files, ahead: Arc::default(), segments, spared, dictionaries, given: Filter::default() }
+    }
+
+    /// Lets it read what was dropped.
+    pub fn with_archive(self, archive: Option<Arc<Archive>>, ahead: Arc<Ahead>) -> Self {
+        Self { files: Source { archive, ..self.files }, ahead, ..self }
+    }
+
+    fn fetch_ahead(&self, in_hand: &Segment, filter: &Filter) {
+        let is_away = |segment: &Segment| self.files.is_away(&segment.runs_file());
+        if is_away(in_hand) {
+            let later = &self.segments[self.segments.partition_point(|it| it.leaves.start <= in_hand.leaves.start)..];
+            let next = later.iter().filter(|segment| filter.takes_day(segment.day) && segment.pruned.is_none());
+            self.ahead.arrive(&self.files, filter, in_hand, next.take(SEGMENTS_AHEAD).filter(|it| is_away(it)));
+        }
     }
 
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
@@ -79,6 +97,7 @@ impl View {
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
                 searched += 1;
                 if cursor.leaf == segment.leaves.start {
+                    self.fetch_ahead(segment, filter);
                     namesakes.extend(self.search(segment)?.namesakes(filter, &self.given)?);
                 }
                 let mut tiles = HashMap::default();
@@ -132,27 +151,49 @@ impl View {
         Ok((search.records.segment.day, passed.iter().flat_map(|anchor| gathered.behind(anchor)).collect()))
     }
 
-    /// Hands over the context and day of each record with this body that the filter takes, in the first of these leaves.
+    /// Hands over each `wanted` record that the filter takes, with its context and day, in the first of these leaves.
     /// Returns the first leaf that it has not searched. Nothing is found in what was pruned.
     pub fn find(
         &self,
-        body: &Body,
+        wanted: impl Fn(u64, &Body) -> bool,
         filter: &Filter,
         leaves: Range<u64>,
-        mut take: impl FnMut(Context, Day),
+        mut take: impl FnMut(&Context, Day, &Stored),
     ) -> Result<u64, ReadError> {
         let segment = self.segment_of(leaves.start)?;
-        if segment.pruned.is_some() {
+        if segment.pruned.is_some() || !filter.takes_day(segment.day) {
             return Ok(segment.end());
         }
+        self.fetch_ahead(segment, filter);
         let search = self.search(segment)?;
         let Taken { contexts, mut tiles } = search.taken(filter)?;
         tiles.retain(|first| leaves.contains(first));
         let found = search.look(&tiles[..tiles.len().min(TILES_AT_ONCE)], &contexts, leaves.end)?;
-        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(_, stored)| stored.body == *body) {
-            take(search.context(stored.context)?, segment.day);
+        let mut known = HashMap::default();
+        for (_, stored) in found.iter().flat_map(|tile| &tile.found).filter(|(leaf, it)| wanted(*leaf, &it.body)) {
+            let context = match known.entry(stored.context) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place.insert(search.context(stored.context)?),
+            };
+            take(context, segment.day, stored);
         }
         Ok(tiles.get(TILES_AT_ONCE).copied().unwrap_or(segment.end()))
+    }
+
+    /// The last record without claims that these sessions have in the segment with this leaf, and in the tree of `size` leaves.
+    pub fn locate(&self, leaf: u64, sessions: BTreeSet<SessionId>, size: u64) -> Result<Option<Located>, ReadError> {
+        let search = self.search(self.segment_of(leaf)?)?;
+        let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
+        for first in tiles.into_iter().rev().filter(|first| *first < size) {
+            let mut found = search.look(&[first], &contexts, size)?.into_iter().flat_map(|tile| tile.found);
+            if let Some((index, stored)) = found.rfind(|(_, stored)| stored.body.claims().is_empty()) {
+                let (context, path) =
+                    (search.context(stored.context)?, self.prove(&[index], size, &HashMap::default())?);
+                let record = stored.into_record(search.records.segment.day, context.hash());
+                return Ok(Some(Located::new(context, record, index, path)));
+            }
+        }
+        Ok(None)
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.
@@ -176,8 +217,8 @@ impl View {
         // A story that has many tiles here is likely to in the next segment too, and will need most of both indexes.
         if tiles.len() >= MANY_TILES {
             for segment in [segment].into_iter().chain(self.segment_of(segment.end())) {
-                self.files.prefetch(&segment.index_file(), std::iter::once(0..segment.index_bytes));
-                self.files.prefetch(&segment.tiles_file(), std::iter::once(0..segment.tiles_bytes()));
+                self.files.disk.prefetch(&segment.index_file(), std::iter::once(0..segment.index_bytes));
+                self.files.disk.prefetch(&segment.tiles_file(), std::iter::once(0..segment.tiles_bytes()));
             }
         }
         let (mut page, mut gathered) = (Page { day: segment.day, next: from, ..Page::default() }, Gathered::default());
@@ -224,6 +265,8 @@ impl View {
             Hash::ZERO
         };
         let Ok(()) = NodesBy(list).inclusion(0..size, leaves, &mut Vec::new());
+        let stored = needed.iter().copied().filter(|(_, level)| *level >= TILE_LEVEL);
+        tree::prefetch_nodes(&self.files, stored, |name| self.files.is_away(name))?;
         let nodes =
             needed.par_iter().map_init(|| tree::Reader::new(&self.files), |tree, node| self.node(tree, tiles, *node));
         let mut nodes = THREADS.install(|| nodes.collect::<Result<Vec<_>, _>>())?.into_iter();
