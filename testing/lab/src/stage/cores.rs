@@ -20,7 +20,7 @@ const ROUND_TRIPS_A_WORKER: f64 = 800.0;
 /// its ends, which go by when packets arrived.
 const WORKERS_SHARE: f64 = 9.0 / 16.0;
 /// So many endpoint instances take a core in being woken one by one, which is set aside before the workers' share.
-const INSTANCES_A_CORE: usize = 32;
+const INSTANCES_A_CORE: usize = 16;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
 /// Of the cores without a worker, one in this many is left to replicas, planners and the judge.
@@ -128,8 +128,8 @@ mod tests {
 
     #[test]
     fn many_endpoints_take_cores_from_the_earth_but_never_most_of_them() {
-        assert_eq!([30, 200, 5_000].map(|instances| workers(32, 33_000.0, instances)), [18, 14, 13]);
-        assert_eq!(workers(32, 2_000.0, 200), 3);
+        assert_eq!([15, 100, 5_000].map(|instances| workers(32, 33_000.0, instances)), [18, 14, 13]);
+        assert_eq!(workers(32, 2_000.0, 100), 3);
     }
 
     #[test]
