@@ -30,6 +30,7 @@ The first run of each program was about half as fast as its others. There was no
 
 The slow replies are offers that were held before they left: 5.7 s of the 5.8 s at p99. `Busy` refused 9.5% of offers, and 9% of those sent were not Proved and saved.
 An endpoint still costs about 200 µs a round trip, against 33 when it is busy alone. [An Earth that lends its cores](lending-cores.md) was too late to use.
+[Giving the Earth fewer cores](earth-share.md) came next.
 
 ## An earlier comparison, on the even world
 

@@ -47,11 +47,6 @@ use usher::{Guest, Usher};
 pub use worker::Traffic;
 use worker::Worker;
 
-/// A number from the environment, for comparing designs in one build.
-pub fn trial(name: &str) -> u64 {
-    std::env::var(format!("TRIAL_{name}")).map_or(0, |it| it.parse().unwrap())
-}
-
 /// What it takes to get from one place to another.
 pub trait Physics: Send + Sync + 'static {
     /// The way of a packet on one directed link. Workers remember it until [`Earth::reroute`].

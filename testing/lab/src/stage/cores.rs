@@ -8,7 +8,7 @@ use std::io;
 use std::sync::LazyLock;
 
 use nix::sys::personality::{self, Persona};
-use rustix::process::setpriority_process;
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
@@ -72,25 +72,12 @@ impl Seating {
 
     /// Starts a node that is on no round trip's path. Under load it takes no core by waking, and still gets its share.
     pub fn behind<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
-        let take_rank = || {
-            let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
-            // The policy takes hold even if the priority is refused.
-            let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
-            let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
-        };
-        self.start(take_rank, start)
+        self.start(|| be_patient(AHEAD_NICE), start)
     }
 
+    /// Starts a relay. Under load it takes no core by waking, so its worker first delivers the rest of what is due.
     pub fn beside<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
-        let take_rank = || {
-            if alibi_earth::trial("BATCH") > 0 {
-                let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
-                let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
-                let nice = if alibi_earth::trial("BATCH") > 1 { -20 } else { 0 };
-                let _unprivileged = setpriority_process(Some(gettid()), nice);
-            }
-        };
-        self.start(take_rank, start)
+        self.start(|| be_patient(getpriority_process(Some(gettid())).expect("this thread exists")), start)
     }
 
     /// What a thread starts takes its priority, and only a privileged thread can change back.
@@ -104,6 +91,14 @@ impl Seating {
         };
         std::thread::scope(|scope| scope.spawn(ranked).join().expect("starting a node doesn't panic"))
     }
+}
+
+/// Has this thread wait its turn when it wakes.
+fn be_patient(nice: i32) {
+    let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
+    // The policy takes hold even if the priority is refused.
+    let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
+    let _unprivileged = setpriority_process(Some(gettid()), nice);
 }
 
 /// How many cores a host's load and endpoint instances leave to the Earth and the relays.
@@ -121,7 +116,6 @@ fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::getpriority_process;
     use thread_priority::thread_schedule_policy;
 
     use super::*;
