@@ -2,6 +2,7 @@
 //!
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
+pub mod anchor_file;
 mod confirmation;
 pub mod credential;
 mod disowned;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey, codec};
+use alibi_records::anchor_file::{self, Last, Stretch};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Files;
 use serde::de::DeserializeOwned;
@@ -12,22 +14,22 @@ use serde::{Deserialize, Serialize};
 /// One [`Row`] for each snapshot, padded to [`ROW_BYTES`].
 const ROWS: &str = "heads-1";
 const DELTAS: &str = "deltas-1";
-/// The whole list of anchors, each time that it changed.
+/// An [`anchor_file`].
 const ANCHORS: &str = "anchors-1";
 const ROW_BYTES: usize = 256;
 
 #[derive(Clone)]
 pub struct History {
     files: Files,
-    /// The root of the newest snapshot's anchors, and where they are.
-    newest: Option<(Hash, Span)>,
+    /// The newest snapshot's anchors.
+    newest: Option<Last>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Row {
     head: SignedHead,
     delta: Span,
-    anchors: Span,
+    anchors: Stretch,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,19 +39,22 @@ struct Span {
 }
 
 impl History {
-    pub fn open(files: Files) -> io::Result<Self> {
+    /// `anchors` are the newest snapshot's.
+    pub fn open(files: Files, anchors: Arc<Anchors>) -> io::Result<Self> {
         let history = Self { files, newest: None };
         let last = history.rows().checked_sub(1).map(|last| history.row(last)).transpose()?;
-        Ok(Self { newest: last.map(|row| (row.head.head.anchors_root, row.anchors)), ..history })
+        Ok(Self { newest: last.map(|row| Last { stretch: row.anchors, anchors }), ..history })
     }
 
     /// Adds the next snapshot, whose anchors these are. It must not read the disk: all that a replica does waits for it.
-    pub fn append(&mut self, delta: &Delta, anchors: &Anchors) {
-        let anchors = match self.newest {
-            Some((root, span)) if root == anchors.root() => span,
-            _ => self.write(ANCHORS, anchors),
+    pub fn append(&mut self, delta: &Delta, anchors: &Arc<Anchors>, in_whole: bool) {
+        let newest = match self.newest.take() {
+            Some(same) if same.anchors.root() == anchors.root() => same,
+            last => {
+                Last::write(last.as_ref().filter(|_| !in_whole), anchors, |bytes| self.files.append(ANCHORS, bytes))
+            }
         };
-        self.newest = Some((delta.head.head.anchors_root, anchors));
+        let anchors = self.newest.insert(newest).stretch;
         let mut row = codec::encode(&Row { head: delta.head, delta: self.write(DELTAS, delta), anchors });
         row.resize(ROW_BYTES, 0);
         self.files.append(ROWS, &row);
@@ -60,7 +65,8 @@ impl History {
     }
 
     pub fn snapshot(&self, number: u64) -> io::Result<Option<(SignedHead, Anchors)>> {
-        self.row_of(number)?.map(|row| Ok((row.head, self.read(ANCHORS, row.anchors)?))).transpose()
+        let Some(row) = self.row_of(number)? else { return Ok(None) };
+        Ok(Some((row.head, anchor_file::read(&self.stretch(&row)?).map_err(io::Error::other)?)))
     }
 
     /// Those from this number on.
@@ -70,12 +76,17 @@ impl History {
 
     /// Every key that a snapshot has listed as an anchor.
     pub fn anchors_ever(&self) -> io::Result<BTreeSet<PublicKey>> {
-        let (mut keys, mut offset) = (BTreeSet::new(), 0);
-        while let Some(row) = self.rows_after(move |row| row.anchors.offset < offset)?.next().transpose()? {
-            keys.extend(self.read::<Anchors>(ANCHORS, row.anchors)?.entries().map(|entry| entry.key));
-            offset = row.anchors.offset + 1;
+        let (mut keys, mut end) = (BTreeSet::new(), self.rows());
+        // A row's stretch holds those of the earlier rows that start where it does.
+        while let Some(last) = end.checked_sub(1).map(|place| self.row(place)).transpose()? {
+            keys.extend(anchor_file::keys_in(&self.stretch(&last)?).map_err(io::Error::other)?);
+            end = self.count_early(|row| row.anchors.offset < last.anchors.offset)?;
         }
         Ok(keys)
+    }
+
+    fn stretch(&self, row: &Row) -> io::Result<Vec<u8>> {
+        self.files.read(ANCHORS, row.anchors.offset, row.anchors.len)
     }
 
     fn row_of(&self, number: u64) -> io::Result<Option<Row>> {
@@ -84,16 +95,16 @@ impl History {
 
     /// Numbers rise, but leap at each restore.
     fn rows_from(&self, number: u64) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
-        self.rows_after(move |row| row.head.head.number < number)
+        Ok((self.count_early(|row| row.head.head.number < number)?..self.rows()).map(|place| self.row(place)))
     }
 
-    fn rows_after(&self, is_early: impl Fn(&Row) -> bool) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
+    fn count_early(&self, is_early: impl Fn(&Row) -> bool) -> io::Result<u64> {
         let (mut low, mut high) = (0, self.rows());
         while low < high {
             let middle = low.midpoint(high);
             if is_early(&self.row(middle)?) { low = middle + 1 } else { high = middle }
         }
-        Ok((low..self.rows()).map(|place| self.row(place)))
+        Ok(low)
     }
 
     fn rows(&self) -> u64 {
@@ -117,12 +128,11 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::time::{Duration, Instant};
 
     use alibi_base::Identity;
     use alibi_records::registration::{Descriptor, Endorsement};
-    use alibi_records::snapshot::CircuitKey;
+    use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 
     use super::*;
     use crate::listing::{Application, Listing};
@@ -170,6 +180,27 @@ mod tests {
             println!("{relays} relays: {first} bytes in the first hour and {later} in the next, against {ordinary}");
             assert!(first <= ordinary && later <= ordinary / 4);
         }
+    }
+
+    #[test]
+    fn every_snapshots_anchors_are_found_again_however_they_were_written() {
+        let ((state, _folder), signer) = (crate::state::tests::blank(), Identity::from_seed([0; 32]));
+        let landmark = |number: u8| {
+            let (key, address) = (PublicKey([number; 32]), ([192, 0, 2, number], 7500).into());
+            let surveyed = alibi_proof::Disc::new("48.9,2.4".parse().unwrap(), 1000);
+            let kind = Kind::Landmark { surveyed, steady: true, root: None };
+            Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity: 1, kind }
+        };
+        // Every second snapshot changes one anchor, which is listed only until the next change.
+        let list = |number: u8| Arc::new(Anchors::from(Vec::from_iter((0..8).chain([8 + number / 2]).map(landmark))));
+        for number in 1..=80 {
+            let delta = Listing::default().next_snapshot(&View::default(), u64::from(number) + 1, &signer).unwrap();
+            History::open(state.files.clone(), list(number - 1)).unwrap().append(&delta, &list(number), number < 10);
+        }
+        let root = |number: u8| state.history.snapshot(u64::from(number) + 1).unwrap().unwrap().1.root();
+        assert!((1..=80).all(|number| root(number) == list(number).root()));
+        assert!(state.history.anchors_ever().unwrap().into_iter().eq((0..=48).map(|it| landmark(it).key)));
+        assert!(state.files.len(ANCHORS) < 16 * codec::encode(&list(0)).len() as u64);
     }
 
     /// A read that hung would hold the state's lock, and so stop every thread of the replica.

@@ -96,8 +96,8 @@ pub enum Command {
     },
     Register(Vec<Application>),
     Report(Vec<Finding>),
-    /// Signed by the leader. It counts only if it follows the newest snapshot.
-    Publish(Box<Delta>),
+    /// A [`Command::Publish`] that writes its anchors in whole, as other replicas' files may already have them.
+    ReleasedPublish(Box<Delta>),
     ReleasedRemember(released::Remember),
     /// Written by a restore. It counts only if the directory is older than it, or lacked an order.
     Recall(RosterPart),
@@ -148,6 +148,8 @@ pub enum Command {
     },
     /// As [`Command::RecallOrders`], for joinings.
     RecallJoinings(Vec<u64>),
+    /// Signed by the leader. It counts only if it follows the newest snapshot.
+    Publish(Box<Delta>),
 }
 
 impl Machine for State {
@@ -168,7 +170,7 @@ impl Machine for State {
         surveys.follow(&view.roster);
         let listing = listing.with(unheard, surveys, revoked);
         let (reporters, trail) = (saved.reporters.with_pages(&files)?, trail.with_filed(&files)?);
-        let (history, recent) = (History::open(files.clone())?, VecDeque::new());
+        let (history, recent) = (History::open(files.clone(), view.anchors.clone())?, VecDeque::new());
         Ok(Self {
             view,
             reporters,
@@ -234,7 +236,8 @@ impl Machine for State {
                 return Ok(applications.into_iter().map(|one| self.listing.register(one, &self.view.roster)).collect());
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
-            Command::Publish(delta) => self.publish(Arc::from(delta)),
+            Command::ReleasedPublish(delta) => self.publish(delta.into(), true),
+            Command::Publish(delta) => self.publish(delta.into(), false),
             Command::Dispatch(anchor, dispatch) => {
                 if let Some(surveys) = self.listing.surveys_after(&anchor, &dispatch, &self.view.roster) {
                     *self.listing.change_surveys() = surveys;
@@ -482,10 +485,10 @@ impl State {
         true
     }
 
-    fn publish(&mut self, delta: Arc<Delta>) {
+    fn publish(&mut self, delta: Arc<Delta>, in_whole: bool) {
         if self.view.is_followed_by(&delta) {
             self.record(Event::Snapshot(delta.clone()));
-            self.history.append(&delta, &self.view.anchors);
+            self.history.append(&delta, &self.view.anchors, in_whole);
         }
     }
 

@@ -35,6 +35,7 @@ impl Log {
         &mut self,
         Append { day, contexts, runs }: Append,
         snapshots: Option<Snapshots>,
+        anchors_in_whole: bool,
     ) -> io::Result<Vec<Result<Saved, NotSaved>>> {
         let naming = if snapshots.is_some() { Naming::ByRow } else { Naming::Lacking };
         if !self.takes(day, naming) {
@@ -48,7 +49,7 @@ impl Log {
                 segments.push(Segment { naming, ..Segment::new(tree.size(), day) });
             }
             let segment = segments.last_mut().expect("a segment is open");
-            self.writer.rows.add(&self.files, segment, &snapshots.unwrap_or_default());
+            self.writer.rows.add(&self.files, segment, &snapshots.unwrap_or_default(), anchors_in_whole);
         }
         let (mut answers, mut retries) = (Vec::with_capacity(runs.len()), Vec::new());
         for (((run, verdicts), id), place) in runs.into_iter().zip(ids).zip(places) {

@@ -38,7 +38,8 @@ pub enum Command {
         operator: PublicKey,
         today: Day,
     },
-    Append(Append, Snapshots),
+    /// The same, before 0.7.
+    SecondAppend(Append, Snapshots),
     /// For the segment that starts at this leaf, if it lacks its snapshots.
     AddSnapshots {
         segment: u64,
@@ -81,6 +82,7 @@ pub enum Command {
     FirstRoll(Day),
     /// Written by a restore: the spans of the head that the witnesses held.
     Compare(Vec<Span>),
+    Append(Append, Snapshots),
 }
 
 #[derive(Debug)]
@@ -117,8 +119,11 @@ impl Machine for Log {
     fn apply(&mut self, command: Command) -> io::Result<Outcome> {
         self.trail.note(self.tree());
         match command {
-            Command::FirstAppend(append) => self.append(append, None).map(Outcome::Appended),
-            Command::Append(append, snapshots) => self.append(append, Some(snapshots)).map(Outcome::Appended),
+            Command::FirstAppend(append) => self.append(append, None, true).map(Outcome::Appended),
+            Command::SecondAppend(append, snapshots) => {
+                self.append(append, Some(snapshots), true).map(Outcome::Appended)
+            }
+            Command::Append(append, snapshots) => self.append(append, Some(snapshots), false).map(Outcome::Appended),
             Command::FirstRetain { order, operator, today } => {
                 self.first_retain(order, operator, today).map(|()| Outcome::Done)
             }
@@ -186,7 +191,7 @@ impl Log {
             self.seal();
         }
         let segment = &mut self.state.segments[number];
-        Rows::read(&self.files, segment)?.add(&self.files, segment, snapshots);
+        Rows::read(&self.files, segment)?.add(&self.files, segment, snapshots, true);
         segment.naming = if last { Naming::ByNumber } else { Naming::Lacking };
         Ok(())
     }

@@ -1,12 +1,13 @@
 //! The snapshots that a segment's claims name, so that its receipts need nothing from the directory.
 //!
-//! `N.heads` has a row for each, and `N.anchors` each distinct set of anchors among them.
+//! `N.heads` has a row for each, and `N.anchors` is an [`anchor_file`] of each distinct list of anchors among them.
 
 use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 
 use alibi_base::{Hash, codec};
+use alibi_records::anchor_file::{self, Last, Stretch};
 use alibi_records::receipts::{Anchor, Body, SNAPSHOT_LOST, Verdicts};
 use alibi_records::snapshot::{Anchors, SignedHead, SnapshotId};
 use alibi_records::word::KeyStart;
@@ -59,8 +60,7 @@ pub fn needed_snapshots<'a>(body: &'a Body, verdicts: &'a Verdicts) -> impl Iter
 struct Row {
     id: SnapshotId,
     head: SignedHead,
-    /// An offset and a length.
-    anchors: (u64, usize),
+    anchors: Stretch,
 }
 
 /// The reading side.
@@ -101,13 +101,17 @@ impl Heads {
     /// Adds the snapshot that a stored claim names, if it is new, and returns at most how many bytes that takes.
     pub fn gather(&self, named: SnapshotId, to: &mut Gathered) -> io::Result<usize> {
         let Some(row) = to.named.insert(named).then(|| self.find(named)).transpose()?.flatten() else { return Ok(0) };
-        let Row { id, head, anchors: (offset, len) } = self.start_of(row)?;
+        let Row { id, head, anchors } = self.start_of(row)?;
         to.snapshots.heads.push((id, head));
         if !to.roots.insert(head.head.anchors_root) {
             return Ok(ROW_BYTES);
         }
-        to.snapshots.anchors.push(codec::decode(&self.anchors.read(offset, len)?).map_err(|_| invalid("anchors"))?);
-        Ok(ROW_BYTES + len)
+        to.snapshots.anchors.push(self.anchors_at(anchors)?);
+        Ok(ROW_BYTES + anchors.len)
+    }
+
+    fn anchors_at(&self, Stretch { offset, len }: Stretch) -> io::Result<Arc<Anchors>> {
+        anchor_file::read(&self.anchors.read(offset, len)?).map(Arc::new).map_err(|_| invalid("anchors"))
     }
 
     fn find(&self, named: SnapshotId) -> io::Result<Option<u64>> {
@@ -142,7 +146,8 @@ impl Gathered {
 #[derive(Default)]
 pub struct Rows {
     rows: HashMap<SnapshotId, u64>,
-    anchors: HashMap<Hash, (u64, usize)>,
+    anchors: HashMap<Hash, Stretch>,
+    last_anchors: Option<Last>,
     last: Option<SnapshotId>,
 }
 
@@ -150,6 +155,9 @@ impl Rows {
     pub fn read(files: &Files, segment: &Segment) -> io::Result<Self> {
         let (heads, mut rows) = (Heads::new(files, segment), Self::default());
         (1..=heads.count).try_for_each(|row| heads.start_of(row).map(|row| rows.note(row)))?;
+        if let Some(&stretch) = rows.anchors.values().max() {
+            rows.last_anchors = Some(Last { stretch, anchors: heads.anchors_at(stretch)? });
+        }
         Ok(rows)
     }
 
@@ -167,15 +175,18 @@ impl Rows {
         self.rows.keys().copied().max()
     }
 
-    /// Writes those of the snapshots that the segment lacks.
-    pub fn add(&mut self, files: &Files, segment: &mut Segment, snapshots: &Snapshots) {
+    /// Writes those of the snapshots that the segment lacks. Those of a released command have their anchors written
+    /// `in_whole`, as other replicas' files may already have them.
+    pub fn add(&mut self, files: &Files, segment: &mut Segment, snapshots: &Snapshots, in_whole: bool) {
         for &(id, head) in &snapshots.heads {
             let is_new = if segment.naming == Naming::ByRow { self.get(&id).is_none() } else { self.last < Some(id) };
             let Some(anchors) = snapshots.anchors_of(&head).filter(|_| is_new) else { continue };
             let anchors = self.anchors.get(&anchors.root()).copied().unwrap_or_else(|| {
-                let bytes = codec::encode(anchors);
-                segment.anchors_bytes += bytes.len() as u64;
-                (files.append(&segment.anchors_file(), &bytes), bytes.len())
+                let last = Last::write(self.last_anchors.as_ref().filter(|_| !in_whole), anchors, |bytes| {
+                    segment.anchors_bytes += bytes.len() as u64;
+                    files.append(&segment.anchors_file(), bytes)
+                });
+                self.last_anchors.insert(last).stretch
             });
             let row = Row { id, head, anchors };
             let mut bytes = codec::encode(&row);
