@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{Hash, PublicKey, codec};
+use alibi_base::{PublicKey, codec};
 use alibi_records::anchor_file::{self, Last, Stretch};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Files;
