@@ -12,7 +12,7 @@ use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{
     Anchor, Basis, Body, Circuits, Claim, Context, Hop, Link, Record, Run, Session, check_signatures,
 };
-use alibi_records::snapshot::{Anchors, CircuitKey, Head, SnapshotId};
+use alibi_records::snapshot::{Anchors, CircuitKey, Entry, Head, Kind, SnapshotId};
 use alibi_replica::{GroupName, Options, Replica, Witnesses};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -111,9 +111,16 @@ fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
     Command::Append(Append { day, contexts, runs }, snapshots)
 }
 
+/// Each has another of ten landmarks in a new run.
 fn snapshot(SnapshotId { number, .. }: SnapshotId) -> Snapshot {
-    let (anchors, none) = (Anchors::default(), Hash::ZERO);
-    let head = Head { number, previous: none, anchors_root: anchors.root(), anchor_count: 0, relays_root: none };
+    let landmark = |byte: u8| {
+        let (key, address) = (PublicKey([byte; 32]), ([192, 0, 2, byte], 7500).into());
+        let kind = Kind::Landmark { surveyed: Disc::new("48.9,2.4".parse().unwrap(), 1000), steady: true, root: None };
+        let circuit_key = CircuitKey([(number % 10 == u64::from(byte)).into(); 32]);
+        Entry { key, address, circuit_key, operator: key, capacity: 1, kind }
+    };
+    let (anchors, none) = (Anchors::from(Vec::from_iter((0..10).map(landmark))), Hash::ZERO);
+    let head = Head { number, previous: none, anchors_root: anchors.root(), anchor_count: 10, relays_root: none };
     (alibi_records::snapshot::SignedHead { head, signature: Signature([0; 64]) }, anchors.into())
 }
 
@@ -155,6 +162,32 @@ fn story(number: u8) -> Filter {
 }
 
 /// A directory that has gone back with its witnesses can use a number again, until it closes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_a_release_began_gets_only_the_anchors_that_change_whether_or_not_it_is_reopened() {
+    let mut ends = Vec::new();
+    for is_reopened in [false, true] {
+        let (mut log, context, rng) = (new_log(Limits::FORMAT_1).await, context(1, 1), &mut StdRng::seed_from_u64(1));
+        let mut lengths = Vec::new();
+        for number in 1..=6 {
+            let mut run = run(&context, rng);
+            run.body.claims_mut()[0].snapshot.number = number;
+            let command = match append(&log, Day(1), &[(context.clone(), run)]) {
+                Command::Append(runs, snapshots) if number <= 2 => Command::SecondAppend(runs, snapshots),
+                command => command,
+            };
+            log.apply(command).unwrap();
+            lengths.push(log.segments()[0].anchors_bytes);
+            if is_reopened {
+                log = Log::open(&Limits::FORMAT_1, Some(&log.save()), log.files.clone()).unwrap();
+            }
+        }
+        assert!(lengths[1] == 2 * lengths[0] && lengths[5] < 3 * lengths[0], "{lengths:?}");
+        assert_eq!(read(&log, &Filter::default(), log.tree()).len(), 6);
+        ends.push(files(&log));
+    }
+    assert!(ends[0] == ends[1]);
+}
+
 #[tokio::test]
 async fn claims_under_two_snapshots_of_one_number_are_each_served_with_their_own() {
     let (mut log, context, rng) = (new_log(SMALL).await, context(1, 1), &mut StdRng::seed_from_u64(0));
