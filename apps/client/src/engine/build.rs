@@ -182,9 +182,11 @@ impl Core {
 
     /// Builds the drawn circuit, once a snapshot or her memory has given the endpoint's entry.
     fn build(&mut self, turn: &mut Turn) -> Option<Activity> {
-        let is_first = self.progress.head_start == HeadStart::Unused
-            && self.leases.snapshot().is_none()
-            && self.circuits.iter().next().is_none();
+        let is_first = match self.progress.head_start {
+            HeadStart::Unused => self.leases.snapshot().is_none() && self.circuits.iter().next().is_none(),
+            HeadStart::Rested => self.circuits.iter().next().is_none(),
+            HeadStart::Taken(_) => false,
+        };
         let remembered = self.progress.chooser.as_ref()?.destination().filter(|_| is_first).cloned();
         let is_allowed = |entry: &Entry| entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name));
         let endpoint = match self.leases.listing(&self.progress.goal()?.endpoint) {

@@ -17,6 +17,7 @@ mod outbox;
 mod outcome;
 mod payload;
 mod questions;
+mod resting;
 mod rhythm;
 mod run;
 mod state;

@@ -44,6 +44,7 @@ impl Core {
 
     /// Stops all payload, and plans anew.
     fn start_over(&mut self, turn: &mut Turn) {
+        self.rouse(turn.now);
         self.leave_all(turn);
         self.progress.restart();
         self.status = Status::Waiting(turn.now + PATIENCE);

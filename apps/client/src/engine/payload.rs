@@ -21,6 +21,7 @@ const MOST_WAITING: usize = 1024;
 impl Core {
     /// Returns whether it calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
+        self.rouse(now);
         self.streams.offered(&offer.request, now);
         let is_message = matches!(offer.request, Request::Message { .. });
         self.traffic.allowance.offered(is_message, now);

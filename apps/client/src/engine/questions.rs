@@ -29,6 +29,10 @@ pub struct Questions {
 }
 
 impl Questions {
+    pub fn any(&self) -> bool {
+        self.log.is_some() || self.service.is_some() || self.seeks_attempts.is_some()
+    }
+
     /// What the trials have yet to show, before she is told that she can send to this instance.
     pub fn trouble(&self, endpoint: PublicKey) -> Option<Refusal> {
         let inbox = self.service.is_some() && self.inbox != Some((endpoint, false));
@@ -69,7 +73,7 @@ impl Core {
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
         let Questions { log, ref service, inbox, ref seeks_attempts, .. } = self.questions;
-        if log.is_none() && service.is_none() && seeks_attempts.is_none() {
+        if !self.questions.any() {
             return;
         }
         // Any bureau can speak for the log, but only the one that would get her payload for its inbox.

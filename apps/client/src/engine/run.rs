@@ -47,7 +47,7 @@ impl Core {
         self.drain(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
         let mut riding = false;
-        while self.phase != Phase::Closed {
+        while self.phase != Phase::Closed && !self.rests(turn) {
             // Silent circuits' probes could use up all that she allows herself. They come first only if a queue may be why.
             if !self.traffic.allowance.has_met_queue(now) {
                 self.try_tcp(turn);

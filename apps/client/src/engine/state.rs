@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use super::questions::Questions;
+use super::resting::{REST_AFTER, Rest};
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
@@ -38,6 +39,7 @@ pub struct Core {
     pub(super) address: Option<Private<IpAddr>>,
     pub(super) status: Status,
     pub(super) phase: Phase,
+    pub(super) rest: Rest,
     pub(super) wake: Stamp,
     /// When it last gave back the room that it was not using.
     pub(super) tidied: Stamp,
@@ -113,6 +115,7 @@ impl Core {
             address: address.map(Private),
             status: Status::Waiting(now + PATIENCE),
             phase: Phase::Open,
+            rest: Rest::At(now + REST_AFTER),
             wake: now,
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),

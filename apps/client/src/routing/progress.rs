@@ -44,6 +44,8 @@ pub enum Activity {
 pub enum HeadStart {
     #[default]
     Unused,
+    /// She has it again after each rest.
+    Rested,
     Taken(LinkId),
 }
 

@@ -26,9 +26,15 @@ pub struct Search {
     tries: u32,
     /// `None` until she has had a circuit.
     next_at: Option<Stamp>,
+    /// The round trips that the session had sent before its last rest, which earn no standby.
+    sent_before: u64,
 }
 
 impl Search {
+    pub fn after(sent_before: u64) -> Self {
+        Self { sent_before, ..Self::default() }
+    }
+
     pub fn tried(&mut self, turn: &mut Turn) {
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.tries, LONGEST_WAIT));
         self.tries += 1;
@@ -52,6 +58,7 @@ impl Search {
             // If the endpoint has only stalled, it must not come back to a new circuit from each of its clients.
             return !active.health.is_warned() && standby.is_none_or(|it| it.is_silent()) && turn.reached(overdue);
         }
+        let sent = sent.saturating_sub(self.sent_before);
         active.health.is_fit()
             && standby.is_none()
             && is_affordable

@@ -14,6 +14,7 @@ mod instances;
 mod links;
 mod places;
 mod printing;
+mod resting;
 mod room;
 mod sim;
 mod start;
