@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::archiving::{self, Configured};
 use crate::attempts::{Census, FindAttempts, Finder, Vouch, hand_over};
 use crate::calendar::Calendar;
 use crate::calls::{
@@ -95,6 +96,7 @@ impl Server {
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
         let cosigning = Cosigning::new(home.config::<Config>()?.cosigners)?;
+        let configured = Configured::of(home)?;
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -134,7 +136,10 @@ impl Server {
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        let archive = configured.as_ref().map(|it| it.archive.clone());
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
+        let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
+        archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
