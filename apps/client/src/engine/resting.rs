@@ -47,6 +47,8 @@ impl Core {
             self.dialer.connected(turn);
             self.dialer.resume();
             self.renewal.forget_asks();
+            // She must not be refused, when she wakes, by a snapshot from before her rest.
+            self.renewal.is_doubted |= !matches!(self.status, Status::Ready(_));
             self.standby = standby::Search::after(self.session.as_ref().map_or(0, |session| session.sent()));
             (self.rest, self.progress.head_start) = (Rest::Resting, HeadStart::Rested);
         }

@@ -1,6 +1,9 @@
 //! A client that has had nothing to send for a while.
 
-use super::sim::CLIENT;
+use alibi_base::PublicKey;
+use alibi_prover::Listing;
+
+use super::sim::{CLIENT, ENDPOINT};
 use super::*;
 use crate::engine::resting::REST_AFTER;
 
@@ -70,4 +73,16 @@ fn a_client_wakes_to_a_restarted_bureau_and_to_sign_its_count() {
     sim.core.close();
     sim.run_s(35);
     assert!(sim.core.is_closed() && sim.bureau.openings.keys().eq(sim.bureau.counts.keys()));
+}
+
+#[test]
+fn a_bureau_that_was_unlisted_when_her_rest_began_gets_her_first_message_after_it() {
+    let mut sim = Sim::new(7, |_| {});
+    assert!(sim.try_one().is_proved());
+    let hers = std::mem::replace(&mut sim.bureau.listed[ENDPOINT].key, PublicKey([99; 32]));
+    sim.bureau.snapshot += 1;
+    rest(&mut sim);
+    assert!(matches!(sim.core.leases.listing(&hers), Listing::Absent));
+    (sim.bureau.listed[ENDPOINT].key, sim.bureau.snapshot) = (hers, sim.bureau.snapshot + 1);
+    assert!(sim.try_one().is_proved());
 }
