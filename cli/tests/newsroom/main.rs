@@ -5,6 +5,7 @@ mod browser;
 mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
+mod desk_page;
 mod editors;
 mod link;
 mod loans;

@@ -6,6 +6,7 @@ pub mod anchor_file;
 mod confirmation;
 pub mod credential;
 mod disowned;
+pub mod footing;
 pub mod inquiry;
 pub mod item;
 pub mod masthead;

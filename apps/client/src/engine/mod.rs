@@ -20,6 +20,7 @@ mod questions;
 mod resting;
 mod rhythm;
 mod run;
+mod shifts;
 mod state;
 mod tcp;
 #[cfg(test)]
