@@ -68,7 +68,8 @@ impl Caller {
     /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,
     /// which its lease alone would let it use for some seconds more. An endpoint that is not steady carries no payload.
     pub fn may_stay(&self, endpoint: &PublicKey, view: &View) -> Result<(), Dismissal> {
-        if view.revocations.has(&self.key) {
+        // A key that was a reporter's may now be an invitation's.
+        if self.admission.is_some() && view.revocations.has(&self.key) {
             return Err(Dismissal::NotEnrolled);
         }
         if self.admission.is_some_and(|admission| !view.revocations.covers(&admission)) {
