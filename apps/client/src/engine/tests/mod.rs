@@ -15,6 +15,7 @@ mod links;
 mod places;
 mod printing;
 mod rebuilt;
+mod resting;
 mod room;
 mod sim;
 mod start;
