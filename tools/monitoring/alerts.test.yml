@@ -132,6 +132,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'alibi_endpoint_directory_age_seconds{job="alibi", instance="a"}', values: 1x29 60x30}
+    alert_rule_test:
+      - {alertname: AlibiNoLeases, eval_time: 29m}
+      - alertname: AlibiNoLeases
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No endpoint can read the directory, so nothing is sent. Run `alibi status`."}
+
+  - interval: 1m
+    input_series:
       - {series: 'alibi_directory_listed{job="alibi", instance="a", kind="endpoint"}', values: 2x29 2x30}
       - {series: 'alibi_directory_listed{job="alibi", instance="a", kind="volunteer"}', values: 9x29 0x30}
     alert_rule_test:

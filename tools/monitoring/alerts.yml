@@ -70,6 +70,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot read the directory."}
 
+      - alert: AlibiNoLeases
+        expr: min(alibi_endpoint_directory_age_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No endpoint can read the directory, so nothing is sent. Run `alibi status`."}
+
       - alert: AlibiNobodyCanSend
         expr: >-
           max(alibi_directory_listed{kind="endpoint"}) == 0
