@@ -83,10 +83,35 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     assert!(facts.starts_with("All content Proved") && facts.contains("Unproved round trip"), "{facts}");
     assert!(link.lost() >= lost + 15, "4 MB are over 3,000 packets");
 
-    let id = room.fetch_all("edna").remove(0);
-    fs::write(room.path("map.html"), MARKUP).unwrap();
-    let reply = ["desk", "reply", "--home", "edna", &id, MARKUP, "map.html"];
-    eventually("a reply", || Some(room.network.run(&reply)).filter(|ran| ran.code == Some(0)).ok_or(()));
+    let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let desk = &mut edna.tab;
+    desk.shows("#items button", "All content Proved");
+    desk.click("#items button");
+    assert_eq!(desk.text("#sender"), "nia");
+    desk.shows("#message", MARKUP);
+    assert!(fs::read(desk.download("#files a").1).unwrap() == photos[0].1);
+    desk.click("#files button");
+    desk.shows("#verified.good", "00.jpg is exactly what nia sent");
+    let item = room.path("edna/items").join(alibi_parcel::ids_in(&room.path("edna/items"), "").unwrap()[0].to_string());
+    assert!(photos.iter().all(|(path, bytes)| fs::read(item.join("files").join(path)).unwrap() == *bytes));
+    fs::write(item.join("files").join(&photos[0].0), noise(98, 100_000)).unwrap();
+    desk.click("#files button");
+    desk.shows("#verified.bad", "FAILS");
+    // Her desk may renew its own copy of the certificate at any time.
+    let certificate = fs::read_to_string(item.join("certificate.json")).unwrap();
+    for (sender, code) in [("\"nia\"", 0), ("\"ana\"", 1)] {
+        fs::write(room.path("copy.json"), certificate.replace("\"nia\"", sender)).unwrap();
+        let ran = room.run(&format!("verify copy.json --network alibi-network/network.toml --file {}", photos[0].0));
+        assert_eq!(ran.code, Some(code), "{ran:?}");
+    }
+    desk.fill("#reply", MARKUP);
+    desk.choose("#attach", "map.html", MARKUP);
+    eventually("the reply is stored", || {
+        desk.click("#send");
+        let told = desk.text("#sent.good, #sent.bad");
+        told.contains("is sealed").then_some(()).ok_or(told)
+    });
+    edna.assert_clean();
 
     tab.click("#ask");
     assert_eq!((tab.text("#replies h3"), tab.text("#replies .words")), ("edna".into(), MARKUP.into()));

@@ -135,7 +135,8 @@ impl<'a> Outbox<'a> {
         Ok(None)
     }
 
-    /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was delayed.
+    /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was
+    /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
         for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
@@ -204,14 +205,14 @@ impl<'a> Outbox<'a> {
             }
             match attempt.connect().await {
                 Ok((line, profile)) => match attempt.send(line, profile).await {
-                    Ok(_) => continue,
-                    Err(why) => drop(delayed(host, item, why)?),
+                    Ok(_) => {}
+                    // Each attempt is a session in the log, so one that waits for a person is not made often.
+                    Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
                 },
                 Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
             }
-            is_well = false;
         }
-        Ok(is_well)
+        Ok(is_well && refused.is_empty())
     }
 
     /// The items must have been stored before this call, under one policy.
