@@ -40,3 +40,18 @@ I had first blamed the running estimate of the usual time, and replaced it with 
 
 One of the client's tests wanted over 150 proofs of one seed, which gave 155, and 136 once the probes had moved its draws. Over 60 seeds the mean is 167 without the detector and 165 with it, with a spread of about 27 in both.
 So that test now holds the mean of those 60 to the same limit.
+
+## Results
+
+These are from seeds 1000 to 1019, which were run once, after the last change. Six reporters send 2, 10 or 100 round trips a second, under both timings.
+A diversion takes all that a reporter sends, or all that comes to the bureau. The desk's asking adds up to a second.
+
+| Link | Diversions in the log within 8.5 s | Median, by kind of reporter | Slowest | In 20 reporter-hours of stalls |
+|---|---|---|---|---|
+| Wi-Fi | 240 of 240 | 3.4 to 4.3 s | 5.5 s | 893 late round trips, and 0 shifts |
+| Mobile | 235 of 240 | 3.7 to 5.1 s | 8.6 s, and four never | 3,760 late round trips, and 0 shifts |
+
+All four misses were under `echo`, and were not traced. In the one miss of the tuning seeds, the client took the diverted circuit for dead before the looks were done.
+
+Two runs of that world on real processes had `alibi desk app` beside them. In one, the leaders of a shard and of the directory were killed a second into the diversion.
+The desk printed all twelve alerts, 3.9 to 5.2 s after the diversion began, and no other.

@@ -2,23 +2,12 @@
 
 use std::fs;
 
-use serde_json::json;
-
 use crate::browser::{Browser, Running};
 use crate::common::eventually;
 use crate::{Newsroom, files_under, noise};
 
 const NAME: &str = "<img src=x> 100% #1?.html";
 const MESSAGE: &str = "<img/src=x>";
-
-/// Has a file chooser take a file with this name and text.
-fn choose(page: &mut Browser, id: &str, name: &str, text: &str) {
-    let (name, text) = (json!(name), json!(text));
-    page.eval(&format!(
-        "{{ const [it, picked] = [document.getElementById('{id}'), new DataTransfer()];
-        picked.items.add(new File([{text}], {name})); it.files = picked.files; it.dispatchEvent(new Event('change')) }}"
-    ));
-}
 
 #[test]
 fn an_editor_reads_saves_verifies_and_answers_an_item_whose_words_stay_text() {
@@ -48,13 +37,13 @@ fn an_editor_reads_saves_verifies_and_answers_an_item_whose_words_stay_text() {
     fs::write(room.path(&format!("edna/items/{id}/files/photos/quay.jpg")), noise(2, 20_000)).unwrap();
     page.click("#files li:last-child button");
     page.shows("#verified.bad", "FAILS");
-    choose(&mut page, "copy", "renamed.txt", "<script>crane</script>");
+    page.choose("#copy", "renamed.txt", "<script>crane</script>");
     page.shows("#verified.good", NAME);
-    choose(&mut page, "copy", NAME, "<script>crate</script>");
+    page.choose("#copy", NAME, "<script>crate</script>");
     page.shows("#verified.bad", "FAILS");
 
     page.fill("#reply", "Is anyone hurt?");
-    choose(&mut page, "attach", "map.txt", "the east gate");
+    page.choose("#attach", "map.txt", "the east gate");
     eventually("the reply is stored", || {
         page.click("#send");
         let told = page.text("#sent.good, #sent.bad");
