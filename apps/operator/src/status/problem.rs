@@ -41,6 +41,7 @@ pub enum Cause {
     ArchiveLost,
     ShardForgotten,
     BureauDown,
+    SetUpFlood,
     CannotSave,
     PlaceUnconfirmed,
     FasterThanLight,

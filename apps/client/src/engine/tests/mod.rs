@@ -14,6 +14,8 @@ mod instances;
 mod links;
 mod places;
 mod printing;
+mod rebuilt;
+mod resting;
 mod room;
 mod sim;
 mod start;
