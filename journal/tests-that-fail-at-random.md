@@ -39,12 +39,19 @@ The first guess was the 30 s for which a silent instance is passed over. A trace
 
 A harness that repeated refusals would have hidden this.
 
+**Random stalls hardly ever strike a message in flight**, which lasts a millisecond. None did in the third run. So for a trial, `echo` stopped all six volunteers while it held each network's first message.
+At 0.2 s, 76 messages were sent again, and 1 of the 129 tests that ran failed. It took a library client's first round trip for Proved, and no longer does.
+At 1.5 s, 2 of 13 failed, since a later command was refused. One blamed her own connection for 492 ms, and one found too few usable relays. The product seems to remember a passing stall, and that is not mended.
+
+On real processes, the three planted bugs were caught by 769 and 796, 867 and 906, and 174 and 23 receipts in two runs. With 18 labs at once on 4 cores, most of their tests failed, and those that said why had proved nothing.
+
 The 735 or so tests that take under half a second each passed 20 runs in a row.
 
 ## What can still fail
 
 - A stall of over 30 ms in the wrong moment fails the demo.
 - A stall in a message's flight can leave one more Proved receipt, if the client's own next attempt proves. A test that counts them then fails. So do the few that hold one message at a service of their own.
+- A refusal after a long stall of every relay fails its test.
 - The worlds, the planted bugs and the split run on real processes go by the wall clock. Their faults have a few seconds of room.
 - Many tests of the replicas take the leader that they found for the leader of a moment later.
 - The tests of dates give replicas 2 or 3 s to note a new one, and some fail if midnight passes in UTC.

@@ -213,14 +213,14 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
     let profile = reporter.profile(Settings::default(), Some("harbour".into())).unwrap();
     let client = Client::start(&reporter, profile).unwrap();
     let message = || client.round_trip(Request::Message { service: "echo".into(), body: b"hello".to_vec() });
-    runtime.block_on(message().saved).unwrap();
+    let (_, first) = runtime.block_on(message().saved).unwrap();
 
     // She sends on without waiting, so her claims gather. None can reach the log before the copy is made.
     let logs = LOG_PORTS.map(|port| format!("log-{port}"));
     logs.iter().for_each(|name| network.kill(name));
     let trips = Vec::from_iter((0..5).map(|_| message()).inspect(|_| std::thread::sleep(Duration::from_millis(30))));
     let verdicts = trips.into_iter().map(|trip| runtime.block_on(trip.verdict).unwrap().0);
-    let proved = 1 + verdicts.filter(|verdict| verdict.is_proved()).count();
+    let proved = verdicts.filter(|verdict| verdict.is_proved()).count();
     assert!(
         Command::new("cp").arg("-r").args(["ana", "killed"].map(|it| network.path(it))).status().unwrap().success()
     );
@@ -236,7 +236,7 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
     });
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--export", "all"]).fails(1, "no closing count");
     let saved = fs::read_to_string(network.path("all")).unwrap().matches(r#""verdict":"proved""#).count();
-    assert!(proved > 1 && saved == proved, "{saved} of {proved}");
+    assert!(proved > 0 && saved == proved + usize::from(first.is_proved()), "{saved} of {proved}");
 }
 
 #[test]
