@@ -50,6 +50,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The witness {{ $labels.instance }} cannot use its disk."}
 
+      - alert: AlibiArchiveNotWhole
+        expr: alibi_archive_stores_down + alibi_archive_lacking_copies > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} finds a store of the archive down, or lacking copies."}
+
+      - alert: AlibiArchiveLost
+        expr: alibi_archive_lost_objects > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} finds some archived receipts in no store. Run `alibi status`."}
+
       - alert: AlibiCutOffFromDirectory
         expr: >-
           alibi_endpoint_directory_age_seconds > 10
@@ -122,10 +133,10 @@ groups:
         annotations: {summary: "Reporters at {{ $labels.instance }} are refused for lack of planners or relays."}
 
       - alert: AlibiSetUpFlood
-        expr: rate(alibi_endpoint_setups_total{outcome="busy"}[1m]) > 10
+        expr: sum by (instance) (rate(alibi_endpoint_setups_total{outcome!="ok"}[2m])) > 500
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} gets more set-ups than it can take."}
+        annotations: {summary: "{{ $labels.instance }} is flooded with set-ups, and may refuse new circuits."}
 
       - alert: AlibiEndpointQueueing
         expr: >-
