@@ -17,6 +17,8 @@ const MOST_LETTERS: usize = 400;
 /// What the leader has found of one store.
 #[derive(Default)]
 pub(super) struct Found {
+    /// Whether it gave any mark.
+    pub answers: bool,
     /// Whether copies in it count.
     pub counts: bool,
     pub trouble: Option<String>,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{Condition, Keeper};
+use super::{Condition, Found, Keeper};
 use crate::store::{Archive, Folder, ObjectId};
 
 const MARK: &str = "mark";
@@ -63,10 +63,14 @@ impl Keeper {
 
     /// The stores that counted at the last look.
     pub(super) fn sound_stores(&self) -> Vec<usize> {
-        self.found.lock().iter().enumerate().filter(|(_, found)| found.counts).map(|(store, _)| store).collect()
+        self.stores_that(|found| found.counts)
     }
 
-    /// The same, by a look that begins after this call does.
+    pub(super) fn stores_that(&self, is_so: fn(&Found) -> bool) -> Vec<usize> {
+        self.found.lock().iter().enumerate().filter(|(_, found)| is_so(found)).map(|(store, _)| store).collect()
+    }
+
+    /// The stores that count, by a look that begins after this call does.
     pub(super) async fn look(&self) -> anyhow::Result<Vec<usize>> {
         let (_turn, call) = (self.looking.lock().await, ReadMarks(self.catalogue().await?.key.folder));
         let write = move |archive: &Arc<Archive>| {
@@ -103,7 +107,7 @@ impl Keeper {
             if let Some(trouble) = trouble.as_ref().filter(|_| found.trouble.is_none()) {
                 tracing::warn!(store = self.archive.stores[store].label, "a store of the archive {trouble}");
             }
-            (found.counts, found.trouble) = (counts, trouble);
+            (found.answers, found.counts, found.trouble) = (own.marks[store].is_some(), counts, trouble);
         }
         Ok(self.sound_stores())
     }

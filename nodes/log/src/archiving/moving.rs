@@ -1,6 +1,9 @@
 //! Copying what is sealed to the archive, and dropping the oldest of it from the replicas.
 
+use std::time::Duration;
+
 use anyhow::ensure;
+use tokio::time::sleep;
 
 use super::Keeper;
 use super::settings::COPIES;
@@ -11,6 +14,8 @@ use crate::store::{Contents, Object, Packer};
 const SEGMENTS_A_DISK: u64 = 8;
 /// Copying and dropping take turns after so many objects, so that a large log shrinks from the start.
 const AT_ONCE: usize = 8;
+/// Looking for work holds up saving for a third of a microsecond for each archived object.
+const REST_AN_OBJECT: Duration = Duration::from_micros(100);
 
 impl Keeper {
     pub(super) async fn cut_segment(&self) -> anyhow::Result<()> {
@@ -26,6 +31,7 @@ impl Keeper {
         if self.sound_stores().len() < COPIES {
             return Ok(());
         }
+        sleep(REST_AN_OBJECT * self.catalogue().await?.entries.len() as u32).await;
         let mut outcome = Ok(());
         for contents in self.local(|log| Vec::from_iter(log.uncopied().take(AT_ONCE)))? {
             outcome = self.copy(contents).await.and(outcome);

@@ -2,6 +2,7 @@
 //! found by reading everything through, slowly.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::sweeping::sweep;
 use super::{Keeper, PAUSE};
 use crate::machine::{Archival, Log};
-use crate::store::{Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
+use crate::store::{Archive, Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
 
 const LISTING_GAP: Duration = Duration::from_secs(10);
 /// The pause after a listing is at least this many times as long as that took, since a cloud charges for each call.
@@ -30,9 +31,12 @@ impl Keeper {
         let (files, stores, keyed) =
             (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
         let among = stores.clone();
-        let mended = self
-            .with_archive(move |it| it.mend(&keyed, &among, Packer::when_needed(&files, &keyed.object, &catalogue.key)))
-            .await?;
+        let mend = move |archive: &Arc<Archive>| {
+            let on_disk = Packer::when_needed(&files, &keyed.object, &catalogue.key);
+            // A store that is full, and so does not count, may still be read.
+            archive.mend(&keyed, &among, |chunk| on_disk(chunk).or_else(|| archive.chunk(&keyed, chunk).ok()))
+        };
+        let mended = self.with_archive(mend).await?;
         let (holders, all) = (self.note(object, &stores, &mended), self.archive.stores.len());
         match (custody, mended.is_lost) {
             // A store that is down may have it.
@@ -83,15 +87,17 @@ impl Keeper {
     }
 
     /// Lists each store, notes what it lacks, and deletes what was pruned. It then rests until there is news.
+    ///
+    /// A store that is too full to take a mark is not left out, since pruning is how it gets room.
     pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
         let pruned = |log: &Log| log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
-        let (news, began) = (|| (self.sound_stores(), self.local(pruned)), Instant::now());
+        let (news, began) = (|| (self.stores_that(|found| found.answers), self.local(pruned)), Instant::now());
         let known = news();
         for &store in &known.0 {
             self.take_stock_of(store).await?;
         }
         let due = Instant::now() + (began.elapsed() * LISTING_REST).clamp(LISTING_GAP, LONGEST_LISTING_GAP);
-        let has_failed = self.found.lock().iter().any(|found| found.counts && found.unswept.is_some());
+        let has_failed = self.found.lock().iter().any(|found| found.answers && found.unswept.is_some());
         ensure!(!has_failed, "a store cannot be listed, or keeps what was pruned");
         while Instant::now() < due && news() == known {
             sleep(PAUSE).await;

@@ -21,8 +21,8 @@ use crate::reading::{Reading, narrow};
 /// The next shard is asked too after this long.
 const STAGGER: Duration = Duration::from_secs(3);
 
-/// From a reader to any replica of any shard, which asks the others. The reply is `None` if no shard that answered has
-/// a record of the item.
+/// From a reader to any replica of any shard, which asks the others. The reply is `None` if the log has no record of
+/// the item.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Vouch {
     pub client: PublicKey,
@@ -51,6 +51,10 @@ impl Census {
             (trace.total(), trace.evidence);
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
             return Ok(Err(Refusal::NotYours));
+        }
+        // Its records may all be in a shard or an archive that is down, which must not pass for their absence.
+        if terms.is_empty() && attempts.is_unanswered && attempts.lost > 0 {
+            return Err(Unavailable::NoQuorum);
         }
         let Some(((story, policy), (first_day, last_day))) = terms.pop().zip(days) else { return Ok(Ok(None)) };
         // What was Proved under other terms says nothing of these.

@@ -127,10 +127,18 @@ impl Archive {
     ///
     /// This is how an object is archived, checked, repaired and backed up. A chunk that no store has comes from `elsewhere`.
     pub fn mend(&self, keyed: &Keyed, stores: &[usize], elsewhere: impl Fn(u64) -> Option<Vec<u8>>) -> Mended {
-        let mut mended = Mended::default();
+        let (mut mended, mut stores) = (Mended::default(), stores.to_vec());
         for chunk in keyed.object.contents.chunks() {
             let path = keyed.chunk_path(chunk);
-            let copies = self.at_each(stores, |_, store| read_whole(store, &path).ok());
+            let (mut replies, mut copies) =
+                (self.at_each(&stores, |_, it| read_whole(it, &path)).into_iter(), Vec::new());
+            // A store that hangs is not waited for at every chunk.
+            stores.retain(|&store| match replies.next().expect("each has one") {
+                Err(why) if why.kind() == ErrorKind::TimedOut => {
+                    (mended.failed.insert(store, why.to_string()), false).1
+                }
+                reply => (copies.push(reply.ok()), true).1,
+            });
             let sound = keyed.piece_together(chunk, &Vec::from_iter(copies.iter().flatten().map(Vec::as_slice)));
             let Some(sound) = sound.or_else(|| keyed.piece_together(chunk, &[&elsewhere(chunk)?])) else {
                 mended.is_lost = true;

@@ -128,6 +128,15 @@ async fn a_log_that_drops_segments_and_restarts_serves_and_proves_what_one_witho
             assert!(
                 heads.iter().all(|old| log.tree().extends(old, &view.consistency(old.size, log.tree().size).unwrap()))
             );
+            let session = context(7, 0).session.id();
+            for start in plain.segments().iter().map(|segment| segment.leaves.start) {
+                let follow = |view: &View| {
+                    let mut records = Vec::new();
+                    view.follow(start, [session].into(), |_, _, stored| records.push(stored.clone())).unwrap();
+                    records
+                };
+                assert!(follow(&view) == follow(&plain.view(Arc::default())));
+            }
             // The open segment is served and proved with no archive at all.
             let (open, size) = (log.open_segment().unwrap().leaves.start, log.tree().size);
             let page =

@@ -9,6 +9,7 @@ use alibi_log::Submitter;
 use alibi_log::archiving::GetCondition;
 use alibi_log::calls::GetStatus;
 use alibi_logbench::{Process, Rig, Signed};
+use alibi_records::receipts::NotSaved;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Options, World};
@@ -30,6 +31,16 @@ pub struct Shard {
     snapshots: Vec<SnapshotId>,
     /// One for each endpoint.
     submitters: Vec<Submitter>,
+}
+
+/// Asks again, as an outbox does, while the directory has yet to give a credential or a snapshot.
+async fn past_lag<T, F: Future<Output = Result<T, NotSaved>>>(ask: impl Fn() -> F) -> Result<T, NotSaved> {
+    loop {
+        match ask().await {
+            Err(NotSaved::Lagging) => tokio::time::sleep(Duration::from_millis(100)).await,
+            answer => return answer,
+        }
+    }
 }
 
 impl Shard {
@@ -76,7 +87,7 @@ impl Shard {
         for some in Vec::from_iter(circuits).chunks(LookUp::MOST) {
             let fetch = |&(endpoint, client): &(usize, _)| {
                 let submitter = self.submitters[endpoint].clone();
-                async move { submitter.credential(client).await.map(drop) }
+                async move { past_lag(|| submitter.credential(client)).await.map(drop) }
             };
             JoinSet::from_iter(some.iter().map(fetch)).join_all().await.into_iter().collect::<Result<(), _>>()?;
         }
@@ -90,7 +101,7 @@ impl Shard {
     ) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
         let (Signed { context, run, verdicts }, submitter) = (signed, self.submitters[endpoint].clone());
         (verdicts.len(), async move {
-            let saved = submitter.submit(context, run).await?;
+            let saved = past_lag(|| submitter.submit(context.clone(), run.clone())).await?;
             ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
             Ok(())
         })
