@@ -23,6 +23,22 @@ whom to drop.
 **One call is both feed and lease.** A follower's long poll ends in a quorum-confirmed read, and is dated from when
 the follower asked. There is no separate lease call whose answer could be newer than the follower's copy.
 
+# Storing only the anchors that changed
+
+**Problem.** The directory, and each segment of the log, wrote every anchor again whenever one changed. So a rolling restart cost the square of their number, for ever.
+
+| Option | Why not |
+|---|---|
+| Rebuild a list from the directory's deltas | Thousands of volunteers' changes may lie between two anchors', and a shard has no deltas. |
+| Each list as its difference from the last whole one | Under a rolling restart those differences grow too. |
+| **A whole list, then each change, until they are as long as it** | |
+
+I built only the last. A row already held an offset and a length, which now cover the whole list and the changes since. So a list is still one read, and a released row is one with no change.
+With 200 anchors and 600 random changes, the file took 154 kB, against 13.1 MB.
+
+Commands that an earlier release left in a log still write whole lists, since another replica may have applied them before the upgrade.
+A list still travels whole in the log's commands and in an audit's pages, and a follower still holds the lists of its last 512 snapshots in memory.
+
 # Registration by datagram
 
 A QUIC stack and an async runtime in each relay would cost threads and memory, 6,000 times over on one lab machine,

@@ -2,9 +2,11 @@
 //!
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
+pub mod anchor_file;
 mod confirmation;
 pub mod credential;
 mod disowned;
+pub mod footing;
 pub mod inquiry;
 pub mod item;
 pub mod masthead;

@@ -66,13 +66,22 @@ impl Core {
                 self.replied(id, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome, left_us, passage } => {
+                outcome.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
+            // Looking for a shift must not slow her on other circuits.
+            WireEvent::Probed { trip, outcome: Ok(timings) }
+                if circuit.proving.as_ref().is_some_and(|it| it.lookout.probe == Some(trip)) =>
+            {
+                circuit.health.heard_endpoint(turn.now);
+                circuit.watch(timings, turn.now);
+            }
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
+                timings.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {

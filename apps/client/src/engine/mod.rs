@@ -17,8 +17,10 @@ mod outbox;
 mod outcome;
 mod payload;
 mod questions;
+mod resting;
 mod rhythm;
 mod run;
+mod shifts;
 mod state;
 mod tcp;
 #[cfg(test)]
