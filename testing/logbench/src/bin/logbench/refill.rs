@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use alibi_base::Peer;
-use alibi_logbench::Signed;
+use alibi_log::calls::GetStatus;
+use alibi_logbench::{Signed, eventually};
 use alibi_replica::Admin;
 use anyhow::ensure;
 
@@ -28,11 +29,14 @@ pub async fn measure<'a>(
     println!("\nRun `alibi log` on a fresh copy of {} for each row.\n", shard.rig.log_home(0, 1).path().display());
     println!("| Load | GB | Seconds to its vote | MB/s | Saving: p99 and worst ms |\n|---|---|---|---|---|");
     let status = async || alibi_replica::status(&shard.rig.node, new, POLL).await;
+    // With what the shard has dropped.
+    let size_at = async |peer| anyhow::Ok(shard.rig.node.call(peer, &GetStatus, PATIENCE).await??.stored_bytes);
     for rate in [FULL_RATE, 0.0].into_iter().cycle() {
         while !status().await.is_ok_and(|status| status.stored_bytes == 0) {
             tokio::time::sleep(POLL).await;
         }
-        let (start, least_bytes, filled) = (Instant::now(), shard.stored_bytes().await?, Cell::new(false));
+        let (start, least_bytes, filled) =
+            (Instant::now(), size_at(shard.rig.log_peer(0, 0)?).await?, Cell::new(false));
         let fill = async {
             let added = admin.add(new, PATIENCE).await;
             filled.set(true);
@@ -48,7 +52,8 @@ pub async fn measure<'a>(
         };
         let (seconds, saving) = tokio::join!(fill, load);
         let (seconds, bytes) = (seconds?, status().await?.stored_bytes);
-        ensure!(bytes >= least_bytes, "it got its vote with {bytes} bytes of {least_bytes}");
+        let size = eventually("its size", async || size_at(new).await.ok()).await?;
+        ensure!(size >= least_bytes, "it got its vote with {size} bytes of {least_bytes}");
         let megabytes = bytes as f64 / 1e6;
         println!(
             "| {rate} a second | {:.1} | {seconds:.1} | {:.0} | {} |",
