@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, files};
+use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
@@ -87,15 +88,22 @@ impl Store {
     }
 
     /// Reads many spans at once, for somebody who is waiting: a store that has just hung is not asked.
-    pub fn read_spans(&self, spans: &[(String, Range<u64>)]) -> Vec<io::Result<Vec<u8>>> {
-        let read = async |(path, span): &(String, Range<u64>)| {
-            let (_turn, key) = (self.reads.acquire().await, self.key(path)?);
+    pub fn read_spans(&self, spans: &[(String, Range<u64>)]) -> Vec<Result<Bytes, ErrorKind>> {
+        let read = async |together: &[(String, Range<u64>)]| {
+            let (_turn, key) = (self.reads.acquire().await, self.key(&together[0].0)?);
             if self.last_failure() == Some(ErrorKind::TimedOut) {
                 return Err(silent());
             }
-            self.attempt(span.end - span.start, self.objects.get_range(&key, span.clone())).await.map(Vec::from)
+            let ranges = Vec::from_iter(together.iter().map(|(_, range)| range.clone()));
+            self.attempt(ranges.iter().map(|it| it.end - it.start).sum(), self.objects.get_ranges(&key, &ranges)).await
         };
-        self.caller.wait_for(join_all(spans.iter().map(read)))
+        // A file is opened once for all its spans. A bucket's client would also fetch up to a megabyte between two.
+        let groups = || spans.chunk_by(|one, next| self.folder.is_some() && one.0 == next.0);
+        let each = |(together, read): (&[_], io::Result<Vec<Bytes>>)| match read {
+            Ok(all) => all.into_iter().map(Ok).collect(),
+            Err(why) => vec![Err(why.kind()); together.len()],
+        };
+        groups().zip(self.caller.wait_for(join_all(groups().map(read)))).flat_map(each).collect()
     }
 
     pub fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()> {

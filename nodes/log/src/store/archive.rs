@@ -95,7 +95,7 @@ impl Archive {
             };
             sound.extend(near.iter().filter_map(open));
         }
-        let is_silent = replies.iter().any(|reply| reply.as_ref().is_err_and(|why| why.kind() == ErrorKind::TimedOut));
+        let is_silent = replies.contains(&Err(ErrorKind::TimedOut));
         if sound.len() < wanted.len() && !is_silent {
             self.suspect([keyed.object.contents.id()]);
         }
