@@ -14,7 +14,8 @@ use super::search::Search;
 use super::{Dictionaries, Segment, Source};
 use crate::Filter;
 
-pub const SEGMENTS_AHEAD: usize = 16;
+/// A search may fetch 10 MB, and the cache must hold them all.
+pub const SEGMENTS_AHEAD: usize = 8;
 const MOST_BEGUN: usize = 16 * SEGMENTS_AHEAD;
 /// A larger search is not begun ahead, since the cache could not hold several. Its own reads are few and long.
 const MOST_SESSIONS: usize = 1000;
