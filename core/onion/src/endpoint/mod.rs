@@ -30,6 +30,8 @@ use crate::{
 
 /// How often a circuit that waits for the endpoint's place to be confirmed is looked at.
 const HELD_LOOK: Duration = Duration::from_millis(200);
+/// A timer this near is moved once its message has ridden on another cell, since it would wake the thread for nothing.
+const NEAR: Duration = Duration::from_secs(2);
 
 /// Names a circuit in one table. It is never used again, so a late reply cannot reach another client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,7 +104,7 @@ pub struct Endpoint<T> {
     handles: HashMap<LinkId, Handle>,
     next_handle: u64,
     buffered_bytes: usize,
-    /// One for each circuit. It may be early, so that a busy circuit seldom has to move its timer.
+    /// One for each circuit. A distant one may be early, so that a busy circuit seldom has to move its timer.
     timers: BTreeSet<(Stamp, Handle)>,
     /// The circuits that may have something to send.
     touched: Vec<Handle>,
@@ -348,7 +350,7 @@ impl<T> Endpoint<T> {
         self.buffered_bytes += entry.circuit.buffered_bytes();
         entry.touched = false;
         let deadline = if is_held { now + HELD_LOOK } else { entry.circuit.deadline() };
-        if deadline < entry.timer || entry.timer <= now {
+        if deadline < entry.timer || deadline > entry.timer && entry.timer <= now + NEAR {
             self.timers.remove(&(std::mem::replace(&mut entry.timer, deadline), handle));
             self.timers.insert((deadline, handle));
         }
