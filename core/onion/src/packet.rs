@@ -16,6 +16,9 @@ pub(crate) const HEADER_BYTES: usize = 9;
 pub struct LinkId(pub u64);
 
 impl LinkId {
+    /// Where it starts in a datagram.
+    pub const OFFSET: usize = 1;
+
     /// The circuit that a datagram is for, if it is for any. Nothing is authenticated yet.
     pub fn of(datagram: &[u8]) -> Option<Self> {
         parse_header(datagram).map(|(_, id)| id)
@@ -108,7 +111,7 @@ pub(crate) fn parse_any_create(datagram: &[u8]) -> Option<(u8, LinkId)> {
 
 pub(crate) fn write_header(datagram: &mut [u8], kind: Kind, id: LinkId) {
     datagram[0] = kind as u8;
-    datagram[1..HEADER_BYTES].copy_from_slice(&id.0.to_be_bytes());
+    datagram[LinkId::OFFSET..HEADER_BYTES].copy_from_slice(&id.0.to_be_bytes());
 }
 
 /// Encodes one of our own values at the start of a field that is long enough for any of them.

@@ -3,7 +3,6 @@
 //! Handing each errand to another thread would cost two wake-ups. They run here instead, and only their timers and
 //! connections belong to the process's tokio runtime.
 
-use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
@@ -14,8 +13,6 @@ use futures_util::{FutureExt, StreamExt};
 
 pub struct Errands<T> {
     running: FuturesUnordered<LocalBoxFuture<'static, T>>,
-    /// Rings when an errand can go on.
-    pub bell: udp::Waker,
     pub waker: Waker,
 }
 
@@ -28,9 +25,9 @@ impl Wake for Ringer {
 }
 
 impl<T> Errands<T> {
-    pub fn new() -> io::Result<Self> {
-        let bell = udp::Waker::new()?;
-        Ok(Self { running: FuturesUnordered::new(), waker: Arc::new(Ringer(bell.clone())).into(), bell })
+    /// The bell rings when an errand can go on.
+    pub fn new(bell: udp::Waker) -> Self {
+        Self { running: FuturesUnordered::new(), waker: Arc::new(Ringer(bell)).into() }
     }
 
     /// It begins at the next call of [`Self::finished`].

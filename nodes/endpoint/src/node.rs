@@ -6,10 +6,10 @@ use std::thread;
 use alibi_base::Home;
 use alibi_directory::{Follower, Marker};
 use alibi_log::{Submitter, Witnesses};
-use alibi_net::udp::{self, Socket};
+use alibi_net::udp::{self, Lane};
 use alibi_net::{clock, suspend};
-use alibi_onion::NodeKeys;
 use alibi_onion::watch::Pulse;
+use alibi_onion::{LinkId, NodeKeys};
 use alibi_planner::Planners;
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
@@ -32,14 +32,14 @@ const WORKERS_FOR_EACH_CALLER: usize = 4;
 pub fn run(home: &Home) -> anyhow::Result<()> {
     let (config, network, identity) = (home.config::<Config>()?, Network::of(home)?, home.identity()?);
     let threads = config.threads.map_or_else(thread::available_parallelism, Ok)?.get();
-    let sockets =
-        Socket::bind_group(config.listen, threads).with_context(|| format!("cannot listen on {}", config.listen))?;
-    if let Some(doubt) = udp::wrong_host(config.listen, sockets[0].local_addr()) {
+    let lanes = Lane::bind(config.listen, threads, LinkId::OFFSET)
+        .with_context(|| format!("cannot listen on {}", config.listen))?;
+    if let Some(doubt) = udp::wrong_host(config.listen, lanes[0].socket().local_addr()) {
         tracing::warn!("{doubt}");
     }
     let (started, keys) = (clock::now(), NodeKeys::new(&identity, &mut rand::rng()));
     let descriptor = Descriptor {
-        port: sockets[0].local_addr().port(),
+        port: lanes[0].socket().local_addr().port(),
         ipv6: None,
         circuit_key: CircuitKey(keys.circuit_key()),
         claimed: config.position,
@@ -84,10 +84,10 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         })?;
         let ailments = Ailments::start(&node, &backend, &config.services);
         let mut workers = JoinSet::new();
-        for (index, socket) in sockets.into_iter().enumerate() {
+        for lane in lanes {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
             let ailments = ailments.clone();
-            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &socket, &services, index));
+            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &lane, &services));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
         workers.join_next().await.context("no thread carries circuits")???;

@@ -8,7 +8,7 @@ use alibi_onion::watch::{Pulse, Vigil};
 use alibi_onion::{NodeKeys, Outgoing};
 use parking_lot::Mutex;
 
-/// One thread's part in that. Another instance's beats all come from one address, and so to one thread.
+/// One thread's part in that. Another instance's beats all bear one id, and so come to one thread.
 pub struct Peers {
     /// It names the circuits of all threads.
     pub pulse: Arc<Mutex<Pulse>>,

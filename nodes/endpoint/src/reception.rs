@@ -25,7 +25,7 @@ use crate::shares::Shares;
 use crate::tally::Tally;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
-const GRID_NS: u64 = 8_000_000;
+const GRID_NS: u64 = 32_000_000;
 /// While it cannot help, a thread spreads its clients' questions to this rate, within these waits.
 const ASKS_PER_MS: usize = 1;
 const SOONEST_MS: usize = 700;
@@ -55,7 +55,7 @@ pub struct Waiting {
     _errand: Arc<()>,
 }
 
-/// The circuits that arrive on one socket.
+/// One thread's circuits.
 pub struct Reception {
     key: PublicKey,
     circuit_key: [u8; 32],

@@ -11,7 +11,7 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
 use alibi_directory::desk::GetMasthead;
 use alibi_net::clock;
-use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
+use alibi_net::udp::{Arrivals, Inbox, Lane, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
@@ -30,6 +30,8 @@ use crate::newsroom::masthead;
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
 
+/// How long a thread other than the first sleeps on, once a whole tick has brought it nothing.
+const DOZE: Duration = Duration::from_secs(3);
 /// How often a worker looks at its registration, and at the latest for services' overdue replies.
 const TICK: Duration = Duration::from_millis(200);
 
@@ -62,10 +64,10 @@ pub fn run(
     backend: Arc<Backend>,
     ailments: Arc<Ailments>,
     keys: NodeKeys,
-    socket: &Socket,
+    lane: &Lane,
     services: &BTreeMap<String, Service>,
-    thread: usize,
 ) -> io::Result<()> {
+    let (socket, thread) = (lane.socket(), lane.index());
     let is_first = thread == 0;
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let (bells, rung) = mpsc::unbounded_channel();
@@ -80,21 +82,24 @@ pub fn run(
         arrivals: Arrivals::new()?,
         longest_wait: None,
         outbox: Outbox::default(),
-        errands: Errands::new()?,
+        errands: Errands::new(lane.bell().clone()),
         rung,
         bells,
     };
     worker.circuits.see_date(clock::wall(), worker.backend.started);
     worker.follow(worker.backend.directory.subscribe());
     let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
+    let (mut is_stirred, mut dozes) = (false, false);
     while !worker.circuits.has_slept() {
-        worker.wait(socket, next_tick, &mut ready)?;
+        worker.wait(lane, if dozes && !is_stirred { next_tick + DOZE } else { next_tick }, &mut ready)?;
+        is_stirred |= ready.contains(&true);
         if ready[0] {
-            socket.receive(&mut inbox, Some(Duration::ZERO))?;
+            lane.receive(&mut inbox)?;
             worker.receive(&mut inbox);
         }
         if ready[1] {
-            worker.errands.bell.reset();
+            lane.bell().reset();
+            lane.take_over(&mut inbox).then(|| worker.receive(&mut inbox));
         }
         let now = clock::now();
         worker.read_services(&ready[2..], now);
@@ -102,7 +107,11 @@ pub fn run(
         let is_tick = now >= next_tick;
         if is_tick {
             next_tick = now + TICK;
-            worker.circuits.ail(worker.ailments.any(), now);
+            let is_ailing = worker.ailments.any();
+            worker.circuits.ail(is_ailing, now);
+            (is_first && is_ailing).then(|| lane.ring_others());
+            let has_duties = is_first || is_ailing || worker.framed.values().any(Framed::awaits_replies);
+            dozes = !std::mem::take(&mut is_stirred) && !has_duties;
             is_first.then(|| worker.register());
         }
         worker.transmit(socket);
@@ -117,11 +126,11 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 }
 
 impl Worker {
-    /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
-    fn wait(&self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
+    /// Notes which are `ready`: the socket, the bell, and each framed service that is connected.
+    fn wait(&self, lane: &Lane, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
         let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
         let timeout = Timespec::try_from(clock::until(due)).ok();
-        let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
+        let own = [PollFd::new(lane.socket(), PollFlags::IN), PollFd::new(lane.bell(), PollFlags::IN)];
         let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
         rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;
         ready.clear();

@@ -15,6 +15,7 @@ use crate::seam::{Attachment, Frame};
 pub(super) const SLOTS: usize = 32;
 /// The kernel may join a peer's packets up to this length. Pages that it never writes take no memory.
 const SLOT_BYTES: usize = 1 << 16;
+const TRAIN_PACKETS: usize = 64;
 
 /// A received packet. It may be from a reporter, so it has no `Debug`.
 pub struct Datagram<'a> {
@@ -34,12 +35,30 @@ pub struct Inbox {
     packets: Vec<Packet>,
 }
 
-struct Packet {
+pub(super) struct Packet {
     peer: SocketAddr,
     local: Option<IpAddr>,
     tag: u64,
     at: Range<usize>,
     stamped: Option<Duration>,
+}
+
+/// Packets on their way from one inbox to another.
+#[derive(Default)]
+pub(super) struct Parcel {
+    bytes: Vec<u8>,
+    packets: Vec<Packet>,
+}
+
+impl Parcel {
+    /// What is too much for one batch is lost, as it would be in a full socket.
+    pub fn add(&mut self, packet: &Packet, bytes: &[u8]) {
+        let at = self.bytes.len()..self.bytes.len() + bytes.len();
+        if at.end <= SLOTS * SLOT_BYTES && self.packets.len() < SLOTS * TRAIN_PACKETS {
+            self.bytes.extend_from_slice(bytes);
+            self.packets.push(Packet { at, ..*packet });
+        }
+    }
 }
 
 impl Default for Inbox {
@@ -66,6 +85,18 @@ impl Inbox {
 
     pub(super) fn clear(&mut self) {
         self.packets.clear();
+    }
+
+    pub(super) fn retain(&mut self, mut stays: impl FnMut(&Packet, &[u8]) -> bool) {
+        self.packets.retain(|packet| stays(packet, &self.buffer[packet.at.clone()]));
+    }
+
+    /// Makes the parcel its batch, and returns whether that has any packets.
+    pub(super) fn unpack(&mut self, parcel: Parcel) -> bool {
+        self.buffer[..parcel.bytes.len()].copy_from_slice(&parcel.bytes);
+        self.packets.clear();
+        self.packets.extend(parcel.packets);
+        !self.packets.is_empty()
     }
 
     /// Reads one datagram from the Earth. Its frame says all that the kernel's notes beside it would.

@@ -16,6 +16,7 @@
 
 mod arrival;
 mod inbox;
+mod lane;
 mod outbox;
 mod waker;
 
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 pub use arrival::{Arrivals, Reading};
 pub use inbox::{Datagram, Inbox};
+pub use lane::Lane;
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, ppoll};
 pub use outbox::Outbox;
@@ -83,7 +85,8 @@ impl Socket {
         let address = open(address, false)?.local_addr()?;
         let group = (0..count).map(|_| Self::new(open(address, true)?, seam)).collect::<io::Result<Vec<_>>>()?;
         if let (Some(first), Some(_)) = (group.first(), seam) {
-            first.steer_by_frame(count as u32)?;
+            // Every packet comes from the wire, so the kernel must pick by the sender in its frame.
+            first.steer_by_word(0, count)?;
         }
         Ok(group)
     }
@@ -94,12 +97,12 @@ impl Socket {
         Ok(Self { socket, state, address, seam, waker: OnceLock::new(), blocks_ms: AtomicU32::new(0) })
     }
 
-    /// Behind the seam every packet comes from the wire, so the kernel must pick by the sender in its frame.
-    fn steer_by_frame(&self, count: u32) -> io::Result<()> {
+    /// Has the kernel pick among this socket's group of `count` by a packet's four bytes from `at` on.
+    fn steer_by_word(&self, at: usize, count: usize) -> io::Result<()> {
         let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
         let mut steps = [
-            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0),
-            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, at as u32),
+            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count as u32),
             step(libc::BPF_RET | libc::BPF_A, 0),
         ];
         let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
