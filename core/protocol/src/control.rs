@@ -117,6 +117,7 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
-    /// How long the notice that it is saved may wait for a reply to ride on.
+    /// How long the notice that it is saved may wait for a reply to ride on. The run may spend some of that time
+    /// waiting for others, to share a call to the log.
     pub notice_within_ms: u16,
 }

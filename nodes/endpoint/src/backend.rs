@@ -75,9 +75,9 @@ impl Backend {
             Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
             Question::Attempts(question, known) => Down::Attempts(self.log.attempts(question, &known).await?),
             Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
-            Question::Save { context, run, haste } => {
+            Question::Save { context, run, patience } => {
                 let (id, began) = (run.id(), Instant::now());
-                let saved = self.log.submit_with(haste, context, run).await;
+                let saved = self.log.submit_with(patience, context, run).await;
                 self.saving_time.record(began.elapsed());
                 saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }

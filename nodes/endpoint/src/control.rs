@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_log::{FindAttempts, Haste};
+use alibi_log::FindAttempts;
 use alibi_planner::Report;
 use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
@@ -39,7 +39,8 @@ pub enum Question {
     Save {
         context: Arc<Context>,
         run: Run,
-        haste: Haste,
+        /// How long its client can do without the answer.
+        patience: Duration,
     },
     TryLog(PublicKey),
     /// With those that her home remembers.
@@ -121,7 +122,7 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
     let Some(token) = caller.errand(Some(id)) else { return refuse(NotSaved::Busy) };
     let within = Duration::from_millis(notice_within_ms.into());
-    Some(Answer::Later(Question::Save { haste: Haste::of(&run, within), context, run }, within, token))
+    Some(Answer::Later(Question::Save { context, run, patience: within }, within, token))
 }
 
 fn later(caller: &mut Caller, within_ms: u16, question: Question) -> Option<Answer> {

@@ -37,6 +37,8 @@ struct Open<T> {
     full: Vec<Vec<T>>,
     items: Vec<T>,
     weight: usize,
+    /// When the patience of the first of those items runs out.
+    wanted: Option<Instant>,
 }
 
 impl<T: Send + 'static> Batcher<T> {
@@ -45,14 +47,23 @@ impl<T: Send + 'static> Batcher<T> {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let open = Mutex::new(Open { full: Vec::new(), items: Vec::new(), weight: 0 });
+        let open = Mutex::new(Open { full: Vec::new(), items: Vec::new(), weight: 0, wanted: None });
         let queue = Arc::new(Queue { pace, open, changed: Notify::new() });
         Self { task: tokio::spawn(queue.clone().run(handle)).abort_handle(), queue }
     }
 
     pub fn push(&self, item: T, weight: usize) {
+        self.push_patient(item, weight, Duration::ZERO);
+    }
+
+    /// For so long, no batch leaves for this item's sake. It joins any that leaves for another's.
+    pub fn push_patient(&self, item: T, weight: usize, patience: Duration) {
         let mut open = self.queue.open.lock();
-        let mut changed = open.items.is_empty();
+        let wanted = Instant::now() + patience;
+        let mut changed = open.wanted.is_none_or(|soonest| wanted < soonest);
+        if changed {
+            open.wanted = Some(wanted);
+        }
         open.items.push(item);
         open.weight += weight;
         if open.weight >= self.queue.pace.full {
@@ -75,7 +86,7 @@ impl<T> Drop for Batcher<T> {
 
 impl<T> Open<T> {
     fn take(&mut self) -> Vec<T> {
-        self.weight = 0;
+        (self.weight, self.wanted) = (0, None);
         std::mem::take(&mut self.items)
     }
 }
@@ -84,33 +95,49 @@ impl<T> Queue<T> {
     async fn run<F: Future<Output = ()> + Send + 'static>(self: Arc<Self>, handle: impl Fn(Vec<T>) -> F) {
         let (mut under_way, mut due) = (JoinSet::new(), Instant::now());
         loop {
-            let (batches, gathering) = self.leaving(&mut due);
+            let (batches, next) = self.leaving(&mut due);
             batches.into_iter().for_each(|batch| drop(under_way.spawn(handle(batch))));
             tokio::select! {
                 () = self.changed.notified() => {}
                 Some(_) = under_way.join_next() => {}
-                () = sleep_until(due), if gathering => {}
+                () = sleep_until(next.unwrap_or(due)), if next.is_some() => {}
             }
         }
     }
 
-    /// The batches that leave now, and whether more items wait until `due`.
-    fn leaving(&self, due: &mut Instant) -> (Vec<Vec<T>>, bool) {
+    /// The batches that leave now, and when the items that are left will.
+    fn leaving(&self, due: &mut Instant) -> (Vec<Vec<T>>, Option<Instant>) {
         let (mut open, now, Pace { each, longest, .. }) = (self.open.lock(), Instant::now(), self.pace);
         let mut batches = std::mem::take(&mut open.full);
         if !batches.is_empty() {
             *due = now + longest;
-        } else if *due <= now && !open.items.is_empty() {
+        } else if open.wanted.is_some_and(|wanted| wanted.max(*due) <= now) {
             *due = now + longest.min(each * open.weight as u32);
             batches.push(open.take());
         }
-        (batches, !open.items.is_empty())
+        (batches, open.wanted.map(|wanted| wanted.max(*due)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_patient_item_leaves_with_a_prompt_one_or_when_the_first_patience_ends() {
+        let ((report, mut left), start) = (tokio::sync::mpsc::unbounded_channel(), Instant::now());
+        let pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(50), full: 9 };
+        let batcher = Batcher::start(pace, move |batch| {
+            report.send((start.elapsed().as_millis(), batch)).unwrap();
+            async {}
+        });
+        for (at_ms, patience_ms) in [(0, 250), (100, 0), (200, 250), (300, 50), (310, 250)] {
+            sleep_until(start + Duration::from_millis(at_ms)).await;
+            batcher.push_patient(at_ms, 1, Duration::from_millis(patience_ms));
+        }
+        assert_eq!(left.recv().await, Some((100, vec![0, 100])));
+        assert_eq!(left.recv().await, Some((350, vec![200, 300, 310])));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_batch_leaves_when_it_is_alone_full_or_due() {

@@ -43,4 +43,4 @@ pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES};
-pub use submitter::{Haste, SHARD_SILENCE, Submitter};
+pub use submitter::{SHARD_SILENCE, Submitter};

@@ -184,7 +184,7 @@ impl Endpoint {
                 let answer = answer.and_then(|answer| self.summary(Some(&answer), now, network, random).vouch(answer));
                 (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
             }
-            Question::Save { context, run, haste } => match log.call(self.id, self.shard_for(&context), network) {
+            Question::Save { context, run, patience } => match log.call(self.id, self.shard_for(&context), network) {
                 Some((shard, time)) => {
                     let first = log.shards[shard].group.replicas[0];
                     network.count(first, "receipts", run.claims().len());
@@ -193,7 +193,7 @@ impl Endpoint {
                     (time, Input::Answer(waiting, saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)))
                 }
                 None if now < asked + SAVE_PATIENCE => {
-                    (RETRY, Input::Again(waiting, Question::Save { context, run, haste }, asked))
+                    (RETRY, Input::Again(waiting, Question::Save { context, run, patience }, asked))
                 }
                 None => return self.reception.answer(waiting, &Down::NotSaved(run.id(), NotSaved::Unreachable)),
             },

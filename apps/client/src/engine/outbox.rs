@@ -1,8 +1,8 @@
 //! Claims that the log has not yet saved. Each is signed once.
 //!
 //! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
-//! receipts lets claims gather, and lets the signed run *linger* for a request to ride on, and its notice for a reply.
-//! For any other they leave as soon as no reply is outstanding.
+//! receipts lets claims gather, so that their run may ride on a request, and its notice on a reply. After a queue, both
+//! *linger* for longer. For any other client they leave as soon as no reply is outstanding.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,8 +27,12 @@ pub const CAPACITY: usize = 4096;
 const BEHIND: Duration = Duration::from_secs(5);
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
 /// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
-const GATHER: Duration = Duration::from_millis(1_800);
-/// How long a run lingers, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.
+const GATHER: Duration = Duration::from_millis(1_600);
+/// From this age they leave with any request.
+const RIDE_FROM: Duration = Duration::from_millis(1_000);
+/// How much longer the endpoint may keep them, to share a call to the log and to find a reply for the notice.
+const LEEWAY: Duration = Duration::from_millis(250);
+/// How long a run lingers after a queue, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.
 const RUN_LINGERS: Duration = Duration::from_secs(1);
 const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
 /// How long saving is expected to take, until it has been timed.
@@ -72,13 +76,16 @@ struct Signed {
     is_refused: bool,
     /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
     since: Option<Stamp>,
-    /// When it leaves in a cell of its own. `None` if not even its notice may linger.
+    /// When it leaves in a cell of its own, if it lingers. `None` if not even its notice may wait.
     lingers_until: Option<Stamp>,
+    /// When its claims would have ended their gathering. What is left of that time goes to its notice.
+    gathers_until: Stamp,
 }
 
 impl Signed {
     fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
-        Self { claim, marks, is_inherited: false, is_refused: false, since: None, lingers_until: None }
+        let (since, lingers_until, gathers_until) = Default::default();
+        Self { claim, marks, is_inherited: false, is_refused: false, since, lingers_until, gathers_until }
     }
 
     fn is_behind(&self, now: Stamp) -> bool {
@@ -194,7 +201,7 @@ impl Outbox {
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.rhythm.awaits_receipts() => Duration::ZERO,
-            Chance { riding: true, .. } => GATHER * 2 / 3,
+            Chance { riding: true, .. } => RIDE_FROM,
             _ => GATHER,
         };
         // An Unproved round trip is what an editor most needs to see, and the machine may not last.
@@ -207,9 +214,10 @@ impl Outbox {
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
             // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
             let draft = self.drafts.remove(index);
-            let lingers = if is_urgent(&draft) { Duration::ZERO } else { RUN_LINGERS.saturating_sub(draft.held) };
+            let left = |of: Duration| if is_urgent(&draft) { Duration::ZERO } else { of.saturating_sub(draft.held) };
+            let (lingers_until, gathers_until) = (Some(turn.now + left(RUN_LINGERS)), draft.since + left(GATHER));
             let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
-            self.queue(Signed { lingers_until: Some(turn.now + lingers), ..signed }, turn);
+            self.queue(Signed { lingers_until, gathers_until, ..signed }, turn);
         }
         if chance.closing {
             self.queued.iter_mut().for_each(|signed| signed.lingers_until = None);
@@ -253,11 +261,9 @@ impl Outbox {
 
     /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
     pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        let expected = self
-            .rhythm
-            .expects_offer_until(allowance.has_met_queue(turn.now))
-            .filter(|until| turn.now < *until && self.stalls == 0);
-        let leave_at = self.queued.iter().map(|signed| signed.lingers_until.min(expected)).min().flatten();
+        let is_unhurried = self.rhythm.sends_on(turn.now) && self.stalls == 0;
+        let lingers = is_unhurried && allowance.has_met_queue(turn.now);
+        let leave_at = self.queued.iter().map(|signed| signed.lingers_until).min().flatten().filter(|_| lingers);
         if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
             return false;
         }
@@ -266,16 +272,21 @@ impl Outbox {
             self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
         }) {
             let sealed = signed.claim.context();
-            let notice_within = signed.lingers_until.and(expected).map_or(Duration::ZERO, |_| NOTICE_LINGERS);
+            let [ride_wait, notice_within] = match signed.lingers_until.filter(|_| is_unhurried) {
+                None => [Duration::ZERO; 2],
+                Some(until) => {
+                    let ride_wait = if riding && until > turn.now { circuit.ride_wait() } else { Duration::ZERO };
+                    let spare = signed.gathers_until.at_least_since(turn.now);
+                    match lingers {
+                        true => [ride_wait, NOTICE_LINGERS],
+                        false => [ride_wait.min(spare), spare.saturating_sub(ride_wait) + LEEWAY],
+                    }
+                }
+            };
             let claims = Claims {
                 context: (circuit.carried != Some(sealed.hash())).then(|| Box::new(sealed.context().clone())),
                 run: signed.claim.run().clone(),
                 notice_within_ms: short_ms(notice_within),
-            };
-            let ride_wait = if riding && signed.lingers_until.min(expected) > Some(turn.now) {
-                circuit.ride_wait()
-            } else {
-                Duration::ZERO
             };
             circuit.say(&Up::Claims(claims), turn.now + ride_wait);
             let lingering = ride_wait + notice_within;

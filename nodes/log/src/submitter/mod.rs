@@ -28,8 +28,8 @@ use crate::calls::Submit;
 /// The most runs that may wait on one shard. Past it they stay in their clients' outboxes.
 const MOST_WAITING: usize = 65_536;
 const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: Submit::MOST };
-/// A call costs both ends as much as dozens of runs in it, so runs that can wait share one this often.
-const LEISURE: Duration = Duration::from_millis(400);
+/// A call costs both ends as much as dozens of runs in it, so a run that can wait does so for up to this long.
+const LEISURE: Duration = Duration::from_millis(250);
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
 const TRIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -48,32 +48,8 @@ pub struct Submitter {
     census: Census,
 }
 
-/// Which runs may share a call.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Haste {
-    /// Openings wait for the witnesses, and no claim may.
-    Opening,
-    Prompt,
-    Leisurely,
-}
-
-impl Haste {
-    /// For a run whose client wants no answer sooner than `within`. Full runs come so fast that waiting would fill her outbox.
-    pub fn of(run: &Run, within: Duration) -> Self {
-        match run.is_opening() {
-            true => Self::Opening,
-            false if within >= 2 * LEISURE && run.claims().len() < MAX_CLAIMS => Self::Leisurely,
-            false => Self::Prompt,
-        }
-    }
-
-    fn pace(self) -> Pace {
-        if self == Self::Leisurely { Pace { each: LEISURE, longest: LEISURE, ..PACE } } else { PACE }
-    }
-}
-
-/// The shard that runs should go to, and how soon.
-type Lane = (u16, Haste);
+/// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
+type Lane = (u16, bool);
 
 /// When a trial ended, for whom, and how.
 type Tried = (Instant, PublicKey, Result<(), NotSaved>);
@@ -107,17 +83,19 @@ impl Submitter {
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
     /// again is always safe.
     pub async fn submit(&self, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
-        self.submit_with(Haste::of(&run, Duration::ZERO), context, run).await
+        self.submit_with(Duration::ZERO, context, run).await
     }
 
-    /// The same, with the [`Haste::of`] the run.
-    pub async fn submit_with(&self, haste: Haste, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
+    /// The same, for a run that may wait this long for others to share its call.
+    pub async fn submit_with(&self, patience: Duration, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
         // One oversized run would have its whole batch refused.
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
         }
         let shard = self.directory.view().roster.shard_for(&self.instance, context.session.shard);
-        let queue = self.queue((shard, haste))?;
+        let queue = self.queue((shard, run.is_opening()))?;
+        // Full runs come so fast that waiting would fill her outbox.
+        let mut patience = if run.claims().len() < MAX_CLAIMS { patience.min(LEISURE) } else { Duration::ZERO };
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
@@ -126,7 +104,11 @@ impl Submitter {
                 return Err(NotSaved::NotEnrolled);
             }
             let (answer, answered) = oneshot::channel();
-            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), answer }, 1);
+            queue.runs.push_patient(
+                Waiting { context: context.clone(), run: run.clone(), answer },
+                1,
+                std::mem::take(&mut patience),
+            );
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
                 (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,
                 (Err(NotSaved::NeedContext), Some(_)) => {}
@@ -185,7 +167,7 @@ impl Submitter {
             Entry::Vacant(place) => place,
         };
         let (lines, own) = (self.lines.clone(), self.lines.to(lane.0)?);
-        let runs = Batcher::start(lane.1.pace(), move |batch: Vec<Waiting>| {
+        let runs = Batcher::start(PACE, move |batch: Vec<Waiting>| {
             let (lines, own) = (lines.clone(), own.clone());
             async move {
                 let outcomes = lines.save(&own, &batch).await;

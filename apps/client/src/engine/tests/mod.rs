@@ -91,7 +91,7 @@ fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(if rate > 10.0 { 2_300 } else { 4_800 })), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(2_300)), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");
