@@ -3,6 +3,7 @@
 //! The operator's folder holds every key. Nothing here reaches into another host: it writes a home folder for each
 //! node, for the operator to copy there, and makes calls under the operator's key.
 
+mod archive;
 mod backups;
 mod folder;
 mod homes;
@@ -14,6 +15,7 @@ mod nodes;
 mod orders;
 mod people;
 mod replicas;
+mod reporters;
 mod restoring;
 mod retention;
 mod session;
@@ -27,6 +29,7 @@ mod witnesses;
 pub use folder::Folder;
 pub use layout::{Layout, resolve};
 pub use nodes::init;
+pub use people::names_in;
 pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;
