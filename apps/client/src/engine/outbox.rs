@@ -29,7 +29,7 @@ const BEHIND: Duration = Duration::from_secs(5);
 /// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
 const GATHER: Duration = Duration::from_millis(1_600);
 /// From this age they leave with any request.
-const RIDE_FROM: Duration = Duration::from_millis(1_000);
+const RIDE_FROM: Duration = Duration::from_millis(1_200);
 /// How much longer the endpoint may keep them, to share a call to the log and to find a reply for the notice.
 const LEEWAY: Duration = Duration::from_millis(250);
 /// How long a run lingers after a queue, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.

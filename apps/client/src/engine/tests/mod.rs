@@ -81,8 +81,8 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 
 #[test]
 fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
-    let once = [(false, 0.1, 27.0, 1.0), (false, 1.0, 10.5, 2.0), (false, 20.0, 8.5, 20.0)];
-    let twice = [(true, 0.1, 45.0, 1.0), (true, 1.0, 10.5, 2.0), (true, 20.0, 20.0, 20.0)];
+    let once = [(false, 0.1, 27.0, 1.0), (false, 1.0, 11.5, 2.0), (false, 20.0, 8.5, 20.0)];
+    let twice = [(true, 0.1, 45.0, 1.0), (true, 1.0, 11.5, 2.0), (true, 20.0, 20.0, 20.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
