@@ -1,7 +1,10 @@
 //! The receipt log and the editor's commands, against real directory and log processes.
 
+mod alerts;
 mod archiving;
 mod auditing;
+#[path = "../browser/mod.rs"]
+mod browser;
 mod cosigning;
 mod counting;
 mod cut_off;

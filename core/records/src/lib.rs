@@ -5,6 +5,7 @@
 mod confirmation;
 pub mod credential;
 mod disowned;
+pub mod footing;
 pub mod inquiry;
 pub mod item;
 pub mod masthead;
