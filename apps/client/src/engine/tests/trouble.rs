@@ -208,20 +208,27 @@ fn a_lost_request_is_sent_again_after_two_round_trips_and_a_little() {
 #[test]
 fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_never_twice() {
     for (max_unproved, never_twice, fades) in [(None, false, true), (Some(3), false, false), (None, true, false)] {
-        let mut sim = working_with(280, |profile| {
-            profile.max_unproved = max_unproved;
-            ask_twice(profile, never_twice);
-        });
-        sim.last_mile = (0.01, Duration::from_micros(200));
-        sim.load(300, 10.0);
-        sim.run_s(5);
-        let (trips, mut unproved) = (sim.history(), std::collections::BTreeMap::<_, u32>::new());
-        for trip in trips.values().filter(|trip| trip.counted.is_some()) {
-            *unproved.entry(trip.circuit()).or_default() += 1;
-        }
-        assert!(trips.values().all(|trip| trip.refused.is_none()));
-        assert_eq!(unproved.values().any(|count| *count > 6), fades, "{unproved:?}");
-        assert_eq!(unproved.len() <= 3, fades, "{unproved:?}");
+        let mut circuits = Vec::from_iter((280..311).map(|seed| {
+            let mut sim = working_with(seed, |profile| {
+                profile.max_unproved = max_unproved;
+                ask_twice(profile, never_twice);
+            });
+            sim.last_mile = (0.01, Duration::from_micros(200));
+            sim.load(300, 10.0);
+            sim.run_s(5);
+            let (trips, mut unproved) = (sim.history(), std::collections::BTreeMap::<_, u32>::new());
+            for trip in trips.values().filter(|trip| trip.counted.is_some()) {
+                *unproved.entry(trip.circuit()).or_default() += 1;
+            }
+            assert!(trips.values().all(|trip| trip.refused.is_none()), "seed {seed}");
+            assert_eq!(unproved.values().any(|count| *count > 6), fades, "seed {seed}: {unproved:?}");
+            assert!(fades || unproved.len() > 3, "seed {seed}: {unproved:?}");
+            unproved.len()
+        }));
+        // Losses can fall so close together that they pass a count which fades, or make a circuit seem silent.
+        circuits.sort();
+        println!("{circuits:?}");
+        assert_eq!(circuits[circuits.len() / 2] <= 3, fades);
     }
 }
 
