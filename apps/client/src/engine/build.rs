@@ -219,14 +219,14 @@ impl Core {
         if profile.policy.never_twice {
             self.counts.ask_never_twice();
         }
-        let stopped = self.counts.has_stopped(&Vec::from_iter(hops.iter().map(|hop| hop.key)));
+        if self.counts.has_stopped(&Vec::from_iter(hops.iter().map(|hop| hop.key))) {
+            self.progress.chooser()?.was_stopped(&choice);
+            return Some(Activity::Free);
+        }
         let (nodes, slack) = (&[&hops[..], &[endpoint]].concat(), self.traffic.own_link.slack.inherit());
         let draw = Draw { session, policy: &profile.policy, nodes, choice, tuning, slack };
-        let Some(Ok(circuit)) =
-            (!stopped).then(|| Circuit::for_payload(draw, &profile.identity, self.credential, turn))
-        else {
-            let ending = if stopped { Ending::Stopped { explained: true } } else { Ending::Broken { hop: None } };
-            self.progress.chooser()?.ended(turn.now, &choice, ending);
+        let Ok(circuit) = Circuit::for_payload(draw, &profile.identity, self.credential, turn) else {
+            self.progress.chooser()?.ended(turn.now, &choice, Ending::Broken { hop: None });
             return Some(Activity::Free);
         };
         if remembered.is_some() {

@@ -277,6 +277,12 @@ impl Chooser {
         }
     }
 
+    /// Takes word that a drawn circuit was stopped before this chooser began. Nothing was tried, so it costs no wait.
+    pub fn was_stopped(&mut self, choice: &Choice) {
+        self.stopped.insert(RelayId::of_circuit(&choice.relays));
+        self.tries_left += 1;
+    }
+
     /// Takes the end of a circuit.
     pub fn ended(&mut self, now: Stamp, choice: &Choice, ending: Ending) {
         let Choice { relays, route, ample, .. } = *choice;
