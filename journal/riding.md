@@ -77,3 +77,5 @@ The first passes were exactly 250 ms apart, so surveyors that started together s
 - **Rarer keep-alives.** By estimate they are 1% of the CPU at full load, and a dead peer would be found later.
 - **Leaving the last answer under `echo` to the next cue.** It would make 16 packets 14, but it delays the verdict that can stop a circuit.
 - **An endpoint's threads by circuit.** The kernel steers a joined train of packets by its first, so threads would also have to hand cells to each other.
+
+[Later work](ends-wake-ups.md) spread an endpoint's threads by circuit, and kept lingering only for after a queue.
