@@ -63,6 +63,25 @@ So claims now linger only after a queue, when packets are scarce. Riding sooner 
 
 The new timing uncovered a fault on one seed of the client's mixed faults. A client that woke from a rest drew her stopped circuits again, paid for each as a failed try, and refused her first offer. Such a draw now costs no wait.
 
+## All together, on a quiet machine
+
+`bench/world.py fenwater-uneven --scale 0.4 --seed 9417 --duration-s 15 --warmup-s 35` on 32 cores, in release builds without link-time optimisation, three runs of each in turn. No run had a false proof or a lost receipt.
+
+| | Before, at `4b543d18` | After, at `f4259cfc` |
+|---|---|---|
+| CPU a round trip, µs | 845; 826; 816 | 868; 810; 834 |
+| Clients, cores | 2.08; 2.06; 2.06 | 1.90; 1.84; 1.89 |
+| Endpoints | 2.78; 2.70; 2.69 | 2.79; 2.64; 2.75 |
+| Relays | 2.23; 2.20; 2.14 | 2.58; 2.30; 2.42 |
+| Log | 0.83; 0.81; 0.79 | 0.82; 0.76; 0.80 |
+| Thousands of packets a second | 140; 139; 139 | 146; 144; 146 |
+| Reply to saved at p99, s | 4.36 in each | 2.28; 2.21; 2.23 |
+| Proved and saved a second | 10,113; 10,129; 10,147 | 10,118; 10,107; 10,169 |
+
+So the whole costs what it did. The clients' gain paid for the quicker receipts, whose packets the relays carry.
+Here an endpoint costs 270 µs a round trip and a client 185, which is four times and 2.6 times their floors. The small world had put both at about twice.
+The ends may pay more for a wake-up than relays do, whose cores the Earth keeps from idling. That is a guess, since this world was not profiled.
+
 ## Not built
 
 - **Rarer keep-alives.** An endpoint has a dozen connections, and its thread for calls wakes 90 times a second at the least load. By estimate keep-alives are half of that, and 2% of the whole. But a dead or restarted replica would be noticed later.
