@@ -67,6 +67,8 @@ async fn a_shift_reaches_its_own_editors_page_and_program_as_text_even_if_her_de
     room.rig.home("other", &other).unwrap();
     let _running = ["editor", "other"].map(|home| desk(&room, home));
     assert_eq!(alerts_until(&room, "editor", 50_000).await.last().unwrap()["is_live"], false);
+    // Shifts that a desk reads at once come in any order.
+    alerts_until(&room, "other", 50_000).await;
     shift(&room, "other", 60_000).await;
     assert_eq!(alerts_until(&room, "other", 60_000).await.len(), 2);
 }

@@ -91,11 +91,15 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     }
     let [one, another] = ["one", "another"].map(|text| room.seal(&format!("--message {text}")));
     let path = |item: &str| format!("edna-items/{item}/certificate.json");
-    room.tend_outbox();
-    room.fetch_all("edna");
     let (key, other) = (format!(" --cosigner {}", ours.key()), format!(" --cosigner {}", other.key()));
     let verify = |item, options: &str| room.run(&format!("verify {} --network edna/network.toml{options}", path(item)));
-    verify(&one, "").ok();
+    // The log has only just restarted, so her last receipts may be left to her next command.
+    crate::common::eventually("a certificate holds", || {
+        room.tend_outbox();
+        room.fetch_all("edna");
+        let ran = verify(&one, "");
+        (ran.code == Some(0)).then_some(()).ok_or(ran)
+    });
     verify(&one, &key).fails(1, "no cosigned checkpoint");
 
     let listener = TcpListener::bind(address).unwrap();

@@ -50,6 +50,11 @@ fn each_command_prints_one_object_whatever_happens() {
     let stored = bureau.network.path("inbox").join(sent["stored_as"].as_str().unwrap());
     assert_eq!(fs::read(stored).unwrap(), [0xff, 0, 7]);
     assert_eq!(sent["bytes"]["unproved"] == 0, sent["unproved_round_trips"] == 0, "{sent}");
+    let is_proved = |name: &str| {
+        fs::write(bureau.network.path(name), name).unwrap();
+        tells(&bureau, &["send-file", name], 0, &json!({ "saved": true }))["ok"] == true
+    };
+    assert!(sent["ok"] == true || is_proved("second") || is_proved("third"), "no file is all Proved");
     let forecast = tells(&bureau, &["send-file", "bytes", "--forecast"], 0, &json!({ "stored_as": null }));
     assert!(forecast["forecast_s"][0].is_number());
     tells(&bureau, &["send-file", "missing"], 2, &json!({}));

@@ -35,12 +35,16 @@ impl Inbox {
     }
 
     fn ask(&self, ask: &Ask) -> Answer {
+        self.ask_by(ask, Sealer::seal_openly)
+    }
+
+    fn ask_by(&self, ask: &Ask, seal: impl Fn(&mut Sealer, &[u8]) -> Vec<u8>) -> Answer {
         let mut connection = TcpStream::connect(self.address).unwrap();
         let mut sealer = Sealer::new(MARK);
         let answers = std::iter::repeat_with(|| {
             let mut length = [0; 4];
             connection
-                .write_all(&sealer.seal_openly(&frame(ask)))
+                .write_all(&seal(&mut sealer, &frame(ask)))
                 .and_then(|()| connection.read_exact(&mut length))
                 .unwrap();
             let mut answer = vec![0; u32::from_be_bytes(length) as usize];
@@ -116,6 +120,29 @@ fn an_upload_resumes_after_a_restart() {
     let path = stored(inbox.offer(&manifest));
     assert_eq!(fs::read(folder.path().join(&path)).unwrap(), bytes);
     assert_eq!(inbox.offer(&manifest), Answer::Stored(path));
+}
+
+#[test]
+fn bytes_that_come_again_take_the_place_of_those_whose_key_was_withheld() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..PIECE_BYTES).map(|n| (n % 251) as u8)));
+    let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a.bin", &bytes));
+    // Every third round trip is Unproved, and its bytes come again in frames of another size.
+    let seal = |sealer: &mut Sealer, ask: &[u8]| {
+        let (mut unsent, mut frames) = (ask.to_vec(), Vec::new());
+        for (trip, room) in [4_000, 1_000].into_iter().cycle().enumerate() {
+            if sealer.wanted(unsent.len(), room) == 0 {
+                break;
+            }
+            let (frame, ticket) = sealer.seal(&mut unsent, room);
+            frames.extend(frame);
+            ticket.into_iter().for_each(|ticket| sealer.judge(ticket, trip % 3 > 0));
+        }
+        frames
+    };
+    inbox.offer(&manifest);
+    let piece = Ask::Piece { id: manifest.id(&Hash::ZERO), index: 0, bytes: bytes.clone() };
+    assert_eq!(inbox.ask_by(&piece, seal), Answer::Taken);
+    assert_eq!(fs::read(folder.path().join(stored(inbox.offer(&manifest)))).unwrap(), bytes);
 }
 
 #[test]

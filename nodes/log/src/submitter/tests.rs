@@ -1,6 +1,7 @@
 //! How long a shard that is down keeps a run, on virtual time. The connections are real, and their far ends only answer.
 
 use std::future::{pending, ready};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_base::{Identity, Peer};
 use alibi_directory::calls::{Feed, Follow};
@@ -20,19 +21,26 @@ fn bind() -> Node {
     Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap()
 }
 
-fn saving_replica() -> Node {
-    let (node, saved) = (bind(), |run: &Run| Ok(Saved::committed(run.id(), Default::default())));
-    node.serve(|_| true, move |_, call: Submit| ready(Ok(call.runs.iter().map(saved).collect())));
+/// It counts the runs that it saves.
+fn saving_replica(runs: &Arc<AtomicUsize>) -> Node {
+    let (node, runs) = (bind(), runs.clone());
+    node.serve(
+        |_| true,
+        move |_, call: Submit| {
+            runs.fetch_add(call.runs.len(), Relaxed);
+            ready(Ok(call.runs.iter().map(|run| Ok(Saved::committed(run.id(), Default::default()))).collect()))
+        },
+    );
     node.serve(|_| true, |_, _: Trial| ready(Ok(Ok(()))));
     node
 }
 
 /// Returns a directory that lists these, and a submitter that follows it.
-async fn start(client: PublicKey, shards: &[[Node; 3]]) -> (Node, Submitter) {
+async fn start(client: PublicKey, shards: &[[Node; 3]], full: Option<u16>) -> (Node, Submitter) {
     let (mut roster, signer) = (Roster::default(), Identity::generate());
     for (shard, replicas) in (0..).zip(shards) {
         for Peer { key, address } in replicas.iter().map(Node::peer) {
-            let role = Role::Log { shard, address, full: false, started: true };
+            let role = Role::Log { shard, address, full: full == Some(shard), started: true };
             roster.insert(Member { key, name: address.to_string(), role });
         }
     }
@@ -71,21 +79,27 @@ fn context(client: PublicKey) -> Context {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds() {
-    // The paused clock leaps to the next timer even if a packet waits, so one is always due in a millisecond.
+/// The paused clock leaps to the next timer even if a packet waits, so one is always due in a millisecond.
+fn tick() {
     tokio::spawn(async {
         loop {
             sleep(Duration::from_millis(1)).await;
         }
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds() {
+    tick();
     let hang = |node: &Node| {
         node.serve(|_| true, |_, _: Submit| pending());
         node.serve(|_| true, |_, _: Trial| pending());
     };
     for fail in [Node::close, hang] {
-        let (client, shards) = (Identity::generate(), [(); 2].map(|()| [(); 3].map(|()| saving_replica())));
-        let ((_directory, submitter), context) = (start(client.public(), &shards).await, context(client.public()));
+        let (client, shards) =
+            (Identity::generate(), [(); 2].map(|()| [(); 3].map(|()| saving_replica(&Arc::default()))));
+        let ((_directory, submitter), context) =
+            (start(client.public(), &shards, None).await, context(client.public()));
         let (hash, context) = (context.hash(), Arc::new(context));
         let save = async |run| submitter.submit(context.clone(), run).await.unwrap();
         save(Run::open(&client, hash, 0)).await;
@@ -98,4 +112,30 @@ async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds()
         }
         assert!(died.elapsed() < Duration::from_secs(3), "{:?}", died.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_shard_gets_no_run_until_the_open_one_is_down() {
+    tick();
+    let (client, counts) = (Identity::generate(), <[Arc<AtomicUsize>; 2]>::default());
+    let shards = counts.each_ref().map(|runs| [(); 3].map(|()| saving_replica(runs)));
+    let ((_directory, submitter), context) = (start(client.public(), &shards, Some(0)).await, context(client.public()));
+    let (hash, context) = (context.hash(), Arc::new(context));
+    let save_both_kinds = async |count| {
+        for run in [Run::open(&client, hash, 0), Run::close(&client, hash, count)] {
+            submitter.submit(context.clone(), run).await.unwrap();
+        }
+    };
+    // The first run leaves before the open shard has passed its trial.
+    save_both_kinds(0).await;
+    counts[0].store(0, Relaxed);
+    sleep(SHARD_SILENCE).await;
+    for count in 1..50 {
+        save_both_kinds(count).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(counts[0].load(Relaxed), 0);
+    shards[1].iter().for_each(Node::close);
+    save_both_kinds(50).await;
+    assert!(counts[0].load(Relaxed) >= 2);
 }

@@ -287,10 +287,10 @@ fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
         assert!(trips.values().all(|trip| trip.verdict() != SUSPENDED && trip.sent.is_some() == trip.saved.is_some()));
         trips.values().filter(|trip| trip.is_proved()).count()
     };
-    assert!((62..122).all(|seed| proved(seed, false) > 150));
-    // With so little slack, one run proves anything from 100 to 210 by its draws alone.
-    let mean = (62..122).map(|seed| proved(seed, true)).sum::<usize>() / 60;
-    assert!(mean > 150, "{mean}");
+    assert!((62..122).all(|seed| proved(seed, false) > 500));
+    // With so little slack, one run proves anything from 85 to 220 by its draws alone.
+    let each = Vec::from_iter((62..122).map(|seed| proved(seed, true)));
+    assert!(each.iter().sum::<usize>() / 60 > 150 && each.iter().all(|count| *count > 50), "{each:?}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use alibi_proof::Timing;
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step, Token, UPLOAD_PORT};
 
 use super::sim::{LINK, Sim};
@@ -55,5 +56,19 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
         let took = sim.now.at_most_since(died);
         println!("{timing:?}, seed {seed}: {took:?}");
         assert!(took < Duration::from_secs(3), "{timing:?}, seed {seed}: {took:?}");
+
+        sim.run_s(10);
+        let (mut lost, mut unproved) = (BTreeSet::new(), BTreeSet::new());
+        for (_, event) in &sim.events {
+            match *event {
+                Event::Sent { tag, .. } => lost.insert(tag),
+                Event::Replied { tag, .. } => lost.remove(&tag),
+                Event::Saved { tag: Some(tag), verdict, .. } if !verdict.is_proved() => unproved.insert(tag),
+                _ => continue,
+            };
+        }
+        assert!(lost.is_subset(&unproved), "{timing:?}, seed {seed}");
+        // Under echo, nothing leaves for an instance that gives no cue.
+        assert!(timing == Timing::Echo || !lost.is_empty(), "seed {seed}");
     }
 }
