@@ -392,7 +392,7 @@ async fn change_witnesses(
     WitnessWait { wait_s }: WitnessWait,
 ) -> anyhow::Result<()> {
     to_start(&session.change_witnesses(old, new).await?);
-    println!("Waiting for them to join. If this is cut short, they still do.");
+    println!("Waiting for them to join. If this is cut short, they still do: then run it again.");
     session.await_witnesses(new, Duration::from_secs(wait_s.into())).await?;
     println!("The witnesses have changed. Hand out network.toml: an old one works while a witness that it names runs.");
     Ok(())

@@ -119,3 +119,20 @@ fn until_a_new_witness_starts_status_names_only_that_one() {
         }
     });
 }
+
+#[test]
+fn no_change_starts_from_the_disk_that_a_witness_had_when_alone() {
+    let mut network = Network::start();
+    let (data, alone) = (network.home_of(WITNESS).join("data"), network.path("alone"));
+    network.kill(WITNESS);
+    assert!(Command::new("cp").arg("-r").args([&data, &alone]).status().unwrap().success());
+    network.start_node(WITNESS);
+    network.await_status("a quorum is 1 of 1");
+    network.grow_witnesses();
+    network.names().iter().filter(|name| name.starts_with("witness")).for_each(|name| network.kill(name));
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(alone, &data)).unwrap();
+    network.start_node(WITNESS);
+    eventually("its answer", || network.say("status").out.find("it has yet to join the others").ok_or(()));
+    let replace = format!("admin replace-witness {} --new {} --wait-s 0", network.address(7910), network.address(7915));
+    network.say(&replace).fails(1, "too few witnesses answer");
+}

@@ -54,14 +54,7 @@ impl Witnesses {
 
     /// The newest set that it has heard of. The one in force is that of a [`Reading`].
     pub fn set(&self) -> WitnessSet {
-        self.sets().newest.clone()
-    }
-
-    /// The set from which the operator's next change starts. It may be a lone witness whose successors never ran.
-    pub async fn set_to_change(&self, timeout: Duration) -> Result<WitnessSet, Error> {
-        let apart = Self { sets: Arc::new(Sets::new(self.set()).into()), ..self.clone() };
-        apart.sets().wants_only_the_set = true;
-        Ok(apart.read_once(Question::fresh(None), timeout).await?.set)
+        self.sets().to_hand_on()
     }
 
     /// Every register, from a quorum that answered after this call began.

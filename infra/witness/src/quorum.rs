@@ -1,8 +1,8 @@
 //! Gathering the answers of a quorum, of whichever set is in force.
 //!
 //! A quorum that serves one set shows that set to be in force: the next serves only once a quorum of this one is sealed.
-//! That holds with one witness on an old disk, since two quorums share two. A set of one has no such second, so it counts
-//! only for a caller that knows of no later set.
+//! That holds with one witness on an old disk, since two quorums share two. A set of one has no such second, so a caller
+//! must know that its successors have served. It learns that from them, or from its `network.toml`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,24 +21,26 @@ pub(crate) type Reply<T> = (Option<Standing>, Result<T, String>);
 
 /// What a caller knows of the sets.
 pub(crate) struct Sets {
-    pub newest: WitnessSet,
-    /// The highest generation that a witness was seen to serve.
+    newest: WitnessSet,
+    /// The highest generation that is known to have served.
     served: u64,
-    /// The caller uses no register, so a lone witness counts although it may have been succeeded.
-    pub wants_only_the_set: bool,
 }
 
 impl Sets {
     pub fn new(newest: WitnessSet) -> Self {
-        Self { newest, served: 0, wants_only_the_set: false }
+        Self { served: newest.served(), newest }
+    }
+
+    /// The newest set, with what another caller should know of it.
+    pub fn to_hand_on(&self) -> WitnessSet {
+        self.newest.clone().knowing(self.served)
     }
 
     /// Takes the set of a `network.toml` that was handed out.
     pub fn take(&mut self, set: WitnessSet) {
-        if set.founded != self.newest.founded {
+        if set.founded != self.newest.founded || (set.generation, set.served()) > (self.newest.generation, self.served)
+        {
             *self = Self::new(set);
-        } else if set.generation > self.newest.generation {
-            self.newest = set;
         }
     }
 
@@ -61,8 +63,7 @@ impl Sets {
 
     fn counts(&self, peer: &Peer, standing: &Standing) -> bool {
         let Standing { set, .. } = standing;
-        let least = if set.quorum() == 1 && !self.wants_only_the_set { self.newest.generation } else { self.served };
-        standing.serves() && set.has(&peer.key) && set.founded == self.newest.founded && set.generation >= least
+        standing.serves() && set.has(&peer.key) && set.founded == self.newest.founded && set.generation >= self.served
     }
 }
 

@@ -234,12 +234,10 @@ async fn the_registers_outlive_every_first_witness_and_callers_follow() {
 #[tokio::test]
 async fn a_set_of_one_serves_until_enough_of_its_successors_run() {
     let (mut rig, first) = (Rig::new(1).await, Held::default());
-    let (writer, lone) = (rig.writer(), rig.client().set());
     rig.change_to(&[0, 1, 2, 3]);
     rig.add(1).await;
     sleep(A_WHILE).await;
-    swap(&writer, &first, "a", PATIENCE).await.unwrap();
-    assert_eq!(rig.client().set_to_change(PATIENCE).await.unwrap(), lone);
+    swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
     rig.add(2).await;
     rig.add(3).await;
     rig.await_serving(&[0, 1, 2, 3]).await;
@@ -257,9 +255,15 @@ async fn a_witness_on_the_disk_that_it_had_when_alone_is_no_quorum() {
     }
     rig.await_serving(&[0, 1, 2, 3]).await;
     swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
+    let seen_by = rig.client();
+    assert!(has(&held(&seen_by).await, "a"));
     rig.servers.fill_with(|| None);
     rig.put_back(0, &alone).await;
-    assert!(rig.client().read_all(A_WHILE).await.is_err());
+    let grown = seen_by.set();
+    for set in [grown.changed(&operator(), rig.peers[..5].into()), grown] {
+        rig.network.witnesses = Some(set);
+        assert!(rig.client().read_all(A_WHILE).await.is_err());
+    }
     for host in 1..4 {
         rig.start(host).await;
     }

@@ -44,8 +44,9 @@ impl Shards {
             let directory = Group::new(&node, &directory.unwrap_or(network.directory_peers()));
             let listed = listed_shards(&node, &directory, registers).await;
             // A set that a shard tells of need not be in force yet, so each is tried only once.
-            let age = |set: &WitnessSet| (set.founded, set.generation);
-            let known = reading.iter().map(|reading| &reading.set).chain(&network.witnesses).map(age).max();
+            let age = |set: &WitnessSet| (set.founded, set.generation, set.served());
+            let in_force = reading.iter().map(|Reading { set, .. }| (set.founded, set.generation, set.generation));
+            let known = in_force.chain(network.witnesses.as_ref().map(age)).max();
             let is_newer = |set: &WitnessSet| known < Some(age(set));
             let told = match listed.as_ref().ok().and_then(|shards| shards.first()) {
                 Some((shard, _)) => shard.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok(),

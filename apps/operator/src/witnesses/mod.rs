@@ -137,7 +137,7 @@ impl Session {
     /// Names `new` witnesses, perhaps in the place of an `old` one, and returns their homes. They then join by themselves.
     pub async fn change_witnesses(&self, old: Option<SocketAddr>, new: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
         let mut folder = self.folder.lock()?;
-        let in_force = self.witnesses()?.set_to_change(READ_TIME).await.context(NO_QUORUM)?;
+        let in_force = self.registers().await?.set;
         let named = folder.network.witnesses.clone().context("network.toml names no witnesses")?;
         let is_named = |address: &SocketAddr| named.members.iter().any(|peer| peer.address == *address);
         if in_force.generation >= named.generation && in_force != named {
@@ -162,7 +162,7 @@ impl Session {
     }
 
     /// Waits until the witnesses that `network.toml` names are those in force, and those at these addresses answer.
-    /// It then retires the home of one that they have replaced.
+    /// It then notes that in the file, and retires the home of one that they have replaced.
     pub async fn await_witnesses(&self, addresses: &[SocketAddr], patience: Duration) -> anyhow::Result<()> {
         let (network, deadline) = (Folder::open(self.folder.home().path())?.network, Instant::now() + patience);
         let witnesses = Witnesses::new(&self.node, &network)?;
@@ -183,7 +183,11 @@ impl Session {
         }
         let replaced = set.previous.iter().filter(|old| !set.has(&old.key));
         self.folder.record(|orders| orders.gone.extend(replaced.map(|old| old.key)))?;
-        self.folder.lock().map(drop)
+        let mut folder = self.folder.lock()?;
+        if folder.network.witnesses.as_ref().is_some_and(|named| *named == set && named.served() < set.generation) {
+            folder.publish(|network| network.witnesses = Some(set.clone().knowing(set.generation)))?;
+        }
+        Ok(())
     }
 
     /// Replaces all the witnesses by ones that remember nothing, and returns their homes.
@@ -191,13 +195,13 @@ impl Session {
         let mut folder = self.folder.lock()?;
         let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
         let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
-        let (in_force, now, keys) = tokio::join!(
-            witnesses.set_to_change(READ_TIME),
+        let (reading, now, keys) = tokio::join!(
+            witnesses.read_all(READ_TIME),
             self.latest_clock(&replicas),
             self.check_keys_by(None, &replicas)
         );
         let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
-        ensure!(in_force.is_err(), BadInput::new(advice));
+        ensure!(reading.is_err(), BadInput::new(advice));
         let (old, now) = (witnesses.set(), keys.map(|()| now.as_secs())?);
         let same = || old.members.iter().map(|peer| peer.address).collect();
         let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };

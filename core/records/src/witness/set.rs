@@ -17,6 +17,20 @@ pub struct WitnessSet {
     pub members: Vec<Peer>,
     /// The members of the generation before, from whom these copy the registers.
     pub previous: Vec<Peer>,
+    #[serde(default)]
+    took_over: TookOver,
+}
+
+/// Whether a set was seen to serve in place of the one before it. That is news of the set, and no part of it.
+///
+/// It needs no signature, since it only makes a caller believe fewer witnesses.
+#[derive(Debug, Clone, Copy, Default, Eq, Serialize, Deserialize)]
+struct TookOver(bool);
+
+impl PartialEq for TookOver {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl WitnessSet {
@@ -42,7 +56,8 @@ impl WitnessSet {
         members: Vec<Peer>,
         previous: Vec<Peer>,
     ) -> Self {
-        let unsigned = Self { founded, generation, signature: Signature([0; 64]), members, previous };
+        let (signature, took_over) = (Signature([0; 64]), TookOver(false));
+        let unsigned = Self { founded, generation, signature, members, previous, took_over };
         Self { signature: operator.sign(SET, &unsigned.message()), ..unsigned }
     }
 
@@ -52,6 +67,16 @@ impl WitnessSet {
 
     fn message(&self) -> Vec<u8> {
         codec::encode(&(self.founded, self.generation, &self.members, &self.previous))
+    }
+
+    /// The newest generation that is sure to have been in force.
+    pub fn served(&self) -> u64 {
+        if self.took_over.0 { self.generation } else { self.generation.saturating_sub(1) }
+    }
+
+    /// The same set, for a caller that should know of a generation which has served.
+    pub fn knowing(self, served: u64) -> Self {
+        Self { took_over: TookOver(served >= self.generation), ..self }
     }
 
     pub fn has(&self, key: &PublicKey) -> bool {
