@@ -113,6 +113,29 @@ impl Table {
         rows.filter(move |(key, row)| wanted(key, &row.name)).map(|(key, row)| row.member(*key))
     }
 
+    /// Every `wanted` member of a table that `lend` shows for a moment at a time, so that commands are applied between.
+    ///
+    /// A reporter who joins meanwhile may move from a part that is yet to come to one that is done. She joins only once,
+    /// so one of two passes finds her. It may find her spent invitation, and an order that names that is refused.
+    pub(crate) fn search<E>(
+        mut lend: impl FnMut(&mut dyn FnMut(&Self)) -> Result<(), E>,
+        wanted: impl Fn(&PublicKey, &str) -> bool,
+    ) -> Result<Vec<Member>, E> {
+        let (mut found, mut joined) = (BTreeMap::new(), BTreeSet::new());
+        for _pass in 0..2 {
+            for first in 0..=u8::MAX {
+                lend(&mut |table| {
+                    joined.insert(table.joinings.len());
+                    found.extend(table.starting_with(first, &wanted).map(|member| (member.key, member)));
+                })?;
+            }
+            if joined.len() == 1 {
+                break;
+            }
+        }
+        Ok(found.into_values().collect())
+    }
+
     pub(crate) fn joinings(&self) -> &HashSet<u64> {
         &self.joinings
     }

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Callers, Server};
 use crate::calls::{Enrolment, Extract, FindReporters, GetExtract, GetPage, LookUp};
-use crate::reporters::read_page;
+use crate::reporters::{Table, read_page};
 use crate::state::State;
 
 impl Server {
@@ -51,12 +51,8 @@ impl Server {
     async fn find_reporters(self, _: PublicKey, FindReporters(who): FindReporters) -> Result<Vec<Member>, Unavailable> {
         self.replica.read(|_| ()).await?;
         let search = move || {
-            let (mut found, is_named) = (Vec::new(), |key: &PublicKey, name: &str| name == who || names_key(&who, key));
-            // Commands are applied between the parts.
-            for first in 0..=u8::MAX {
-                self.replica.local(|state| found.extend(state.reporters.table().starting_with(first, is_named)))?;
-            }
-            Ok(found)
+            let is_named = |key: &PublicKey, name: &str| name == who || names_key(&who, key);
+            Table::search(|read| self.replica.local(|state| read(state.reporters.table())), is_named)
         };
         spawn_blocking(search).await.unwrap_or(Err(Unavailable::CatchingUp))
     }

@@ -111,3 +111,22 @@ fn whatever_is_ordered_or_lost_a_follower_admits_exactly_the_enrolled_reporters(
         }
     }
 }
+
+#[test]
+fn a_search_finds_a_reporter_who_joins_during_it() {
+    let [laptop, invitation, client] = [100, 200, 10].map(|first| PublicKey([first; 32]));
+    let hers = [(laptop, Role::Client), (invitation, Role::Invitation)];
+    let hers = hers.map(|(key, role)| Member { key, name: "ana".into(), role });
+    let ((mut state, _folder), mut parts) = (blank(), 0);
+    state.apply(Command::Order(order(hers.into(), Vec::new()), Vec::new())).unwrap();
+    let lend = |read: &mut dyn FnMut(&Table)| {
+        parts += 1;
+        if parts == 128 {
+            state.apply(Command::Join { invitation, client })?;
+        }
+        read(state.reporters.table());
+        io::Result::Ok(())
+    };
+    let found = Table::search(lend, |_, name| name == "ana").unwrap();
+    assert_eq!(Vec::from_iter(found.iter().map(|member| member.key)), [client, laptop]);
+}
