@@ -26,7 +26,7 @@ pub(crate) struct Orders {
     /// She last saw it after her last change to it.
     pub directory: Seen,
     /// Where the last restore had its groups count on from.
-    leapt_to: u64,
+    pub leapt_to: u64,
     pub log: alibi_log::Orders,
     /// Nodes whose homes are to be retired unless they are enrolled.
     pub gone: BTreeSet<PublicKey>,

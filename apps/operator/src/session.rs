@@ -69,13 +69,17 @@ impl Session {
 
     /// Reads the directory, and has the folder keep what it says.
     pub(crate) async fn extract(&self) -> anyhow::Result<Extract> {
-        let extract = self.read(self.folder.orders()?).await?;
-        self.keep(&extract).await.map(|()| extract)
+        let orders @ Orders { leapt_to, .. } = self.folder.orders()?;
+        let extract = self.read(orders).await?;
+        self.keep(&extract, leapt_to).await.map(|()| extract)
     }
 
-    pub(crate) async fn keep(&self, extract: &Extract) -> anyhow::Result<()> {
+    /// `leapt_to` is the folder's from before the read. A restore ends the directory's epoch, leaps, and then reads the
+    /// folder. An extract that came after that could hold an order which the restored directory will never have.
+    pub(crate) async fn keep(&self, extract: &Extract, leapt_to: u64) -> anyhow::Result<()> {
         self.keep_pages(&extract.book).await?;
-        self.folder.record(|orders| orders.see(extract))
+        let kept = self.folder.record(|orders| (orders.leapt_to == leapt_to).then(|| orders.see(extract)))?;
+        kept.context("a restore has overtaken this command: run it again")
     }
 
     /// A directory that lacks anything of what was last seen is refused.

@@ -239,6 +239,10 @@ impl Network {
         eventually(words, || self.log_of(name).find(words).ok_or(name));
     }
 
+    pub fn pid(&self, name: &str) -> u32 {
+        self.running[name].id()
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.running.keys().cloned().collect()
     }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use alibi_directory::Follower;
+use rustix::process::Signal;
 
 use crate::common::{ANCHORS, LOG_PORTS, Network, WITNESS, eventually};
 use crate::losing::LOST;
@@ -181,4 +182,28 @@ fn a_reporter_who_joined_after_the_backup_and_the_last_command_outlasts_restores
         let members = network.run(&["admin", "members"]).ok();
         assert!(members.contains(&format!("{key}  ana")) && !members.contains("unused invitation"), "{members}");
     }
+}
+
+#[test]
+fn a_command_that_a_restore_overtakes_does_not_keep_the_directory_closed() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.copy_folder_to("other");
+    network.run(&["admin", "invite", "ana", "--home", "other"]).ok();
+    // The command has read that order, and is stopped as it waits for its turn to record it.
+    let turn = alibi_base::files::take_turn(&network.path("alibi-network/orders.lock")).unwrap();
+    network.spawn("late", &["admin", "members"]);
+    eventually("it waits", || {
+        let open = fs::read_dir(format!("/proc/{}/fd", network.pid("late"))).unwrap().flatten();
+        open.flat_map(|file| fs::read_link(file.path())).find(|path| path.ends_with("orders.lock")).ok_or(())
+    });
+    network.signal("late", Signal::STOP);
+    drop(turn);
+    network.stop("directory");
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--give-up-lost-orders"]).ok();
+    network.signal("late", Signal::CONT);
+    network.await_log("late", "\n");
+    network.start_listed(&told);
+    network.confirm_members();
+    network.await_log("late", "a restore has overtaken this command");
 }

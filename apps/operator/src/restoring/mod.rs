@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, files};
+use alibi_directory::Seen;
 use alibi_log::Restoring;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{GroupName, Held};
@@ -294,6 +295,8 @@ impl Folder {
                     "{group} had a hold placed or released that neither the copy nor this folder has: repeat it before you prune."
                 ));
             }
+            // Every replica must be given the same.
+            let seen = &if shard.is_none() { self.seen()? } else { Seen::default() };
             for home in self.homes_of(&group)? {
                 // The folder's `network.toml` may have been put right by hand.
                 if self.has_keys_in_use() {
@@ -306,7 +309,7 @@ impl Folder {
                 match &shard {
                     Some(shard) => shard.fill(&data, &group.members, start).await?,
                     None => {
-                        let (seen, legacy) = (&self.seen()?, legacy_in(Some(moved))?);
+                        let legacy = legacy_in(Some(moved))?;
                         let directory = alibi_directory::Restoring { source: copy, seen, legacy };
                         directory.fill(&data, &group.members, moved.epoch, start).await?
                     }

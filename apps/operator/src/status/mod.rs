@@ -94,8 +94,9 @@ impl Session {
     /// It carries on past a fault of the operator's own folder.
     async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
         let registers = self.registers().await;
-        let extract = self.read(self.folder.orders().unwrap_or_default()).await?;
-        *folder_fault = self.keep(&extract).await.err();
+        let orders = self.folder.orders().unwrap_or_default();
+        let (leapt_to, extract) = (orders.leapt_to, self.read(orders).await?);
+        *folder_fault = self.keep(&extract, leapt_to).await.err();
         let Extract { view, headcount, .. } = extract;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
