@@ -44,16 +44,26 @@ impl Folder {
     }
 
     fn table(&self, book: &Book) -> anyhow::Result<Table> {
-        let advice = "is missing or damaged: put back your copy of it; or, if the directory is sound, delete it and run \
+        let advice = "is missing or damaged: put back your copy of it; or, if the directory is sound, run \
                       `alibi admin backup`, which writes it again";
         let mut table = Table::default();
         for hash in &book.sealed {
-            let path = self.page_path(hash);
-            let bytes = fs::read(&path).ok().filter(|bytes| Page::hash(bytes) == *hash);
-            table.turn(bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or_else(|| files::blame(&path, advice))?);
+            let page = self.sound_page(hash).and_then(|bytes| codec::decode(&bytes).ok());
+            table.turn(page.ok_or_else(|| files::blame(&self.page_path(hash), advice))?);
         }
         table.turn(book.open.clone());
         Ok(table)
+    }
+
+    /// Deletes the damaged pages, so that they are fetched again before a restore needs them.
+    pub(crate) fn drop_damaged_pages(&self) -> anyhow::Result<()> {
+        let damaged = self.orders()?.book.sealed.into_iter().filter(|hash| self.sound_page(hash).is_none());
+        let mut paths = damaged.map(|hash| self.page_path(&hash)).filter(|path| path.exists());
+        paths.try_for_each(|path| fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display())))
+    }
+
+    fn sound_page(&self, hash: &Hash) -> Option<Vec<u8>> {
+        fs::read(self.page_path(hash)).ok().filter(|bytes| Page::hash(bytes) == *hash)
     }
 
     fn page_path(&self, hash: &Hash) -> PathBuf {
