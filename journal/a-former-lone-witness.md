@@ -14,14 +14,18 @@ Larger sets are safe: two quorums share two witnesses, so one of those says that
 |---|---|
 | Wait some seconds for the other three before believing the one | Not built. A partition defeats it. |
 | Believe the one if enough of the others say that they do not serve yet | Not built. They are silent for nearly all of that time, since the change ends as soon as they run. |
-| A caller that knows of a later set never counts a set of one | Chosen. |
+| A caller that knows of a later set never counts a set of one | Built in ea561338, and taken out. |
+| `network.toml` says when a set has taken over, and a caller with that file counts no earlier one | Chosen. |
+
+## What failed
+
+The third option guessed that only the operator's folder names the new set until it runs. But a trial's nodes run in that folder, and reread its file.
+On real processes the network stopped between `add-witnesses` and the start of the new ones. `status` called the sound witness down, and advised `found-witnesses`, which was refused.
+A mistyped address could not be corrected, since that command reads the directory. The unit tests passed, because one of them had been changed to fit.
 
 ## The cost
 
-Between `add-witnesses` and the start of the new ones, only the operator's folder names them. Her commands that read registers fail for that time.
-Nodes have the old file, and carry on. She must still be able to correct a mistyped address, so a change reads only which set is in force, and no register.
+The operator's command notes the takeover once it has seen a quorum of the new set serve. If it was cut short, she must run it again.
+A shard hands on what it has seen with the set, so editors need no new file. The note is unsigned: a false one only makes a caller believe fewer witnesses.
 
-`a_set_of_one_serves_until_enough_of_its_successors_run` had a writer that knew the new set write to the lone witness. That cannot be told from the old disk.
-Its writer now has the old file, as a node does.
-
-A caller whose file still names the one witness cannot be helped. The growth protects it only once it has the new file.
+Any other caller whose file is from before the takeover cannot be helped. It is in the same state as one whose lone witness is still in force.

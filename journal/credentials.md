@@ -69,6 +69,9 @@ The operator's folder keeps the same pages under their hashes. Pages are never m
 
 Replicas' files must be equal byte for byte, and an upgrade opens saves of different moments. So no command of an earlier release seals a page or lists a revocation, and the first page notes no removal.
 
+A search by name reads the table in parts, with commands applied between. A reporter who joined meanwhile could move to a part that was done, so `revoke` missed that key.
+The search now makes a second pass if anyone has joined during the first.
+
 Each joining used to wake every follower, and each endpoint then rechecked all its circuits. A joining now wakes nobody, until a follower has missed 256.
 
 ## What would cap a hundred times
