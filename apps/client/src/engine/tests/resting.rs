@@ -65,6 +65,45 @@ fn a_client_that_wakes_sends_on_neither_its_old_lease_nor_an_older_snapshot() {
 }
 
 #[test]
+fn a_client_that_wakes_sends_no_payload_while_her_bureau_cannot_read_the_directory() {
+    for (seed, timing) in (10..14).flat_map(|seed| TIMINGS.map(|timing| (seed, timing))) {
+        let mut sim = rested(seed, timing);
+        let cells = sim.payload_cells.len();
+        sim.bureau.cut_off_since = Some(sim.now);
+        sim.run_s(30);
+        assert!(sim.try_one().refused.is_some() && sim.payload_cells.len() == cells, "{seed} {timing:?}");
+    }
+}
+
+#[test]
+fn a_client_that_wakes_times_her_new_circuit_before_it_carries_payload() {
+    for (seed, timing) in (20..28).flat_map(|seed| TIMINGS.map(|timing| (seed, timing))) {
+        let mut sim = rested(seed, timing);
+        let (cells, end, is_inward) = (sim.payload_cells.len(), [CLIENT, ENDPOINT][seed as usize % 2], seed % 4 < 2);
+        sim.detour = Box::new(move |from, to, _| {
+            Some(Duration::from_millis(30) * u32::from(end == if is_inward { to } else { from }))
+        });
+        assert!(sim.try_one().refused.is_some() && sim.payload_cells.len() == cells, "{seed} {timing:?}");
+    }
+}
+
+#[test]
+fn a_circuit_that_was_stopped_before_her_rest_stays_stopped() {
+    for (seed, timing) in (30..38).flat_map(|seed| TIMINGS.map(|timing| (seed, timing))) {
+        let mut sim = working_with(seed, |profile| (profile.timing, profile.max_unproved) = (timing, Some(0)));
+        sim.diversion = Duration::from_millis(30);
+        let late = sim.try_one();
+        assert!(late.counted.is_some());
+        sim.diversion = Duration::ZERO;
+        for _ in 0..5 {
+            rest(&mut sim);
+            let trip = sim.try_one();
+            assert!(trip.is_proved() && trip.circuit() != late.circuit(), "{seed} {timing:?}");
+        }
+    }
+}
+
+#[test]
 fn a_client_wakes_to_a_restarted_bureau_and_to_sign_its_count() {
     let mut sim = rested(6, Timing::Own);
     sim.restart_endpoint();
