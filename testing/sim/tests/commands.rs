@@ -103,6 +103,21 @@ fn a_new_command_is_served_although_the_only_instance_that_has_the_directory_sta
 }
 
 #[test]
+fn a_new_command_is_not_refused_although_every_volunteer_stalls() {
+    for (seed, later_s) in (0..4).flat_map(|seed| [-1.6, -1.0, 0.0, 0.002, 0.005].map(|later_s| (seed, later_s))) {
+        let start_s = 5.0 + 0.37 * seed as f64;
+        let (mut world, at_s) = (world(seed, Action::Start(Node::Instance(0, 0)), start_s), start_s + later_s);
+        for node in (0..6).map(Node::Relay) {
+            let stall = [(at_s, Action::Pause(node)), (at_s + 1.5, Action::Resume(node))];
+            world.events.extend(stall.map(|(at_s, action)| Event { at_s, action }));
+        }
+        world.events.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+        let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+        assert!(report.offered > 0 && report.refused == 0, "seed {seed}, {later_s} s later: {report}");
+    }
+}
+
+#[test]
 fn a_new_command_is_not_kept_five_seconds_by_a_shard_that_is_down() {
     for shard in 0..2 {
         assert_kept_less_than(5, &Action::Kill(Node::Shard(shard)), 0.0);

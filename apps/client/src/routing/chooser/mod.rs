@@ -99,6 +99,8 @@ pub struct Chooser {
     trouble: Option<Cause>,
     /// The refusals that she will still doubt.
     doubts: u8,
+    /// Whether she has sat out a refusal that a stall could explain, since a circuit last passed its probes.
+    has_sat_out: bool,
     feedback: Vec<Feedback>,
 }
 
@@ -121,6 +123,7 @@ impl Chooser {
             budget: Budget::default(),
             refusals: 0,
             doubts: 0,
+            has_sat_out: false,
             trouble: None,
             feedback: Vec::new(),
         }
@@ -265,7 +268,7 @@ impl Chooser {
     pub fn accepted(&mut self, choice: &Choice) {
         self.memory.guards.adopt(choice.relays[0]);
         self.report(choice, Outcome::Good);
-        (self.refusals, self.trouble) = (0, None);
+        (self.refusals, self.trouble, self.has_sat_out) = (0, None, false);
     }
 
     /// Counts a Proved round trip of so many cells, which is the `nth` of its circuit.
@@ -509,6 +512,15 @@ impl Chooser {
 
     /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
+        // A moment in which her link or the relays stall gives these too, so the first is checked with new pings.
+        let may_pass = matches!(
+            refusal.cause,
+            Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. } | Cause::Unplaced | Cause::TooFewRelays
+        );
+        if may_pass && !std::mem::replace(&mut self.has_sat_out, true) {
+            (self.pings, self.scouting_rounds, self.tries_left) = Default::default();
+            return self.pending = Some(Step::Wait(now + self.jittered(FIRST_REFUSAL)));
+        }
         let doubled = |times: u32| (FIRST_REFUSAL * (1 << times.min(16))).min(LONGEST_REFUSAL);
         // A slow spell gives these too, so after one leap their waits only double, and end soon after it does.
         let leaping = |times: u32| doubled(if self.refusals > 0 { self.refusals + times } else { 0 });
