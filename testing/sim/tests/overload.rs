@@ -46,6 +46,16 @@ fn a_nearly_full_machine_regains_its_rate_after_a_burst() {
 }
 
 #[test]
+fn a_nearly_full_machine_does_not_collapse_although_nobody_has_sped_up() {
+    let world = calm(25.0, 0.02);
+    let usual = alibi_sim::simulate(&world, None).unwrap();
+    let packets_per_s = 1.25 * usual.packets.for_each_of(1).values().sum::<f64>() / 25.0;
+    let full = run(&world, Some(packets_per_s as u32));
+    let [usual, full] = [usual.report(&world).unwrap(), full].map(|report| share_proved(&report, 10..15));
+    assert!(full > 0.3 * usual, "{full} Proved, against {usual} with room");
+}
+
+#[test]
 fn clients_send_again_within_three_seconds_of_every_nodes_return() {
     let mut world = easy(30.0, 0.005);
     let nodes = (0..world.relays.len()).map(Node::Relay).chain((0..world.endpoints.len()).map(Node::Endpoint));

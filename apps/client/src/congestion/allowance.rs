@@ -8,8 +8,9 @@
 //! The longer a queue, the more of her rate it takes, and the more slowly answers that met none give it back. So a
 //! hiccup costs a few round trips, and thousands who have filled one network come back to it gently.
 //!
-//! Queues that keep coming are an *overload*. Then the allowance stays until what it held back has left. If it ended
-//! with the queue, everybody's claims, probes and builds would leave at once, and make the next.
+//! Queues that keep coming, or one that grows, are an *overload*. Then the allowance stays until what it held back has
+//! left. If it ended with the queue, everybody's claims, probes and builds would leave at once, and make the next.
+//! So would held messages, which would also be seconds late. So a steady sender refuses those that cannot leave at once.
 
 use std::time::Duration;
 
@@ -41,7 +42,7 @@ const LEAST_CAUTION_S: f32 = 0.05;
 const MOST_CAUTION_S: f32 = 4.0;
 /// How long it outlasts any other cause than an overload, at most.
 const LASTS: Duration = Duration::from_secs(2);
-/// A second queue that leaves her more caution than this is an overload's.
+/// A second queue, or a growing one, that leaves her more caution than this is an overload's.
 const OVERLOADED_S: f32 = 1.0;
 /// How long she remembers a queue. The allowance outlasts an overload's by one to three times this.
 const REMEMBERED: Duration = Duration::from_secs(10);
@@ -53,14 +54,20 @@ const LONG_QUEUE: Duration = Duration::from_millis(100);
 const AWAITS: Duration = Duration::from_millis(1_200);
 /// How long she leaves a relay alone that has shed her, on average.
 const QUIET: Duration = Duration::from_millis(1_500);
+/// A queue of the first length makes every answer overdue, and the questions about those would keep it full. So after one,
+/// nothing but messages leaves for so many times as long, up to the last.
+const DRAINING: (Duration, u32, Duration) = (Duration::from_millis(250), 10, Duration::from_secs(4));
+/// She is a steady sender if she has offered more than this many messages in her usual time.
+const STEADY: f32 = 4.0;
 
 #[derive(Debug, Default)]
 pub struct Allowance {
     /// Her offers, and the time that they took, in which the past counts ever less.
     offers: f32,
     seconds: f32,
-    /// Her messages of about the last second.
+    /// Her messages of about the last second, and of her usual time.
     recent: f32,
+    lately: f32,
     ahead: f32,
     /// Those that were ahead when pacing began, and so are no part of her usual rate.
     surplus: f32,
@@ -145,7 +152,7 @@ impl Allowance {
             self.surplus = (self.surplus - seconds * room_per_s).max(0.0);
             (self.offers, self.seconds) = (self.offers * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
         }
-        self.recent *= (-seconds).exp();
+        (self.recent, self.lately) = (self.recent * (-seconds).exp(), self.lately * kept);
         self.fade(kept, now);
         (self.ahead, self.updated) = ((self.ahead - seconds * room_per_s).max(0.0), self.updated.max(now));
     }
@@ -175,7 +182,8 @@ impl Allowance {
             self.offers += 1.0;
             self.surplus = (self.surplus + 1.0).min(AHEAD + self.usual_per_s());
         }
-        (self.recent, self.ahead) = (self.recent + 1.0, (self.ahead + 1.0).min(1.5 * AHEAD));
+        (self.recent, self.lately) = (self.recent + 1.0, self.lately + 1.0);
+        self.ahead = (self.ahead + 1.0).min(1.5 * AHEAD);
         if self.has_sped_up() && now < self.queued_until.max(self.paced_until) {
             self.paced_until = self.paced_until.max(now + LASTS);
         } else if self.has_sped_up() && now < self.awaits_until {
@@ -217,9 +225,14 @@ impl Allowance {
             self.cut_for(queue, now);
             self.queued_until = self.queued_until.max(now + Duration::from_secs_f32(2.0 * self.caution_s).min(LASTS));
             self.wary_until = now + REMEMBERED;
+            if queue > DRAINING.0 && !self.has_sped_up() {
+                self.quiet_until = self.quiet_until.max(now + (DRAINING.1 * queue).min(DRAINING.2));
+            }
+            // The answers that one stall has held come all together.
+            let grows = self.cut.until < now + ONE_QUEUE * 3 / 4 && queue > self.last_queue + CROWD_QUEUE;
             // A detour, or a route that has grown longer, adds the same time to each answer.
             let varies = std::mem::replace(&mut self.last_queue, queue).abs_diff(queue) > CROWD_QUEUE;
-            if varies && self.caution_s > OVERLOADED_S && self.cut.number > 1 {
+            if varies && self.caution_s > OVERLOADED_S && (self.cut.number > 1 || grows) {
                 self.overloaded_until = now + REMEMBERED + self.lingers;
                 if self.has_sped_up() {
                     self.caution_s = MOST_CAUTION_S;
@@ -263,17 +276,21 @@ impl Allowance {
 
     /// Unless she has sped up or hears nothing, her messages need not wait, and all else gets what they leave.
     pub fn allows_message(&mut self, turn: &mut Turn) -> bool {
-        !self.paces_messages(turn.now) || self.has_cell(turn)
+        !self.paces_messages(turn.now) || self.has_cells(1.0, turn)
     }
 
     /// Whether a cell may leave. If not, there will be a turn when one may.
     pub fn allows(&mut self, turn: &mut Turn) -> bool {
-        turn.reached(self.quiet_until) && (!self.is_in_force(turn.now) || self.has_cell(turn))
+        self.has_room(1.0, turn)
     }
 
-    fn has_cell(&mut self, turn: &mut Turn) -> bool {
+    fn has_room(&mut self, cells: f32, turn: &mut Turn) -> bool {
+        turn.reached(self.quiet_until) && (!self.is_in_force(turn.now) || self.has_cells(cells, turn))
+    }
+
+    fn has_cells(&mut self, cells: f32, turn: &mut Turn) -> bool {
         self.update(turn.now);
-        let wait = Duration::from_secs_f32((1.0 - self.saved).max(0.0) / self.per_s);
+        let wait = Duration::from_secs_f32((cells - self.saved).max(0.0) / self.per_s);
         let allowed = wait < Duration::from_millis(1);
         if !allowed {
             turn.after(wait);
@@ -289,6 +306,13 @@ impl Allowance {
         allowed
     }
 
+    /// The same, for what could ride on a message. No message waits while excess is refused, so a cell is left for the next.
+    pub fn take_spare(&mut self, turn: &mut Turn) -> bool {
+        self.update(turn.now);
+        let kept = self.refuses_excess(turn.now) && self.paces_messages(turn.now);
+        self.has_room(1.0 + f32::from(kept), turn) && self.take(turn)
+    }
+
     /// No debt holds her up for over a second.
     pub fn spend(&mut self, cells: f32) {
         self.saved = (self.saved - cells).max(-self.per_s);
@@ -299,8 +323,11 @@ impl Allowance {
         self.updated < self.paced_until && self.saved < 1.0
     }
 
-    /// Whether she has just been offered more than a network will carry that has queued more than once.
-    pub fn is_exceeded(&self, now: Stamp) -> bool {
-        now + LASTS / 3 < self.paced_until && self.cut.number > 1 && self.caution_s > 6.0 * LEAST_CAUTION_S
+    /// Whether a message that cannot leave at once is refused. It is if she sends steadily into an overload, or has just
+    /// sped up into a network that has queued more than once.
+    pub fn refuses_excess(&self, now: Stamp) -> bool {
+        let is_exceeded =
+            now + LASTS / 3 < self.paced_until && self.cut.number > 1 && self.caution_s > 6.0 * LEAST_CAUTION_S;
+        self.lately > STEADY && (now < self.overloaded_until || is_exceeded)
     }
 }

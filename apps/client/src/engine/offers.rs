@@ -1,21 +1,14 @@
 //! The offers that wait to leave.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use alibi_protocol::advice::Cause;
 use alibi_protocol::service::{Request, Step};
 
 use crate::attempt::Attempt;
-use crate::congestion::allowance::Allowance;
 use crate::congestion::backlog::Backlog;
 use crate::routing::streams::OpenStreams;
 use crate::turn::Turn;
 use crate::{Event, Refusal};
-
-/// How long all but the newest wait, once the client has said that it is blocked, or is offered far more than her
-/// allowance. More would only store up a surge for the end of the trouble.
-pub const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Offers {
@@ -48,18 +41,6 @@ impl Offers {
         self.are_abandoned = true;
         while let Some(attempt) = self.waiting.pop_front() {
             self.refuse(&attempt, Refusal::Closed, turn);
-        }
-    }
-
-    /// Refuses the messages that have waited too long for an allowance that is exceeded. It sets no timer for each.
-    pub fn refuse_excess(&mut self, allowance: &Allowance, turn: &mut Turn) {
-        let now = turn.now;
-        let is_stale = |it: &mut Attempt| it.is_message() && it.earlier.is_none() && it.since + BLOCKED_PATIENCE <= now;
-        while self.waiting.len() > 1
-            && allowance.is_exceeded(now)
-            && let Some(oldest) = self.waiting.pop_front_if(is_stale)
-        {
-            self.refuse(&oldest, Cause::Busy.into(), turn);
         }
     }
 

@@ -1,6 +1,7 @@
 //! When payload may leave.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::{LinkId, SendError};
@@ -8,7 +9,6 @@ use alibi_protocol::advice::Cause;
 use alibi_protocol::service::{MessageId, Request};
 use alibi_prover::Clearance;
 
-use super::offers::BLOCKED_PATIENCE;
 use super::state::{Core, Phase, Status};
 use crate::attempt::{Attempt, Flight, PATIENCE};
 use crate::congestion::backlog;
@@ -17,6 +17,11 @@ use crate::turn::{Action, DriverState, Turn};
 use crate::{Event, Offer, Refusal};
 
 const MOST_WAITING: usize = 1024;
+/// How long all but the newest wait, once the client has said that it is blocked. More would only store up a surge for
+/// the end of the trouble.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a message waits while excess is refused: about one cell's time on a slow link.
+const EXCESS_PATIENCE: Duration = Duration::from_millis(20);
 
 impl Core {
     /// Returns whether it calls for a turn.
@@ -26,6 +31,7 @@ impl Core {
         self.streams.offered(&offer.request, now);
         let is_message = matches!(offer.request, Request::Message { .. });
         self.traffic.allowance.offered(is_message, now);
+        let is_paced = self.traffic.allowance.holds_messages();
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             // Streams keep to their window.
@@ -33,11 +39,10 @@ impl Core {
                 Refusal::Congested
             }
             Status::Blocked { cause, barred: true } => cause.clone(),
+            // Neither this nor one behind another that is held needs a turn. A burst's turns would take much of the machine.
+            _ if is_message && is_paced && self.traffic.allowance.refuses_excess(now) => Cause::Busy.into(),
             _ => {
-                // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
-                let is_held = self.traffic.allowance.holds_messages()
-                    && self.offers.waiting.front().is_some_and(Attempt::is_message);
-                let is_message = matches!(offer.request, Request::Message { .. });
+                let is_held = is_paced && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.offers.wait_again(Attempt {
                     offer,
@@ -49,7 +54,6 @@ impl Core {
                 let unjudged = self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some());
                 self.outbox.offered(is_message, unjudged, now);
                 self.offers.backlog.offered();
-                self.offers.refuse_excess(&self.traffic.allowance, &mut Turn::new(now, shared));
                 return !is_held;
             }
         };
@@ -180,7 +184,6 @@ impl Core {
             Some(path) => self.traffic.pace.follow(path),
             None => self.offers.backlog.hold(),
         }
-        self.offers.refuse_excess(&self.traffic.allowance, turn);
         let blocked = matches!(self.status, Status::Blocked { .. });
         let mut sent = false;
         while let Some(attempt) = self.offers.waiting.pop_front() {
@@ -201,8 +204,15 @@ impl Core {
                 bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_) | Refusal::Paused(_)))
                     || self.offers.are_abandoned
                     || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
-            let patience =
-                if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+            let patience = if is_retry {
+                PATIENCE
+            } else if attempt.is_message() && self.traffic.allowance.refuses_excess(turn.now) {
+                EXCESS_PATIENCE
+            } else if blocked && !self.offers.waiting.is_empty() {
+                BLOCKED_PATIENCE
+            } else {
+                PATIENCE
+            };
             if !hopeless && !turn.reached(attempt.since + patience) {
                 self.offers.waiting.push_front(attempt);
                 break;

@@ -7,7 +7,7 @@ use alibi_base::Stamp;
 use super::history::Trip;
 use super::sim::{CLIENT, ENDPOINT, Sim};
 use super::working;
-use crate::Refusal;
+use crate::{Event, Refusal};
 
 pub(super) const USUAL_PER_S: f64 = 5.0;
 /// A cell crosses four links, and so does its answer.
@@ -227,4 +227,51 @@ fn a_log_that_saves_late_holds_her_back_until_it_has_caught_up() {
     sim.bureau.log_down = false;
     sim.load(15, USUAL_PER_S);
     assert!(is_back(&mut sim) && sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some()));
+}
+
+/// A client that has sped up into queues that vary, and still offers that much.
+fn overloaded(seed: u64) -> Sim {
+    let mut sim = usual(seed);
+    sim.slow = Some((ENDPOINT, 100..=400));
+    sim.load(3, 8.0 * USUAL_PER_S);
+    sim.slow = None;
+    sim
+}
+
+#[test]
+fn in_an_overload_each_of_a_steady_senders_messages_leaves_or_is_refused_at_once() {
+    let (mut sent, mut refused) = (0, 0);
+    for seed in 470..480 {
+        let mut sim = overloaded(seed);
+        let offer = |_| {
+            sim.run(Duration::from_millis(25));
+            (sim.now, sim.offer())
+        };
+        let offers = Vec::from_iter((0..300).map(offer));
+        sim.run_s(12);
+        let trips = sim.history();
+        for (at, tag) in offers {
+            let is_refusal = |event: &Event| matches!(event, Event::Refused { tag: its, .. } if *its == tag);
+            let refused_at = sim.events.iter().find(|it| is_refusal(&it.1)).map(|it| it.0);
+            let held = trips[&tag].sent.map(|sent| sent.at).or(refused_at).unwrap().at_least_since(at);
+            assert!(held <= Duration::from_millis(25), "seed {seed}: {held:?}");
+            *(if refused_at.is_some() { &mut refused } else { &mut sent }) += 1;
+        }
+    }
+    assert!(sent > 100 && refused > 100, "{sent} sent, {refused} refused");
+}
+
+#[test]
+fn a_lone_message_waits_for_an_overload_to_pass() {
+    for seed in 480..490 {
+        let mut sim = working(seed);
+        sim.slow = Some((ENDPOINT, 100..=400));
+        sim.offer();
+        sim.run_s(2);
+        let tag = sim.offer();
+        sim.run_s(1);
+        sim.slow = None;
+        sim.run_s(12);
+        assert!(sim.history()[&tag].is_proved(), "seed {seed}");
+    }
 }
