@@ -7,7 +7,11 @@ use alibi_sim::Transit;
 use alibi_world::{Action, Behaviour, Event, Node, Options, Policy, World};
 
 fn calm(duration_s: f64, scale: f64) -> World {
-    let mut world = alibi_world::generate("storms", &Options { scale, seed: 3, ..Options::default() }).unwrap();
+    calm_from(3, duration_s, scale)
+}
+
+fn calm_from(seed: u64, duration_s: f64, scale: f64) -> World {
+    let mut world = alibi_world::generate("storms", &Options { scale, seed, ..Options::default() }).unwrap();
     (world.settings.duration_s, world.events) = (duration_s, Vec::new());
     world
 }
@@ -70,9 +74,12 @@ fn clients_send_again_within_three_seconds_of_every_nodes_return() {
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_relays_that_withhold_replies_leave_no_request_unanswered() {
-    let mut world = calm(60.0, 0.005);
-    for relay in world.relays.iter_mut().filter(|relay| !relay.landmark).step_by(3) {
-        (relay.behaviours, relay.behaviour_share) = (vec![Behaviour::WithholdReplies], 1.0);
+    // In any one world, every request may get through by luck.
+    for seed in 3..7 {
+        let mut world = calm_from(seed, 60.0, 0.005);
+        for relay in world.relays.iter_mut().filter(|relay| !relay.landmark).step_by(3) {
+            (relay.behaviours, relay.behaviour_share) = (vec![Behaviour::WithholdReplies], 1.0);
+        }
+        assert_eq!(run(&world, None).waits.unanswered, 0, "a known issue, on seed {seed}");
     }
-    assert_eq!(run(&world, None).waits.unanswered, 0, "a known issue");
 }
