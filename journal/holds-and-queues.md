@@ -33,4 +33,4 @@ Not tried: asking for a plan while the first new circuit is being built, and end
 So it is back within 2 s, but the burst averages 63% of its best second, where the aim is 90%. The first four seconds lose the most.
 
 This model has one queue for all packets. Only the clients' allowances shed load from it, and they act once an answer is late ([storms](storms.md)). A relay's admission meters only its own uplink, so it cannot see that queue.
-Shedding at the door would need an endpoint that turns requests away by how long they waited in its socket. That is not built.
+Clients now [refuse their own excess at once](the-door.md).
