@@ -73,10 +73,10 @@ Each cell has the figure before, and then after.
 
 ## What is left
 
-- **The burst's run proves a ninth less.** Held messages used every cell that the allowance gave, and those of the last second were served afterwards. The burst averages 60% of its best second, against 76% before and an aim of 90%.
+- **The burst's run proves a ninth less.** Held messages used every cell that the allowance gave, and those of the last second were served afterwards. The burst averages 54% of its best second, against 70% before and an aim of 90%.
   Its last seven seconds average 89%, and the usual rate is back in about 3 s.
 - The nearly full machine proves half of the 72% that it would with room, and falls back now and then.
-- A machine that the usual load fills to about 98% still collapses.
+- The full machine still collapses if it carries 9,500 packets a second, which is about its usual load.
 - A client who meets only short queues is in no overload. Her offers still wait for each new circuit, for up to 10 s. So do a crowd's, since [holding them](shedding.md) is part of `surge`'s share.
 
 ## A refusal after a stall
