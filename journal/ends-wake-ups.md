@@ -87,3 +87,15 @@ The ends may pay more for a wake-up than relays do, whose cores the Earth keeps 
 - **Rarer keep-alives.** An endpoint has a dozen connections, and its thread for calls wakes 90 times a second at the least load. By estimate keep-alives are half of that, and 2% of the whole. But a dead or restarted replica would be noticed later.
 - **Reading a service's replies only when a request wakes the thread.** It takes a timer, and [a timer's wake-up is as dear](ends-speed.md#what-did-not-help) unless over 400 requests come a second.
 - **Fewer cells under `echo`.** They are about 0.8 of the packets here. Each ends a timed pair or brings a verdict.
+
+## A second look
+
+The new timing of claims made one seed of the fading count's test take a fourth circuit. That was chance. Seeds 280 to 679 were run with the client's and the endpoint's timers as they were, and as they are.
+
+| | Before | After |
+|---|---|---|
+| Seeds with losses on over three circuits | 72 | 61 |
+| Such circuits, mean and most | 3.19, 5 | 3.16, 5 |
+| Unproved round trips for each seed | 59.5 | 59.0 |
+
+A thread does few handshakes while its socket is never empty. With lanes it judged that by a batch from which cells had been handed on, or which its bell had emptied. So it could do a handshake in every turn while it was behind. This was found by reading. The lane now tells whether the whole batch was full.

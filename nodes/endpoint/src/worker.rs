@@ -103,10 +103,8 @@ pub fn run(
     while !worker.circuits.has_slept() {
         worker.wait(lane, if dozes && !is_stirred { next_tick + DOZE } else { next_tick }, &mut ready)?;
         is_stirred |= ready.contains(&true);
-        if ready[0] {
-            lane.receive(&mut inbox)?;
-            worker.receive(&mut inbox);
-        }
+        let is_behind = ready[0] && lane.receive(&mut inbox)?;
+        ready[0].then(|| worker.receive(&mut inbox));
         if ready[1] {
             lane.bell().reset();
             lane.take_over(&mut inbox).then(|| worker.receive(&mut inbox));
@@ -127,7 +125,7 @@ pub fn run(
         worker.transmit(socket);
         worker.write_services();
         is_tick.then(|| worker.publish_metrics(thread));
-        worker.set_up_one(now, ready[0] && inbox.is_full());
+        worker.set_up_one(now, is_behind);
     }
     Ok(())
 }

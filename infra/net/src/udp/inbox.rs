@@ -79,7 +79,7 @@ impl Inbox {
     }
 
     /// Whether more may be waiting than fitted in the batch.
-    pub fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.packets.len() >= SLOTS
     }
 

@@ -63,9 +63,11 @@ impl Lane {
         self.trays.iter().enumerate().filter(|(index, _)| *index != self.index).for_each(|(_, tray)| tray.bell.wake());
     }
 
-    /// Reads one batch without waiting, and leaves this lane's part of it in `inbox`.
-    pub fn receive(&self, inbox: &mut Inbox) -> io::Result<()> {
+    /// Reads one batch without waiting, and leaves this lane's part of it in `inbox`. Returns whether more may be
+    /// waiting than fitted in the batch.
+    pub fn receive(&self, inbox: &mut Inbox) -> io::Result<bool> {
         self.socket.receive(inbox, Some(Duration::ZERO))?;
+        let is_behind = inbox.is_full();
         inbox.retain(|packet, bytes| {
             let word = bytes.get(self.word_at..).and_then(<[u8]>::first_chunk);
             let owner = word.map_or(0, |word| u32::from_be_bytes(*word) as usize % self.trays.len());
@@ -75,7 +77,7 @@ impl Lane {
             }
             owner == self.index
         });
-        Ok(())
+        Ok(is_behind)
     }
 
     /// Fills `inbox` with what other lanes have handed on, and returns whether there was any. Reset the bell first.
@@ -89,6 +91,7 @@ impl Lane {
 mod tests {
     use super::*;
     use crate::udp::Outbox;
+    use crate::udp::inbox::SLOTS;
 
     #[test]
     fn each_of_one_peers_datagrams_reaches_its_own_lane_once_whether_alone_or_in_a_train() {
@@ -114,6 +117,25 @@ mod tests {
             }
             got.sort();
             assert_eq!(got, Vec::from_iter((1..=30).map(|it| (it, usize::from(it % 3), peer.local_addr()))));
+        }
+    }
+
+    #[test]
+    fn a_lane_is_behind_after_a_full_batch_however_little_of_that_was_its_own() {
+        let loopback = "127.0.0.1:0".parse().unwrap();
+        let (lanes, peer) = (Lane::bind(loopback, 2, 0).unwrap(), Socket::bind(loopback).unwrap());
+        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        loop {
+            for number in 0..SLOTS {
+                outbox.push(lanes[0].socket().local_addr(), None, 0, &[0, 0, 0, u8::from(number % 8 > 0)]);
+            }
+            peer.send(&mut outbox);
+            let (is_behind, own) = (lanes[0].receive(&mut inbox).unwrap(), inbox.datagrams().len());
+            lanes[1].take_over(&mut inbox);
+            assert_eq!(is_behind, own + inbox.datagrams().len() >= SLOTS);
+            if own > 0 {
+                break;
+            }
         }
     }
 }

@@ -229,6 +229,7 @@ fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_ne
         circuits.sort();
         println!("{circuits:?}");
         assert_eq!(circuits[circuits.len() / 2] <= 3, fades);
+        assert_eq!(circuits.iter().sum::<usize>() as f64 / circuits.len() as f64 <= 3.5, fades);
     }
 }
 
