@@ -13,7 +13,7 @@ Those that lost were reasoned out, and not built.
 | Who drops | Each replica by itself; all, by one command | One command. Repairs, refills and backups all rest on every replica having the same files. |
 | What "two independent stores" means | Two lines in a file; an id kept in each store; a fresh mark that a majority must read | The mark. The easy mistake is a folder that exists on every host and is shared by none. The leader would write two copies to its own disk, read them back, and have everyone drop. One check finds that, a lost mount, and two names for one store. |
 | Where the stores are listed | In the replicated state; in a file of each home | The file. The state would need no restart, but would put keys that can delete the archive into every backup. |
-| Where the key is | A new file; the state | The state, beside the objects' names, so that neither outlives the other. It is derived from the signing key, so a shard that is restored from before the archive began comes to the same one, unless the keys were changed between. |
+| Where the key is | A new file; the state | The state, beside the objects' names, so that neither outlives the other. It is derived from the signing key, so a shard that is restored from before the archive began comes to the same one, unless the keys were changed between. Each object's name depends on the key, so two keys never meet at one path. |
 | One object | A multipart upload; chunks of 4 MiB | Chunks. A leader that dies leaves parts of an upload that no listing shows, and so no prune deletes. |
 | Nonces | Random; the block's number, under a key for each content | The latter. Any leader makes the same bytes, so one function archives, checks, repairs and backs up. |
 | The layout | The six files as they are; with every leaf's hash (35% larger); sorted by story | As they are, so that one reader serves both places, and no conversion can lose a receipt. See the audit's time for what that costs. |
@@ -27,6 +27,8 @@ Those that lost were reasoned out, and not built.
 - **An editor's last checkpoint** ends within a tile, whose records may be archived. She now checks the whole tiles at once, and the rest later.
 - **A restore leaves objects that no state names.** Deleting unknown objects would destroy the last copy of saved receipts. Keeping them would defeat pruning. They go when their day is pruned, unless a hold covers them.
 - **A full store takes no mark.** At first it was then neither read for repairs nor swept, so pruning could not have made room in it.
+
+An independent test found [seven more](archive-under-faults.md).
 
 Two SeaweedFS servers on one machine failed each other in five of nine runs, on different addresses and in different network namespaces. Each names sockets in `/tmp` after its ports.
 

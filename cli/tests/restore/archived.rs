@@ -15,13 +15,17 @@ fn chunks_in(folder: &Path) -> Vec<PathBuf> {
 impl Network {
     /// Its replicas then keep no segment at all.
     fn archive_in(&mut self, stores: [&str; 2]) {
+        let told = self.list_stores(stores);
+        self.stop("log");
+        self.start_listed(&told);
+    }
+
+    fn list_stores(&self, stores: [&str; 2]) -> String {
         stores.iter().for_each(|store| fs::create_dir_all(self.path(store)).unwrap());
         let settings =
             format!("folders = {:?}\ndisk_gb = 1e-8\ncheck_days = 1e-5", stores.map(|store| self.path(store)));
         fs::write(self.path("stores.toml"), settings).unwrap();
-        let told = self.run(&["admin", "archive", "stores.toml"]).ok();
-        self.stop("log");
-        self.start_listed(&told);
+        self.run(&["admin", "archive", "stores.toml"]).ok()
     }
 
     /// Sends a message, and waits until the replicas have nothing but the tree.
@@ -87,10 +91,26 @@ fn two_names_for_one_store_count_once_and_damage_is_named_and_repaired() {
 }
 
 #[test]
+fn status_passes_only_once_a_new_store_has_the_whole_archive() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.await_send();
+    network.archive_in(["a", "b"]);
+    network.send_to_archive("harbour");
+    let first = chunks_in(&network.path("a")).into_iter().min().unwrap();
+    network.list_stores(["a", "new"]);
+    network.await_problem("archive_unset", "archive.toml that lacks");
+    network.restart_log();
+    network.await_status("archive: ");
+    assert!(network.path("new").join(first.strip_prefix(network.path("a")).unwrap()).exists());
+}
+
+#[test]
 fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned() {
     let mut network = Network::start();
     network.join("ana");
     network.await_send();
+    network.run(&["admin", "backup", "no\tstore's name"]).ok();
     // It has only the start of a segment that will be dropped.
     network.run(&["admin", "backup", "backup"]).ok();
     network.await_send();

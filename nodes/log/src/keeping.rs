@@ -115,7 +115,8 @@ pub fn unheld<'a>(
     }
     let followed = followed(files, segments, holds)?;
     let mut unheld = Vec::new();
-    for segment in candidates {
+    // A lost one may be held, and may yet be found. Waiting to read it could stop all pruning for ever.
+    for segment in candidates.into_iter().filter(|segment| !files.is_lost(&segment.runs_file())) {
         let of_the_day = Vec::from_iter(on(segment.day).map(Filter::caseless_matcher));
         let is_held = |session| of_the_day.iter().any(|hold| hold.takes_session(session));
         let dictionary = Dictionaries::default().get(files, segment)?;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,8 +63,8 @@ impl GetChunk {
 struct Copier {
     shard: Group,
     runtime: Handle,
-    /// Its one store is the backup's.
-    archive: Arc<Archive>,
+    /// The backup's store.
+    folder: PathBuf,
     /// The objects that this run has found whole there, and those that it could not get.
     whole: BTreeSet<Hash>,
     missed: BTreeSet<Hash>,
@@ -73,21 +73,24 @@ struct Copier {
 
 /// Brings the copy of a shard in `folder` up to date, and puts what the shard has dropped into the store in `archive`.
 pub async fn back_up(node: &Node, replicas: &[Peer], folder: &Path, archive: &Path) -> anyhow::Result<()> {
-    let archive = Archive::new(vec![Store::in_folder(archive)?]).into();
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
-    let copier = Arc::new(Mutex::new(Copier { shard, runtime, archive, whole, missed, last: None }));
+    let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
     let it = copier.clone();
     Admin::new(node, replicas).backup_with(folder, move |saved, held| it.lock().take_over(saved, held)).await?;
     spawn_blocking(move || copier.lock().finish()).await?
 }
 
 impl Copier {
+    /// A store's path must be UTF-8, which that of a backup with no archive need not be.
+    fn open(&self) -> io::Result<Arc<Archive>> {
+        Ok(Archive::new(vec![Store::in_folder(&self.folder).map_err(io::Error::other)?]).into())
+    }
+
     /// Fetches all that a saved state has dropped. Returns those of the backup's `held` files whose bytes that includes.
     fn take_over(&mut self, saved: &[u8], held: &Files) -> io::Result<Vec<String>> {
         let Some(inventory) = Inventory::in_saved(saved)? else { return Ok(Vec::new()) };
-        let (catalogue, mut covered) = (&inventory.catalogue, Vec::new());
-        let source =
-            Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(self.archive.clone()) };
+        let (archive, catalogue, mut covered) = (self.open()?, &inventory.catalogue, Vec::new());
+        let source = Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(archive.clone()) };
         for object in catalogue.dropped() {
             if !self.whole.contains(&object.hash) && !self.missed.contains(&object.hash) {
                 let (own, is_refused) =
@@ -98,7 +101,7 @@ impl Copier {
                     is_refused.set(reply.is_err());
                     reply.ok().map(ByteBuf::into_vec)
                 };
-                let mended = self.archive.mend(&catalogue.keyed(object), &[0], |it| own(it).or_else(|| fetch(it)));
+                let mended = archive.mend(&catalogue.keyed(object), &[0], |it| own(it).or_else(|| fetch(it)));
                 match mended.failed.into_values().next() {
                     None => self.whole.insert(object.hash),
                     Some(_) if mended.is_lost => self.missed.insert(object.hash),
@@ -122,7 +125,8 @@ impl Copier {
 
     fn finish(&self) -> anyhow::Result<()> {
         let Some((inventory, files)) = &self.last else { return Ok(()) };
-        sweep(&self.archive, 0, self.archive.stock(0, inventory.catalogue.key.folder)?.keys(), inventory, files)?;
+        let archive = self.open()?;
+        sweep(&archive, 0, archive.stock(0, inventory.catalogue.key.folder)?.keys(), inventory, files)?;
         let missed = inventory.catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
         ensure!(missed == 0, Incomplete(missed));
         Ok(())

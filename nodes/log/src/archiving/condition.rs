@@ -21,6 +21,8 @@ pub(super) struct Found {
     pub answers: bool,
     /// Whether copies in it count.
     pub counts: bool,
+    /// Whether a listing has shown what it lacks, since either of those changed.
+    pub is_listed: bool,
     pub trouble: Option<String>,
     pub unswept: Option<String>,
     /// Each with the reason, once a repair has failed.
@@ -91,9 +93,10 @@ impl Keeper {
         let short = |words: &str| String::from_iter(words.chars().take(MOST_LETTERS).filter(|it| !it.is_control()));
         let condition = |(found, store): (&Found, &alibi_stores::Store)| {
             let unseen = (!found.counts).then_some("has yet to be seen by a majority of the replicas");
+            let unlisted = (!found.is_listed).then_some("has yet to be listed");
             StoreCondition {
                 store: store.label.clone(),
-                trouble: found.trouble.as_deref().or(unseen).or(found.unswept.as_deref()).map(short),
+                trouble: found.trouble.as_deref().or(unseen).or(found.unswept.as_deref()).or(unlisted).map(short),
                 lacking: found.lacking.len() as u64,
                 refusal: found.lacking.values().find_map(|why| why.as_deref()).map(short),
                 repaired: found.repaired,

@@ -107,7 +107,9 @@ impl Keeper {
             if let Some(trouble) = trouble.as_ref().filter(|_| found.trouble.is_none()) {
                 tracing::warn!(store = self.archive.stores[store].label, "a store of the archive {trouble}");
             }
-            (found.answers, found.counts, found.trouble) = (own.marks[store].is_some(), counts, trouble);
+            let answers = own.marks[store].is_some();
+            found.is_listed &= (found.answers, found.counts) == (answers, counts);
+            (found.answers, found.counts, found.trouble) = (answers, counts, trouble);
         }
         Ok(self.sound_stores())
     }

@@ -1,7 +1,7 @@
 //! The leader's care of the archive.
 //!
 //! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
-//! seen that those are two, and that a majority of the replicas reach both.
+//! seen that those are two, and that a majority of the replicas reach both. The witnesses must hold all of it too.
 //!
 //! Saving never waits for any of this, and no command reads the archive.
 

@@ -63,6 +63,8 @@ impl Keeper {
     }
 
     async fn drop_from_replicas(&self, objects: Vec<Object>) -> anyhow::Result<()> {
+        // No head that ends within these can be checked once they are dropped.
+        self.log.replica.witnessed().await?;
         let mut checked = Vec::new();
         for object in objects {
             checked.push((self.mend(&object).await?, object));

@@ -67,6 +67,12 @@ impl Settings {
         Ok(())
     }
 
+    /// The names by which a leader reports its stores.
+    pub fn labels(&self) -> Vec<String> {
+        let folders = self.folders.iter().map(|folder| folder.display().to_string());
+        folders.chain(self.bucket.iter().map(Bucket::place)).collect()
+    }
+
     /// The folders, and then the buckets.
     pub(super) fn open(&self) -> Result<Vec<Store>, BadInput> {
         let folders = self.folders.iter().map(|folder| Store::in_folder(folder));

@@ -26,7 +26,7 @@ pub(crate) fn sweep<'a>(
         let Contents::Segment(named) = &object.contents else { continue };
         let is_pruned = match inventory.segment(named.leaves.start).filter(|own| own.day == named.day) {
             Some(own) if own.pruned.is_none() => false,
-            Some(own) if own.leaves == named.leaves => true,
+            _ if inventory.catalogue.pruned.contains(&object.hash) => true,
             _ => Some(named.day) <= last_pruned && !may_be_held(archive, &object, inventory, files),
         };
         if is_pruned {
@@ -47,7 +47,7 @@ fn may_be_held(
         let object = Object { contents: Contents::in_block(first.get(&0)?)?, hash: stray.hash };
         let Contents::Segment(segment) = object.contents.clone() else { return None };
         let entries = [(object.contents.id(), Entry { object, custody: Custody::Dropped })].into();
-        let catalogue = Some(Catalogue { key: catalogue.key, cut: catalogue.cut, entries }.into());
+        let catalogue = Some(Catalogue { entries, ..Catalogue::new(catalogue.key, catalogue.cut) }.into());
         let (source, only) = (Source { disk: files.clone(), catalogue, archive: Some(archive.clone()) }, [segment]);
         unheld(&source, &only, holds, only.iter()).ok().map(|unheld| !unheld.is_empty())
     };

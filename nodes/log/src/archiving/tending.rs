@@ -2,11 +2,13 @@
 //! found by reading everything through, slowly.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::Hash;
+use alibi_net::clock::wall;
 use anyhow::ensure;
-use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::sweeping::sweep;
@@ -21,6 +23,9 @@ const LONGEST_LISTING_GAP: Duration = Duration::from_secs(3600);
 /// An object that could not be repaired is tried again after this many times as long as the attempt took.
 const REPAIR_REST: u32 = 10;
 const LONGEST_REPAIR_GAP: Duration = Duration::from_secs(60);
+const LONGEST_READING_GAP: Duration = Duration::from_secs(60);
+/// A new leader also reads the objects whose turn came this long before it began.
+const HANDOVER: Duration = Duration::from_secs(600);
 
 impl Keeper {
     /// Has every sound store hold an object whole, and returns those that then do.
@@ -91,15 +96,15 @@ impl Keeper {
     /// A store that is too full to take a mark is not left out, since pruning is how it gets room.
     pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
         let pruned = |log: &Log| log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
-        let (news, began) = (|| (self.stores_that(|found| found.answers), self.local(pruned)), Instant::now());
-        let known = news();
-        for &store in &known.0 {
+        let (known, began) = (self.local(pruned), Instant::now());
+        for store in self.stores_that(|found| found.answers) {
             self.take_stock_of(store).await?;
         }
         let due = Instant::now() + (began.elapsed() * LISTING_REST).clamp(LISTING_GAP, LONGEST_LISTING_GAP);
         let has_failed = self.found.lock().iter().any(|found| found.answers && found.unswept.is_some());
         ensure!(!has_failed, "a store cannot be listed, or keeps what was pruned");
-        while Instant::now() < due && news() == known {
+        let unlisted = || self.stores_that(|found| found.answers && !found.is_listed);
+        while Instant::now() < due && self.local(pruned) == known && unlisted().is_empty() {
             sleep(PAUSE).await;
         }
         Ok(())
@@ -115,39 +120,62 @@ impl Keeper {
                 return Ok(());
             }
         };
+        let is_short = |object: &Object| stock.get(&object.path()) < Some(&(object.contents.blocks() * SEALED_BYTES));
+        let short = Vec::from_iter(before.entries.iter().filter(|(_, entry)| is_short(&entry.object)));
+        let pruned = |log: &Log| {
+            let pruned = log.segments().iter().filter(|segment| segment.pruned.is_some());
+            BTreeSet::from_iter(pruned.map(|segment| ObjectId::Segment(segment.leaves.start)))
+        };
+        let pruned = self.local(pruned)?;
+        {
+            let found = &mut self.found.lock()[store];
+            short.into_iter().for_each(|(id, _)| _ = found.lacking.entry(*id).or_default());
+            found.lacking.retain(|id, _| !pruned.contains(id));
+            found.is_listed = true;
+        }
         // This state has every segment of this epoch that the listing shows, and no old disks can take back its prunings.
         let (inventory, files) = self.log.replica.read_witnessed(|log| (log.inventory(), log.files().clone())).await?;
         let Some(inventory) = inventory else { return Ok(()) };
-        let is_short = |object: &Object| stock.get(&object.path()) < Some(&(object.contents.blocks() * SEALED_BYTES));
-        let short = Vec::from_iter(before.entries.iter().filter(|(_, entry)| is_short(&entry.object)));
-        let is_pruned = |id: &ObjectId| match id {
-            ObjectId::Segment(start) => inventory.segment(*start).is_some_and(|segment| segment.pruned.is_some()),
-            ObjectId::Tree(_) => false,
-        };
-        {
-            let lacking = &mut self.found.lock()[store].lacking;
-            short.into_iter().for_each(|(id, _)| _ = lacking.entry(*id).or_default());
-            lacking.retain(|id, _| !is_pruned(id));
-        }
         let swept = self.with_archive(move |archive| sweep(archive, store, stock.keys(), &inventory, &files)).await?;
         self.found.lock()[store].unswept = swept.err().map(|why| format!("still has receipts that were pruned: {why}"));
         Ok(())
     }
 
-    /// In a random order, so that changes of leader starve no object.
+    /// Each object has its turn by the calendar, so a new leader goes on where the last one stopped.
     pub(super) async fn read_through(&self) -> anyhow::Result<()> {
-        if self.sound_stores().is_empty() {
-            return Ok(());
-        }
-        let mut ids = Vec::from_iter(self.catalogue().await?.entries.keys().copied());
-        ids.shuffle(&mut rand::rng());
-        let pause = self.settings.check_time() / ids.len().max(1) as u32;
-        for id in ids {
-            if let Some(entry) = self.local(|log| log.catalogue()?.entries.get(&id).cloned())? {
-                self.mend(&entry.object).await?;
+        let (period, mut since) = (self.settings.check_time(), wall().saturating_sub(HANDOVER));
+        while !self.sound_stores().is_empty() {
+            let (catalogue, now) = (self.catalogue().await?, wall());
+            for entry in catalogue.entries.values() {
+                if has_turn(entry.object.hash, period, since..now) {
+                    self.mend(&entry.object).await?;
+                }
             }
-            sleep(pause).await;
+            since = now;
+            sleep((period / 100).clamp(PAUSE, LONGEST_READING_GAP)).await;
         }
         Ok(())
+    }
+}
+
+/// An object's turn comes once in each period, at a moment that its hash picks.
+fn has_turn(object: Hash, period: Duration, time: Range<Duration>) -> bool {
+    let phase = f64::from(u32::from_le_bytes(*object.0.first_chunk().expect("a hash is longer"))) / f64::from(u32::MAX);
+    let turns = |by: Duration| (by.div_duration_f64(period) + phase).floor();
+    turns(time.start) < turns(time.end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaders_that_change_daily_read_each_object_once_a_period_and_share_the_work() {
+        let (objects, day) = (Vec::from_iter((0..3000).map(|it| Hash::of("test", &it))), Duration::from_hours(24));
+        let read_on =
+            |date| Vec::from_iter(objects.iter().filter(|it| has_turn(**it, day * 30, day * date..day * (date + 1))));
+        let days = Vec::from_iter((20_007..20_037).map(read_on));
+        assert!(days.iter().all(|read| (50..150).contains(&read.len())));
+        assert_eq!([days.concat().len(), BTreeSet::from_iter(days.concat()).len()], [objects.len(); 2]);
     }
 }

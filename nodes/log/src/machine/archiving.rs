@@ -22,7 +22,7 @@ pub enum Archival {
     /// Seals the open segment, if it starts at this leaf.
     Seal(u64),
     Copied(Object),
-    /// Two independent stores have just given all of it back.
+    /// Two independent stores have just given all of it back, and the witnesses hold a tree that has all of it.
     Drop(Object),
     /// Whether some store has a sound copy of an object that was dropped.
     Checked(ObjectId, bool),
@@ -69,8 +69,8 @@ impl Log {
     pub(super) fn archive(&mut self, archival: Archival) -> io::Result<()> {
         match archival {
             Archival::Begin { key, level } => {
-                let (cut, entries) = (Cut::after(self.state.tree.size(), level), BTreeMap::new());
-                self.state.catalogue.get_or_insert(Catalogue { key, cut, entries }.into());
+                let cut = Cut::after(self.state.tree.size(), level);
+                self.state.catalogue.get_or_insert(Catalogue::new(key, cut).into());
             }
             Archival::Seal(start) if self.open_segment().is_some_and(|open| open.leaves.start == start) => self.seal(),
             Archival::Seal(_) => {}
@@ -103,7 +103,7 @@ impl Log {
         Ok(())
     }
 
-    pub(super) fn entries(&mut self) -> Option<&mut BTreeMap<ObjectId, Entry>> {
+    fn entries(&mut self) -> Option<&mut BTreeMap<ObjectId, Entry>> {
         self.state.catalogue.as_mut().map(|catalogue| &mut Arc::make_mut(catalogue).entries)
     }
 

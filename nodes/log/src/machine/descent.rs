@@ -46,13 +46,15 @@ impl Log {
         }
         let mut view = self.view(Arc::default());
         let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
-        match has(head.tree) {
+        let outcome = match has(head.tree) {
             Err(ReadError::Pruned(_)) => has(head.whole_tiles),
-            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => {
-                has(head.whole_tiles)
-            }
             other => other,
+        };
+        match outcome {
+            // The head ends within what was dropped, so a later tree of this log has been witnessed. That one descends
+            // from all that was witnessed before it, which leaves this head nothing to guard.
+            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => Ok(true),
+            other => other.map_err(io::Error::other),
         }
-        .map_err(io::Error::other)
     }
 }

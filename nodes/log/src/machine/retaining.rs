@@ -146,7 +146,7 @@ impl Log {
         let segment = &mut self.state.segments[number];
         segment.pruned = Some(Box::new((operator, today)));
         let contents = Contents::Segment(segment.clone());
-        self.entries().map(|entries| entries.remove(&contents.id()));
+        self.state.catalogue.iter_mut().for_each(|catalogue| Arc::make_mut(catalogue).prune(contents.id()));
         self.remove_files(&contents)
     }
 

@@ -1,7 +1,8 @@
 //! What a shard has in its archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use alibi_base::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Cut, Key, Keyed, Object, ObjectId};
@@ -13,6 +14,8 @@ pub struct Catalogue {
     pub cut: Cut,
     /// A segment that is pruned has none.
     pub entries: BTreeMap<ObjectId, Entry>,
+    /// The objects whose segments were pruned. One that a restore lost may have the same day and leaves.
+    pub pruned: BTreeSet<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +34,14 @@ pub enum Custody {
 }
 
 impl Catalogue {
+    pub fn new(key: Key, cut: Cut) -> Self {
+        Self { key, cut, entries: BTreeMap::new(), pruned: BTreeSet::new() }
+    }
+
+    pub fn prune(&mut self, id: ObjectId) {
+        self.pruned.extend(self.entries.remove(&id).map(|entry| entry.object.hash));
+    }
+
     pub fn keyed(&self, object: &Object) -> Keyed {
         Keyed::new(object.clone(), &self.key)
     }

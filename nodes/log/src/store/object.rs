@@ -68,7 +68,9 @@ pub enum Contents {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {
     pub contents: Contents,
-    /// Of the hashes of its chunks, before they are encrypted.
+    /// Of the shard's secret, and of the hashes of its chunks before they are encrypted.
+    ///
+    /// A restored shard may begin its archive anew under another secret. It must not write over the earlier objects.
     pub hash: Hash,
 }
 
@@ -118,7 +120,7 @@ impl Contents {
     fn plain_chunk(&self, files: &Files, chunk: u64) -> io::Result<Vec<u8>> {
         let blocks = self.blocks_of(chunk);
         let (start, end) = (blocks.start * BLOCK_BYTES, blocks.end * BLOCK_BYTES);
-        let mut plain = if chunk == 0 { codec::encode(&(FORMAT, self)) } else { Vec::new() };
+        let mut plain = if chunk == 0 { self.heading() } else { Vec::new() };
         for (name, place) in self.places().filter(|(_, place)| place.start < end && start < place.end) {
             let (from, to) = (place.start.max(start), place.end.min(end));
             plain.resize((from - start) as usize, 0);
@@ -126,6 +128,11 @@ impl Contents {
         }
         plain.resize((end - start) as usize, 0);
         Ok(plain)
+    }
+
+    /// An object's first block, less its padding.
+    pub fn heading(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self))
     }
 
     /// What an object's first block says.
@@ -191,7 +198,7 @@ impl Keyed {
     }
 
     /// The blocks must be this object's own.
-    pub(super) fn seal<'a>(&self, chunk: u64, blocks: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    pub(crate) fn seal<'a>(&self, chunk: u64, blocks: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
         let numbers = self.object.contents.blocks_of(chunk);
         let mut sealed = Vec::with_capacity(((numbers.end - numbers.start) * SEALED_BYTES) as usize);
         for (number, block) in numbers.zip(blocks) {
@@ -229,7 +236,7 @@ impl Packer {
     pub fn new(files: &Files, contents: Contents, key: &Key) -> io::Result<Self> {
         let hash = |chunk| contents.plain_chunk(files, chunk).map(|plain| Hash::of_parts(&[&plain]));
         let hashes = contents.chunks().map(hash).collect::<io::Result<Vec<_>>>()?;
-        let object = Object { contents, hash: Hash::of("alibi archived chunks", &hashes) };
+        let object = Object { contents, hash: Hash::of("alibi archived chunks", &(key.secret, &hashes)) };
         Ok(Self { keyed: Keyed::new(object, key), files: files.clone(), hashes })
     }
 

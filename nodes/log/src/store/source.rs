@@ -43,6 +43,11 @@ impl Source {
         self.catalogue.as_ref().and_then(|it| it.holder_of(name)).is_some_and(|it| it.custody != Custody::Copied)
     }
 
+    /// Whether it was dropped, and no store had a sound copy at the last check.
+    pub fn is_lost(&self, name: &str) -> bool {
+        self.catalogue.as_ref().and_then(|it| it.holder_of(name)).is_some_and(|it| it.custody == Custody::Lost)
+    }
+
     pub fn len(&self, name: &str) -> u64 {
         let holder = self.catalogue.as_ref().and_then(|catalogue| catalogue.holder_of(name));
         let listed = holder.and_then(|it| it.object.contents.files().into_iter().find(|(file, _)| file == name));

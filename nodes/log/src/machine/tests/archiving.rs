@@ -258,6 +258,72 @@ async fn a_restore_that_repeats_the_prune_of_a_dropped_segment_knows_which_held_
     .await;
 }
 
+#[tokio::test]
+async fn a_lost_segment_stays_while_a_hold_stands_and_holds_up_the_pruning_of_no_other() {
+    with_archived_days(&[(4, 1), (2, 2), (9, 9)], |mut log, stores, dropped| {
+        BOTH.iter().for_each(|&store| fs::write(stores.chunk(store, &log, &dropped[0]), "rot").unwrap());
+        log.apply(Command::Archive(Archival::Checked(dropped[0].contents.id(), false))).unwrap();
+        hold(&mut log, "case", 1, Some(story(1)));
+        stores.prune(&mut log, Day(5));
+        assert_eq!(stores.swept(&log), [1]);
+        hold(&mut log, "case", 2, None);
+        stores.prune(&mut log, Day(5));
+        assert!(stores.swept(&log).is_empty());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_held_segment_that_a_restore_lost_stays_when_another_with_its_leaves_is_pruned() {
+    let mut restored = log_of_days(&[(4, 1), (3, 2), (9, 9)]).await;
+    with_archived_days(&[(4, 1), (1, 2), (9, 9)], move |log, stores, lost| {
+        restored.apply(begin()).unwrap();
+        stores.take_all(&mut restored);
+        hold(&mut restored, "case", 1, Some(story(1)));
+        assert_eq!(stores.swept(&restored), [1, 2, 2]);
+        stores.prune(&mut restored, Day(5));
+        hold(&mut restored, "too late", 1, Some(story(3)));
+        assert!(stores.swept(&restored) == [2] && stores.chunk(0, &log, &lost[1]).exists());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restored_shard_that_begins_under_another_key_writes_over_no_object() {
+    let days = [(1, 1), (2, 2), (3, 3)];
+    let mut restored = log_of_days(&days).await;
+    with_archived_days(&days, move |log, stores, _| {
+        let key = Key::new(None, &Identity::from_seed([2; 32]), 0);
+        restored.apply(Command::Archive(Archival::Begin { key, level: 8 })).unwrap();
+        assert_eq!(stores.take_all(&mut restored).len(), 2);
+        for log in [log, restored] {
+            assert_eq!(read_in(stores.view(&log), &Filter::default(), log.tree()).len(), 3);
+        }
+    })
+    .await;
+}
+
+/// A new leader may need that witness for its first quorum.
+#[tokio::test]
+async fn a_log_answers_for_the_head_of_a_witness_that_was_away_while_its_hashes_were_dropped() {
+    let fork = log_of_days(&[(7, 1)]).await.head();
+    with_archived_days(&[(1, 1)], move |mut log, stores, _| {
+        let (mut rng, mut heads) = (StdRng::seed_from_u64(0), Vec::new());
+        for day in 2..16 {
+            let context = context(1, 1);
+            log.apply(append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+            heads.push(log.head());
+        }
+        let restarted = |log: &Log| Log::open(&log.limits, Some(&log.save()), log.files.clone()).unwrap();
+        assert!(!restarted(&log).descends_from(&fork).unwrap());
+        // A piece goes only after its segments.
+        stores.take_all(&mut log);
+        assert!(stores.take_all(&mut log).iter().any(|object| matches!(object.contents, Contents::Tree(_))));
+        assert!(heads.iter().all(|head| restarted(&log).descends_from(head).unwrap()));
+    })
+    .await;
+}
+
 #[test]
 fn no_name_in_a_store_causes_a_panic_or_passes_for_another() {
     let object = Object { contents: Contents::Segment(Segment::new(640, Day(9))), hash: Hash([0xab; 32]) };
