@@ -70,7 +70,7 @@ So one command must have recorded its order there just after the restore had rea
 
 In 30698bc8 the simulated operator follows that advice. It was taken out again, since no run has tried it: a change to the log had given the seed another schedule, which held without it.
 
-A test of real processes then stopped a command between its read and its record, and got the same failure. The folder now refuses a read from before a restore's leap, and that command fails.
+The folder now refuses a read from before a restore's leap, and that command fails. A test of real processes stops a command between its read and its record. It was not run on the old code.
 A lock from each read to its record would have done as well, but a command that hangs would then hold up a restore.
 
 She also used to pass over every image that the product could not read, which would have hidden a fault of that reading. She now passes over only those with no save.
