@@ -16,6 +16,8 @@ Repeated runs find only frequent failures. So the tests with real processes, soc
 | A full shard never grows | It stands in when the other is silent for 1 s. Such a round is made again, three times at most. |
 | A random text lacks `WS` or `48.8` | The folder's name is left out, and only a number that starts so counts. |
 | No other test draws its address | It holds a port there. |
+| Two events arrive in the order in which they were saved | A desk that starts late reads both at once, in the order of their senders' keys. The test waits for the first before it saves the second. |
+| A file that a new process has open is one that it opened | It has its parent's for a moment after the start returns. The test first waits for its command line. |
 | The demo has 30 ms to spare | Its two tests run alone. |
 
 **The gate's first design counted bytes, and was dropped on paper.** A piece is unreadable until its key comes, so one late key can release all the rest at once. Socket buffers would also have carried a dead sender's pieces past the gate.
@@ -46,6 +48,19 @@ At 1.5 s, 2 of 13 failed, since a later command was refused. One blamed her own 
 On real processes, the three planted bugs were caught by 769 and 796, 867 and 906, and 174 and 23 receipts in two runs. With 18 labs at once on 4 cores, most of their tests failed, and those that said why had proved nothing.
 
 The 735 or so tests that take under half a second each passed 20 runs in a row.
+
+## What the mends gave up
+
+A test that allows for a stall also allows for a product that acts as if it had met one. So each mended test was read again, for the bug that it would now miss.
+
+| The bug | What catches it now |
+|---|---|
+| Some new commands are Unproved | `testing/sim/tests/commands.rs` already needed every round trip Proved. It has no real sockets, where only the demo and the worlds repeat nothing. |
+| Every file has one Unproved round trip | One of three files must be all Proved, in `transfer/json.rs`. |
+| A full shard gets a run now and then | The submitter's own test, on virtual time. It showed that an endpoint's first run does go there, until the open shard has passed its trial. |
+| An upload wastes round trips | `infra/stream/tests/cost.rs` allows 2% more than its pieces. The old limit allowed 12%, with two kills. |
+| An inbox mishandles bytes that come again under a new key | The inbox's own test, since the gate opens them first. |
+| Round trips that die with an instance get no Unproved receipt | The client's test of an upload that changes instance. |
 
 ## What can still fail
 

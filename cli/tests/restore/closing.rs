@@ -193,8 +193,11 @@ fn a_command_that_a_restore_overtakes_does_not_keep_the_directory_closed() {
     // The command has read that order, and is stopped as it waits for its turn to record it.
     let turn = alibi_base::files::take_turn(&network.path("alibi-network/orders.lock")).unwrap();
     network.spawn("late", &["admin", "members"]);
+    let process = format!("/proc/{}", network.pid("late"));
+    // Until then it may still have this test's own files open.
+    eventually("it runs", || fs::read_to_string(format!("{process}/cmdline")).unwrap().find("members").ok_or(()));
     eventually("it waits", || {
-        let open = fs::read_dir(format!("/proc/{}/fd", network.pid("late"))).unwrap().flatten();
+        let open = fs::read_dir(format!("{process}/fd")).unwrap().flatten();
         open.flat_map(|file| fs::read_link(file.path())).find(|path| path.ends_with("orders.lock")).ok_or(())
     });
     network.signal("late", Signal::STOP);
