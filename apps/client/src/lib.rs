@@ -45,3 +45,4 @@ pub use platform::store::{Kept, Slot};
 pub use profile::{Bureaus, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use routing::chooser;
+pub mod tr; //TR

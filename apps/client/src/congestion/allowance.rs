@@ -61,6 +61,7 @@ pub struct Allowance {
     seconds: f32,
     /// Her messages of about the last second.
     recent: f32,
+    lately: f32,
     ahead: f32,
     /// Those that were ahead when pacing began, and so are no part of her usual rate.
     surplus: f32,
@@ -118,12 +119,18 @@ impl Allowance {
         now < self.swamped_until
     }
 
+    pub fn only_awaits(&self, now: Stamp) -> bool { !self.has_sped_up() && self.wary_until.max(self.paced_until).max(self.overloaded_until).max(self.quiet_until) <= now }
+
+    pub fn is_overloaded(&self, now: Stamp) -> bool { now < self.overloaded_until }
+    pub fn recent(&self) -> f32 { self.recent }
+
+    pub fn sheds(&self, now: Stamp) -> bool { crate::tr::k('y') && self.lately > crate::tr::n('O', 4.0) && (self.is_overloaded(now) || !crate::tr::k('z') && self.is_exceeded(now)) }
     pub fn is_in_force(&self, now: Stamp) -> bool {
         now < self.until()
     }
 
     fn paces_messages(&self, now: Stamp) -> bool {
-        now < self.paced_until.max(self.awaits_until) || now < self.queued_until && self.has_sped_up()
+        now < self.paced_until.max(self.awaits_until) || now < self.queued_until && self.has_sped_up() || crate::tr::k('b') && now < self.overloaded_until
     }
 
     fn usual_per_s(&self) -> f32 {
@@ -138,14 +145,14 @@ impl Allowance {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
         let (mut room_per_s, kept) = (2.0 * self.usual_per_s(), (-seconds / USUAL_S).exp());
         if self.is_in_force(now) {
-            self.saved = (self.saved + seconds * self.per_s).min(self.saved.max(2.0 + self.per_s / 4.0));
+            self.saved = (self.saved + seconds * self.per_s).min(self.saved.max(crate::tr::n('U', 2.0) + self.per_s / 4.0));
             room_per_s = room_per_s.max(self.per_s);
         }
         if self.offers > 0.0 && !self.paces_messages(now) {
             self.surplus = (self.surplus - seconds * room_per_s).max(0.0);
             (self.offers, self.seconds) = (self.offers * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
         }
-        self.recent *= (-seconds).exp();
+        self.recent *= (-seconds).exp(); self.lately *= kept;
         self.fade(kept, now);
         (self.ahead, self.updated) = ((self.ahead - seconds * room_per_s).max(0.0), self.updated.max(now));
     }
@@ -160,7 +167,7 @@ impl Allowance {
     fn begin(&mut self, now: Stamp) {
         self.update(now);
         if !self.is_in_force(now) {
-            let saved = (FIRST_CELLS - self.ahead.powi(2)).max(1.0);
+            let saved = (crate::tr::n('F', FIRST_CELLS) - self.ahead.powi(2)).max(1.0);
             (self.per_s, self.saved, self.cut) = (FIRST_TIMES * self.usual_per_s(), saved, Cut::default());
         }
     }
@@ -175,6 +182,7 @@ impl Allowance {
             self.offers += 1.0;
             self.surplus = (self.surplus + 1.0).min(AHEAD + self.usual_per_s());
         }
+        self.lately += 1.0;
         (self.recent, self.ahead) = (self.recent + 1.0, (self.ahead + 1.0).min(1.5 * AHEAD));
         if self.has_sped_up() && now < self.queued_until.max(self.paced_until) {
             self.paced_until = self.paced_until.max(now + LASTS);
@@ -208,8 +216,8 @@ impl Allowance {
     pub fn answered(&mut self, queue: Duration, now: Stamp) {
         self.update(now);
         if queue.is_zero() {
-            if self.is_in_force(now) && self.saved < 1.0 {
-                self.per_s += 1.0 / self.caution_s.max(LEAST_CAUTION_S);
+            if self.is_in_force(now) && self.saved < if crate::tr::k('H') && self.sheds(now) { 2.0 } else { 1.0 } {
+                self.per_s += if now < self.overloaded_until { crate::tr::n('G', 1.0) } else { 1.0 } / self.caution_s.max(LEAST_CAUTION_S);
             }
             self.fade(CAUTION_KEPT, now);
         } else if queue > CROWD_QUEUE {
@@ -217,9 +225,11 @@ impl Allowance {
             self.cut_for(queue, now);
             self.queued_until = self.queued_until.max(now + Duration::from_secs_f32(2.0 * self.caution_s).min(LASTS));
             self.wary_until = now + REMEMBERED;
+            if crate::tr::k('D') && queue > Duration::from_millis(crate::tr::n('L', 40.0) as u64) && !(crate::tr::k('S') && self.has_sped_up()) { self.quiet_until = self.quiet_until.max(now + queue.mul_f32(crate::tr::n('M', 10.0)).min(Duration::from_secs_f32(crate::tr::n('X', 4.0)))); }
             // A detour, or a route that has grown longer, adds the same time to each answer.
+            let grows = crate::tr::k('B') && self.in_a_row.is_some() && queue > self.last_queue + CROWD_QUEUE;
             let varies = std::mem::replace(&mut self.last_queue, queue).abs_diff(queue) > CROWD_QUEUE;
-            if varies && self.caution_s > OVERLOADED_S && self.cut.number > 1 {
+            if varies && self.caution_s > if crate::tr::k('e') { 0.4 } else { OVERLOADED_S } && (self.cut.number > 1 || grows) {
                 self.overloaded_until = now + REMEMBERED + self.lingers;
                 if self.has_sped_up() {
                     self.caution_s = MOST_CAUTION_S;
@@ -245,8 +255,9 @@ impl Allowance {
         let longer_s = (queue.as_secs_f32() - self.cut.queue_s).max(0.0);
         self.cut.queue_s += longer_s;
         self.grow_cautious(longer_s);
-        let least_per_s = FIRST_TIMES * self.usual_per_s() / (1.0 + self.caution_s / MOST_CAUTION_S);
-        self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s).max(LEAST_PER_S);
+        let least_per_s = FIRST_TIMES * self.usual_per_s() / (1.0 + if crate::tr::k('g') { 3.0 } else { 1.0 } * self.caution_s / MOST_CAUTION_S);
+        self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s).max(if crate::tr::k('c') && !(crate::tr::k('S') && self.has_sped_up()) { LEAST_PER_S / (1.0 + self.caution_s) } else { LEAST_PER_S });
+        if crate::tr::k('d') && (!crate::tr::k('w') || self.is_overloaded(now)) && (!crate::tr::k('x') || self.cut.number > 1) && queue > Duration::from_millis(crate::tr::n('L', 40.0) as u64) { self.saved = self.saved.min(1.0 - self.per_s * (crate::tr::n('M', 10.0) * queue.as_secs_f32()).min(crate::tr::n('X', 4.0))); }
     }
 
     fn grow_cautious(&mut self, queue_s: f32) {
@@ -282,6 +293,16 @@ impl Allowance {
         allowed
     }
 
+    pub fn take_spare(&mut self, turn: &mut Turn) -> bool {
+        let kept = f32::from(crate::tr::k('A') && self.sheds(turn.now) && self.paces_messages(turn.now));
+        self.update(turn.now);
+        self.saved -= kept;
+        let allowed = self.allows(turn);
+        self.saved += kept;
+        self.spend(f32::from(allowed));
+        allowed
+    }
+
     /// Spends a cell, if one may leave.
     pub fn take(&mut self, turn: &mut Turn) -> bool {
         let allowed = self.allows(turn);
@@ -291,16 +312,16 @@ impl Allowance {
 
     /// No debt holds her up for over a second.
     pub fn spend(&mut self, cells: f32) {
-        self.saved = (self.saved - cells).max(-self.per_s);
+        self.saved = (self.saved - cells).max(if crate::tr::k('d') { self.saved.min(-self.per_s) } else { -self.per_s });
     }
 
     /// Whether a message would have to wait for it, as of its last word.
     pub fn holds_messages(&self) -> bool {
-        self.updated < self.paced_until && self.saved < 1.0
+        (self.updated < self.paced_until || crate::tr::k('b') && self.updated < self.overloaded_until) && self.saved < 1.0
     }
 
     /// Whether she has just been offered more than a network will carry that has queued more than once.
     pub fn is_exceeded(&self, now: Stamp) -> bool {
-        now + LASTS / 3 < self.paced_until && self.cut.number > 1 && self.caution_s > 6.0 * LEAST_CAUTION_S
+        crate::tr::k('s') && now < self.overloaded_until && self.offers > crate::tr::n('O', 3.0) || crate::tr::k('b') && now < self.overloaded_until && self.offers > crate::tr::n('O', 3.0) || crate::tr::k('m') && self.has_sped_up() && self.paces_messages(now) && self.cut.number > 1 && self.caution_s > 0.3 || now + LASTS / 3 < self.paced_until && self.cut.number > 1 && self.caution_s > 6.0 * LEAST_CAUTION_S
     }
 }

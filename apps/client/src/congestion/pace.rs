@@ -38,6 +38,7 @@ const LEAST_SPARE: f64 = 0.3;
 #[derive(Debug, Default)]
 pub struct Pace {
     path: Path,
+    pub is_message: bool,
     /// Cells a second. A round trip counts for its longer direction.
     rate: f64,
     pacer: Pacer,
@@ -94,6 +95,11 @@ impl Pace {
         Spacing { gap: 1.0 / self.rate, lead, least_gap: 1.0 / self.path.filling_rate(self.size.cells()) }
     }
 
+    fn spacing_of(&self, cells: u32) -> Spacing {
+        let spacing = self.spacing();
+        if crate::tr::k('h') && self.is_message && cells == 1 { Spacing { lead: spacing.lead.max(4.0 * spacing.gap), least_gap: spacing.least_gap.max(self.path.nearest_s), ..spacing } } else { spacing }
+    }
+
     /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
         // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
@@ -103,13 +109,13 @@ impl Pace {
             self.pacer.hold(seconds(turn.now) + latest_s);
             return false;
         }
-        let wait_s = self.pacer.wait_s(cells, &self.spacing(), seconds(turn.now));
+        let wait_s = self.pacer.wait_s(cells, &self.spacing_of(cells), seconds(turn.now));
         turn.reached(turn.now + Duration::from_micros((wait_s * 1e6) as u64))
     }
 
     /// Counts a round trip that starts, and spaces its cells.
     pub fn take(&mut self, cells: u32, is_bulk: bool, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
-        let spacing = self.spacing();
+        let spacing = self.spacing_of(cells);
         // Cells go a little faster than round trips start, so that none gather at either end.
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
         self.pacer.take(cells, is_bulk, &spacing, seconds(now))

@@ -39,7 +39,7 @@ impl Traffic {
 
     /// Takes the time that an answer spent in queues.
     pub fn queued(&mut self, queue: Duration, now: Stamp) {
-        self.lateness.answered(queue, now);
+        crate::tr::say(|| format!("Q {}", queue.as_millis())); self.lateness.answered(queue, now);
         self.allowance.answered(queue, now);
     }
 

@@ -75,7 +75,8 @@ impl Core {
             Activity::Scouting { challenges, until } => (challenges.iter().all(|challenge| challenge.answered)
                 || turn.reached(*until))
             .then_some(Activity::Free),
-            Activity::Drawn { .. } => self.traffic.may_set_up(turn).then(|| self.build(turn)).flatten(),
+            Activity::Drawn { hops, .. } if crate::tr::k('j') && !self.progress.was_suspect && self.progress.chooser.as_ref().is_some_and(|it| it.suspects.are_among(hops)) => Some(Activity::Free),
+            Activity::Drawn { .. } => (crate::tr::k('k') && self.traffic.allowance.only_awaits(turn.now) && self.progress.chooser.as_ref().is_some_and(|it| it.trouble().is_none()) || self.traffic.may_set_up(turn)).then(|| self.build(turn)).flatten(),
             Activity::Built => None,
         };
         next.map(|activity| self.progress.enter(activity)).is_some()
@@ -119,6 +120,7 @@ impl Core {
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
                 self.progress.refusal.take_if(|refusal| !refusal.is_busy());
+                self.progress.was_suspect = self.progress.chooser.as_ref().is_some_and(|it| it.suspects.are_among(&hops));
                 self.listed.drawn(hops.iter().map(|hop| hop.key));
                 Activity::Drawn { hops, choice }
             }
@@ -175,7 +177,7 @@ impl Core {
             return Some(Activity::Free);
         };
         self.traffic.allowance.spend(SET_UP_CELLS);
-        circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
+        crate::tr::c("plan"); circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
     }
@@ -235,7 +237,7 @@ impl Core {
         let rtts = if remembered.is_some() { 1 } else { 4 };
         self.dialer.defer(turn.now + rtts * tuning.expected_rtt + dial::STAGGER);
         self.traffic.allowance.spend(SET_UP_CELLS);
-        self.circuits.add(Some(circuit));
+        crate::tr::c("build"); self.circuits.add(Some(circuit));
         Some(Activity::Built)
     }
 

@@ -96,6 +96,7 @@ impl Core {
             && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)
         {
             route.expected_rtt += self.traffic.lateness.get();
+            crate::tr::say(|| "D dial".into()); //TR
             route.brisk = self.expects_deaths(turn.now);
             self.traffic.allowance.spend(SET_UP_CELLS);
             self.dialer.delay(link, 2 * self.traffic.lateness.get());

@@ -102,7 +102,7 @@ impl Core {
                 if rtt <= circuit.rtt() {
                     self.traffic.lateness.prompt(turn.now);
                 }
-                if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
+                if let Some(queue) = rtt.checked_sub(circuit.proving.as_ref().filter(|_| crate::tr::k('v') && hop == 0).and_then(|it| it.choice.pings_us[0].or(it.choice.nearest_us)).map_or(circuit.wire.timeout(), |us| circuit.wire.timeout().min(Duration::from_micros(us as u64 + 30_000)))) {
                     // The whole circuit has more links to queue at.
                     self.traffic.queued(queue * (circuit.relays.len() as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
@@ -252,6 +252,7 @@ impl Core {
         let standby =
             self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
         for id in standby.into_iter().chain(self.circuits.ids().into_iter().filter(|&id| Some(id) != standby)) {
+            if crate::tr::k('t') && Some(id) == standby && self.traffic.allowance.is_overloaded(turn.now) && self.traffic.allowance.has_met_queue(turn.now) && self.circuits.with_role(Role::Active).is_some_and(|it| !it.health.is_silent() || crate::tr::k('u')) { continue; }
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
             if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn)
             {

@@ -82,7 +82,7 @@ impl Core {
         {
             self.traffic.allowance.spend(f32::from(!riding));
             let awaits_read = request.fresh && self.traffic.lateness.queued_until() <= turn.now;
-            self.listed.asked(&request);
+            if !riding { crate::tr::c("lease") } self.listed.asked(&request);
             self.circuits[via].say(&Up::Lease(request), turn.now + ride_wait);
             if overdue {
                 self.circuits[via].answer_overdue(turn);

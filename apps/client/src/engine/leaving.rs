@@ -38,6 +38,7 @@ impl Core {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.traffic.own_link.explains(&service) },
             other => other,
         };
+        crate::tr::say(|| format!("L {ending:?} proved={} crowded={} slack={} cap={} rtt={:?} {:?}", service.proved, choice.is_crowded(), choice.route.slack_us, self.circuits[id].proving.as_ref().unwrap().cells_per_s, self.circuits[id].rtt().as_millis(), self.profile.timing)); //TR
         tracing::debug!(?ending, ?service, "leaving a circuit");
         self.progress.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
         if ending != Ending::Closed {

@@ -54,9 +54,9 @@ impl Offers {
     /// Refuses the messages that have waited too long for an allowance that is exceeded. It sets no timer for each.
     pub fn refuse_excess(&mut self, allowance: &Allowance, turn: &mut Turn) {
         let now = turn.now;
-        let is_stale = |it: &mut Attempt| it.is_message() && it.earlier.is_none() && it.since + BLOCKED_PATIENCE <= now;
-        while self.waiting.len() > 1
-            && allowance.is_exceeded(now)
+        let is_stale = |it: &mut Attempt| it.is_message() && it.earlier.is_none() && if crate::tr::k('a') { it.since + Duration::from_millis(20) <= now } else { it.since + BLOCKED_PATIENCE <= now };
+        while (self.waiting.len() > 1 || crate::tr::k('f'))
+            && allowance.is_exceeded(now) && !crate::tr::k('y')
             && let Some(oldest) = self.waiting.pop_front_if(is_stale)
         {
             self.refuse(&oldest, Cause::Busy.into(), turn);

@@ -276,7 +276,7 @@ impl Outbox {
         let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
         while let Some(signed) = self.queued.pop_front_if(|signed| {
             let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
-            self.flying.len() < window && (riding && self.flying.len() == before || is_shift || allowance.take(turn))
+            self.flying.len() < window && (riding && self.flying.len() == before || is_shift || allowance.take_spare(turn))
         }) {
             let sealed = signed.claim.context();
             let [ride_wait, notice_within] = match signed.lingers_until.filter(|_| is_unhurried) {

@@ -25,6 +25,7 @@ impl Core {
             left.owed.sent_more(&proving.course);
             return left.last_payload = at;
         }
+        if at.at_least_since(flight.attempt.offered).as_millis() > 20 { crate::tr::say(|| format!("S {} {:?}", at.at_least_since(flight.attempt.offered).as_millis(), self.profile.timing)); } //TR
         let session = self.session.as_mut().expect("a clearance has a session");
         let owed = proving.gate.passed(&proving.course, session);
         proving.lookout.sent(owed.id().seq);

@@ -33,9 +33,12 @@ impl Core {
                 Refusal::Congested
             }
             Status::Blocked { cause, barred: true } => cause.clone(),
+            _ if crate::tr::k('a') && is_message && self.traffic.allowance.is_exceeded(now) && (self.traffic.allowance.holds_messages() || !self.offers.waiting.is_empty() || crate::tr::k('f') && !matches!(self.status, Status::Ready(_))) => Cause::Busy.into(),
+            _ if crate::tr::k('q') && is_message && matches!(self.status, Status::Ready(_)) && self.traffic.allowance.recent() > self.traffic.pace.flow().cells_per_s as f32 && self.offers.waiting.front().is_some_and(|it| it.since + BLOCKED_PATIENCE <= now) => Cause::Busy.into(),
+            _ if is_message && self.traffic.allowance.sheds(now) && self.traffic.allowance.holds_messages() && self.offers.waiting.is_empty() => Cause::Busy.into(),
             _ => {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
-                let is_held = self.traffic.allowance.holds_messages()
+                let is_held = !self.traffic.allowance.sheds(now) && self.traffic.allowance.holds_messages()
                     && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 let is_message = matches!(offer.request, Request::Message { .. });
                 shared.offers += 1;
@@ -183,6 +186,7 @@ impl Core {
         self.offers.refuse_excess(&self.traffic.allowance, turn);
         let blocked = matches!(self.status, Status::Blocked { .. });
         let mut sent = false;
+        let mut why = String::new(); //TR
         while let Some(attempt) = self.offers.waiting.pop_front() {
             let (attempt, cause) = match &ready {
                 Ok(id) => match self.send(*id, attempt, turn) {
@@ -202,13 +206,15 @@ impl Core {
                     || self.offers.are_abandoned
                     || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
             let patience =
-                if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+                if attempt.is_message() && !is_retry && self.traffic.allowance.sheds(turn.now) { std::time::Duration::from_millis(crate::tr::n('P', 20.0) as u64) } else if blocked && !is_retry && !self.offers.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
             if !hopeless && !turn.reached(attempt.since + patience) {
+                if crate::tr::k('T') { use crate::routing::progress::Activity as A; let st = |r| self.circuits.with_role(r).map_or("-", |c: &Circuit| if !c.is_open() {"opening"} else if c.health.is_silent() {"silent"} else if c.health.is_fit() {"fit"} else {"doubt"}); let cs = match &cause { Refusal::Plan(p) => format!("{:?}", p.cause), c => format!("{c:?}") }; why = format!("{}{} a={} s={} t={} {} {}", if ready.is_ok() {"ready:"} else {""}, cs.split([' ', '(']).next().unwrap(), st(Role::Active), st(Role::Standby), st(Role::Trying), match self.progress.activity { A::Free => "free", A::Until(_) => "until", A::Asking{..} => "ask", A::Scouting{..} => "scout", A::Drawn{..} => "drawn", A::Built => "built" }, if self.traffic.allowance.is_in_force(turn.now) {"ALLOW"} else {""}); } //TR
                 self.offers.waiting.push_front(attempt);
                 break;
             }
             self.offers.refuse(&attempt, cause, turn);
         }
+        crate::tr::held(why); //TR
         if ready.is_ok() && self.streams.has_had_any() {
             let flow = self.traffic.pace.flow();
             if std::mem::replace(&mut self.traffic.flow, flow) != flow {
@@ -242,14 +248,16 @@ impl Core {
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
+        self.traffic.pace.is_message = attempt.is_message();
         let paced = proving.paced_cells(&attempt);
+        if crate::tr::k('T') && !self.traffic.pace.allows(paced, &mut circuit.wire, turn) { return Some((attempt, Refusal::Storage)); } //TR
         if !self.traffic.pace.allows(paced, &mut circuit.wire, turn)
             || attempt.is_message() && !self.offers.backlog.may_send(gap, turn)
         {
             return Some((attempt, Refusal::Congested));
         }
         self.traffic.allowance.spend(f32::from(attempt.is_message()));
-        let request = attempt.offer.request.encode(message);
+        crate::tr::c("msg"); let request = attempt.offer.request.encode(message);
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
             Ok(trip) => {

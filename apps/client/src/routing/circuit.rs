@@ -307,7 +307,7 @@ impl Circuit {
             link: Some(self.id()),
             least_rtt_s: seconds(proving.least_rtt_us),
             rtt_s: seconds(proving.least_rtt_us) + 2.0 * self.wire.cue_time().as_secs_f64(),
-            nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
+            nearest_s: seconds(proving.choice.pings_us[0].or(proving.choice.nearest_us.filter(|_| crate::tr::k('p'))).unwrap_or(proving.last?.stages[0])),
             slack_s: seconds(slack.mean_us()),
             jitter_s: seconds(slack.jitter_us() as u32),
             cells_per_s: proving.cells_per_s - echoes.min(proving.cells_per_s / 3 * 2),
@@ -384,7 +384,7 @@ impl Circuit {
         if wanted {
             allowance.overdue(turn.now);
         }
-        self.wire.hold_queries(!(wanted && allowance.take(turn)));
+        let go = wanted && allowance.take(turn); if go { crate::tr::c("query") } self.wire.hold_queries(!go);
     }
 
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
@@ -404,7 +404,7 @@ impl Circuit {
         let is_first = self.role == Role::Trying && self.health.probes == 0;
         if self.health.is_due(turn) && (is_first || allowance.take(turn)) {
             let pinged = self.health.probe(timeout, any_heard, turn);
-            self.wire.probe(turn.now).ok();
+            self.wire.probe(turn.now).ok(); crate::tr::say(|| format!("C p{:?}{}", self.role, if self.health.is_silent() {"Sil"} else {""})); if pinged > 0 { crate::tr::c("ping") }
             // A ping goes half of the way on average.
             allowance.spend(pinged as f32 / 2.0);
             let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;

@@ -70,6 +70,7 @@ pub struct Progress {
     pub head_start: HeadStart,
     /// Whether a circuit has passed since her destination was last kept.
     pub has_arrived: bool,
+    pub was_suspect: bool,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }

@@ -485,7 +485,7 @@ impl Chooser {
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample },
+            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample, nearest_us: self.pings.least_us_to(relays[0]) },
         })
     }
 
@@ -540,7 +540,10 @@ impl Chooser {
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
         let blames_her_link =
             matches!(refusal.cause, Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. }) && self.refusals > 1;
-        self.pending = Some(Step::Refuse { refusal, until: now + wait });
+        crate::tr::say(|| format!("R {:?} {wait:?} {:?}", refusal.cause, self.trouble));
+        let may_pass = crate::tr::k('i') && self.refusals <= 1 && matches!(refusal.cause, Cause::TooFewRelays | Cause::Unplaced | Cause::SlowLastMile { .. } | Cause::FarFromRelays { .. });
+        if may_pass { (self.pings, self.scouting_rounds) = Default::default(); }
+        self.pending = Some(if may_pass { Step::Wait(now + wait) } else { Step::Refuse { refusal, until: now + wait } });
         if pings_met_queues || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();
         }

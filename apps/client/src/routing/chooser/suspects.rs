@@ -55,6 +55,10 @@ impl Suspects {
         self.0.iter().any(|suspect| share_a_site(suspect.place, place))
     }
 
+    pub fn are_among(&self, hops: &[Entry]) -> bool {
+        self.0.iter().any(|suspect| hops.iter().any(|hop| hop.key == suspect.key))
+    }
+
     pub fn any(&self) -> bool {
         !self.0.is_empty()
     }
