@@ -2,7 +2,7 @@
 
 **Problem.** On a full machine, replies in `fenwater-uneven` were 5.8 s late at p99, and nearly all of that was offers held before they left. `Busy` refused a tenth.
 
-All figures here are simulated, with one run each. A throwaway build named the state in which each late offer had waited, counted cells by kind, and had a switch for each design.
+All figures here are simulated, with one run each. A throwaway build (`0ca94778`) named the state in which each late offer had waited, counted cells by kind, and had a switch for each design.
 
 ## Who is held when the machine has room
 
