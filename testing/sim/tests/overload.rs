@@ -7,7 +7,11 @@ use alibi_sim::Transit;
 use alibi_world::{Action, Behaviour, Event, Node, Options, Policy, World};
 
 fn calm(duration_s: f64, scale: f64) -> World {
-    let mut world = alibi_world::generate("storms", &Options { scale, seed: 3, ..Options::default() }).unwrap();
+    calm_from(3, duration_s, scale)
+}
+
+fn calm_from(seed: u64, duration_s: f64, scale: f64) -> World {
+    let mut world = alibi_world::generate("storms", &Options { scale, seed, ..Options::default() }).unwrap();
     (world.settings.duration_s, world.events) = (duration_s, Vec::new());
     world
 }
@@ -46,6 +50,16 @@ fn a_nearly_full_machine_regains_its_rate_after_a_burst() {
 }
 
 #[test]
+fn a_nearly_full_machine_does_not_collapse_although_nobody_has_sped_up() {
+    let world = calm(25.0, 0.02);
+    let usual = alibi_sim::simulate(&world, None).unwrap();
+    let packets_per_s = 1.25 * usual.packets.for_each_of(1).values().sum::<f64>() / 25.0;
+    let full = run(&world, Some(packets_per_s as u32));
+    let [usual, full] = [usual.report(&world).unwrap(), full].map(|report| share_proved(&report, 10..15));
+    assert!(full > 0.3 * usual, "{full} Proved, against {usual} with room");
+}
+
+#[test]
 fn clients_send_again_within_three_seconds_of_every_nodes_return() {
     let mut world = easy(30.0, 0.005);
     let nodes = (0..world.relays.len()).map(Node::Relay).chain((0..world.endpoints.len()).map(Node::Endpoint));
@@ -60,9 +74,12 @@ fn clients_send_again_within_three_seconds_of_every_nodes_return() {
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_relays_that_withhold_replies_leave_no_request_unanswered() {
-    let mut world = calm(60.0, 0.005);
-    for relay in world.relays.iter_mut().filter(|relay| !relay.landmark).step_by(3) {
-        (relay.behaviours, relay.behaviour_share) = (vec![Behaviour::WithholdReplies], 1.0);
+    // In any one world, every request may get through by luck.
+    for seed in 3..7 {
+        let mut world = calm_from(seed, 60.0, 0.005);
+        for relay in world.relays.iter_mut().filter(|relay| !relay.landmark).step_by(3) {
+            (relay.behaviours, relay.behaviour_share) = (vec![Behaviour::WithholdReplies], 1.0);
+        }
+        assert_eq!(run(&world, None).waits.unanswered, 0, "a known issue, on seed {seed}");
     }
-    assert_eq!(run(&world, None).waits.unanswered, 0, "a known issue");
 }
