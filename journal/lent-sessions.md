@@ -25,3 +25,11 @@ From Sydney to Paris on the demo, with an RTT of 235 ms and a service that takes
 At first borrowing made `replies` slower. A closing client sends its claims at once. A lent one never closes, so it let a stream's claims gather for 1.8 s. The app now tells it that the command is waiting.
 
 300 sends under three stories, 12 at a time, beside 30 that were killed or interrupted, used 16 sessions. All 300 exited 0, each receipt had its own story, and the audit passed 12 s later with the app still running.
+
+## What a later test found
+
+Sends to 150 stories in a row left 150 clients waiting. Each follows every other's ledger, so the app had 11,930 files open, where 1,024 is the usual limit. It now keeps four.
+
+A `send` exits 0, the app is killed a second later, and the story's audit fails for good, also after the app has started again. This is still so.
+The app could sign the count as it puts the client back, and leave it on disk for the next start. It would have to take that back, durably, before the next payload.
+A copy of her home from those seconds would then still hold a count that is too low, and could hide the round trips after it. A false failure is safer than that, so it was not built.

@@ -1,7 +1,7 @@
 // Writing an item, adding files, and posting it.
 
 import { byId, call, count, el, size } from "../../web/page/web.js";
-import { hasPolicy, keep, policy } from "./countries.js";
+import { hasPolicy, keep, policy, unadded } from "./countries.js";
 import { attempt, chip, onSubmit, redraw } from "./view.js";
 
 /** @typedef {{path: string, file: File}} Found */
@@ -88,6 +88,7 @@ function choose(isFolder) {
 }
 
 async function post() {
+  if (unadded()) throw new Error(`nothing was posted: “${unadded()}” is not among your countries. Add it from the list, or clear it`);
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
   const files = [...attached].flat();
   const listed = files.map(({ path, file }) => [path, file.size]);

@@ -28,6 +28,8 @@ let [isAsking, isOutdated, retry] = [false, false, 0];
 /** The policy that an item would be posted under. */
 export const policy = () => ({ never: picked ?? saved.never, more: saved.more });
 export const hasPolicy = () => policy().never.length > 0 || saved.more !== "";
+/** What she has typed as a country, and has not got onto the list. */
+export const unadded = () => typed.value.trim();
 export const keep = () => call("avoid", policy().never);
 
 /** @param {string[]} codes */

@@ -9,12 +9,14 @@
 //! | `door` | Whether her home is new, locked or open |
 //! | `office` | What goes on by itself while it is open |
 //! | `view` | What the page shows |
+//! | `seat` | That a home has one app |
 
 mod door;
 mod forecast;
 mod office;
 mod posting;
 mod routes;
+mod seat;
 mod view;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use std::sync::Arc;
 use alibi_base::{Home, Identity};
 use alibi_web::Server;
 use door::Door;
+pub use seat::{Seat, Taken};
 
 pub struct App(Arc<Door>);
 
@@ -32,10 +35,12 @@ impl App {
     }
 
     /// Runs until `stop`, or until she quits in the page, and then closes its sessions.
-    pub async fn serve(self, server: Server, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    pub async fn serve(self, seat: Seat, server: Server, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
         let quit = async {
-            stop.await;
+            self.0.quit.run_until_cancelled(stop).await;
             self.0.quit.cancel();
+            // She can start the next while this one's sessions close.
+            drop(seat);
             std::future::pending().await
         };
         tokio::select! {

@@ -5,9 +5,9 @@ import { byId, call, count, el, size, when } from "../../web/page/web.js";
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
- *   facts: {content_proved: boolean, attempts: Attempts} | null}} Item
+ *   facts: {content_proved: boolean, attempts: Attempts} | null, flaw: string | null}} Item
  * @typedef {{path: string, size: number}} Listed
- * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, replied_ms: number[]}} Opened
+ * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, policy?: string | null, replied_ms: number[]}} Opened
  */
 
 const PAGE_FILES = 500;
@@ -22,10 +22,10 @@ const drafts = new Map();
 let shown = "";
 
 /** Both facts about an item. @type {(item: Item, isBrief?: boolean) => HTMLElement[]} */
-export function factsOf({ facts }, isBrief = false) {
+export function factsOf({ facts, flaw }, isBrief = false) {
   /** @type {(tone: string, text: string) => HTMLElement} */
   const badge = (tone, text) => el("span", { className: `badge ${tone}` }, text);
-  if (!facts) return [badge("warn", "No certificate")];
+  if (!facts) return [flaw ? badge("bad", "Certificate FAILS") : badge("warn", "No certificate")];
   const { unproved, unclosed, missing, is_partial, is_unanswered } = facts.attempts;
   const isOpen = unclosed || missing || is_partial || is_unanswered;
   const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
@@ -50,7 +50,7 @@ const nameOf = (path) => path.replace(/^files\//, "");
 export async function open(item) {
   shown = item.id;
   [part("nothing").hidden, part("item").hidden, part("more-files").hidden] = [true, false, true];
-  ["message", "files", "verified", "certificate", "uncertified", "replied"].forEach((id) => part(id).replaceChildren());
+  ["message", "policy", "files", "verified", "certificate", "uncertified", "replied"].forEach((id) => part(id).replaceChildren());
   part("sender").textContent = item.sender;
   part("about").replaceChildren(el("bdi", {}, item.story), ` · written ${when(item.written_ms)} · stored at ${item.bureau} · ${item.id.slice(0, 6)}`);
   byId("save-certificate", HTMLAnchorElement).href = route(item, "file", "certificate.json");
@@ -74,7 +74,8 @@ export async function refresh(item) {
   const opened = await call(`items/${item.id}`).catch((why) => ({ message: "", files: [], certificate: { Err: why.message }, replied_ms: [] }));
   if (shown !== item.id) return null;
   // No fact stands without its certificate.
-  if (opened.certificate.Err) part("facts").replaceChildren();
+  if (opened.certificate.Err) ["facts", "verified"].forEach((id) => part(id).replaceChildren());
+  part("policy").textContent = opened.policy ? `The sender’s policy: ${opened.policy}` : "";
   part("uncertified").textContent = opened.certificate.Err ?? "";
   part("certificate").textContent = opened.certificate.Ok ?? "";
   part("replied").textContent = opened.replied_ms.length ? `You replied on ${opened.replied_ms.map(when).join("; ")}.` : "";

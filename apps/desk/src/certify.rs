@@ -1,6 +1,5 @@
 //! Getting each item's certificate from the log.
 
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -9,14 +8,15 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint};
+use alibi_records::receipts::Checkpoint;
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use serde::Serialize;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::folder::Folder;
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// A replica waits 10 s for a cosigner.
@@ -26,19 +26,6 @@ const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
 /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
 const OPEN_DAYS: u16 = 30;
-
-/// What an item's certificate says of it.
-#[derive(Debug, Clone, Copy, Serialize)]
-pub struct Facts {
-    pub content_proved: bool,
-    pub attempts: Attempts,
-}
-
-impl Facts {
-    pub(crate) fn of(word: &Word) -> Self {
-        Self { content_proved: word.content_proved, attempts: word.attempts }
-    }
-}
 
 pub struct Certifier<'a> {
     shards: &'a Shards,
@@ -66,10 +53,9 @@ impl<'a> Certifier<'a> {
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
     ///
     /// `None` if the log has no word on the item, or the editor has removed its list of files.
-    pub async fn certify(&self, folder: &Path) -> anyhow::Result<Option<Facts>> {
-        let path = folder.join(Certificate::FILE);
-        let kept = std::fs::read(&path).ok().and_then(|bytes| Certificate::read(&bytes).ok()?);
-        let mut word = kept.as_ref().and_then(|certificate| self.word_of(certificate));
+    pub async fn certify(&self, folder: &Folder) -> anyhow::Result<Option<Word>> {
+        let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
+        let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
         let write = |certificate: &Certificate| {
             files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())
         };
@@ -83,9 +69,9 @@ impl<'a> Certifier<'a> {
             |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
         let patience = if word.is_none() { self.closed_by } else { Instant::now() };
         while !word.as_ref().is_some_and(is_final)
-            && let Ok(listing) = Listing::read(folder)
+            && let Ok(listing) = Listing::read(&folder.path)
             && let Some((certificate, newer)) =
-                self.ask(listing).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+                self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             write(&self.footing(&newer).await.into_iter().fold(certificate, Certificate::with))?;
             if is_final(word.insert(newer)) || Instant::now() >= patience {
@@ -93,10 +79,10 @@ impl<'a> Certifier<'a> {
             }
             sleep(ASK_GAP).await;
         }
-        Ok(word.as_ref().map(Facts::of))
+        Ok(word)
     }
 
-    async fn ask(&self, listing: Listing) -> anyhow::Result<Option<(Certificate, Word)>> {
+    async fn ask(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
         let call = Vouch { client: listing.statement.sender, item: listing.statement.item };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
@@ -105,7 +91,7 @@ impl<'a> Certifier<'a> {
             signed => signed?,
         };
         let Some(certificate) = signed.map(|signed| Certificate::new(listing, signed)) else { return Ok(None) };
-        let word = self.word_of(&certificate);
+        let word = word_of(&certificate, folder);
         ensure!(word.as_ref().is_none_or(|word| !word.attempts.is_unanswered), "a shard of the log did not answer");
         Ok(word.map(|word| (certificate, word)))
     }
@@ -127,8 +113,8 @@ impl<'a> Certifier<'a> {
         }
         None
     }
+}
 
-    fn word_of(&self, certificate: &Certificate) -> Option<Word> {
-        Some(certificate.check(self.network, None).ok()?.word.clone())
-    }
+fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
+    Some(folder.check(certificate).ok()?.word.clone())
 }

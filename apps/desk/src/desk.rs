@@ -28,7 +28,7 @@ pub struct Desk {
     /// All that is here can be fetched again, but for the list of what she has dismissed.
     pub(crate) data: PathBuf,
     /// The newest list of disowned anchors that she has seen.
-    pub(crate) disowned: PathBuf,
+    disowned: PathBuf,
 }
 
 /// What `item.json` says of an item.
@@ -91,6 +91,19 @@ impl Desk {
 
     pub(crate) fn keep(&self, record: &Record) -> anyhow::Result<()> {
         write_json(&self.data.join(format!("{}.json", record.item.id)), record)
+    }
+
+    pub(crate) fn disowned(&self) -> anyhow::Result<Option<Disowned>> {
+        let list: Option<Disowned> = self.disowned.exists().then(|| files::read_toml(&self.disowned)).transpose()?;
+        let is_genuine = list.as_ref().is_none_or(|list| list.is_of(&self.network));
+        anyhow::ensure!(is_genuine, files::blame(&self.disowned, "it was changed, or is not this network's"));
+        Ok(list)
+    }
+
+    pub(crate) async fn learn_disowned(&self, shards: &Shards) -> anyhow::Result<()> {
+        let list = alibi_directory::disowned(&shards.directory).await?;
+        anyhow::ensure!(list.is_of(&self.network), "your network.toml lacks the key that signed the list");
+        Ok(files::write_toml(&self.disowned, &list)?)
     }
 
     /// Fetches from one home take turns.

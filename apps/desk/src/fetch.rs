@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use crate::bureau::Bureau;
 use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
+use crate::folder::Folder;
 use crate::memory::Memory;
 use crate::take::{Copies, Taken, Taker};
 use crate::{Absence, Absent, Desk, Facts, Item, Unreached};
@@ -45,8 +46,17 @@ pub struct Fetched {
     #[serde(skip)]
     pub folder: PathBuf,
     pub is_new: bool,
-    /// `None` if it has no certificate.
+    /// `None` if it has no certificate that holds.
     pub facts: Option<Facts>,
+    /// Why the certificate that it has does not hold.
+    pub flaw: Option<String>,
+}
+
+impl Fetched {
+    pub(crate) fn new(item: Item, folder: Folder, is_new: bool, facts: Option<anyhow::Result<Facts>>) -> Self {
+        let flaw = facts.as_ref().and_then(|facts| facts.as_ref().err()).map(|why| format!("{why:#}"));
+        Self { item, folder: folder.path, is_new, facts: facts.and_then(Result::ok), flaw }
+    }
 }
 
 #[derive(Debug)]
@@ -88,7 +98,9 @@ impl Desk {
                 .troubles
                 .push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
         }
-        let read = timeout(LOG_TIME, memory.read_on(&shards, stories.as_deref())).await;
+        let read = timeout(LOG_TIME, memory.read_on(&shards, stories.as_deref()));
+        let (read, learned) = tokio::join!(read, self.learn_disowned(&shards));
+        report.troubles.extend(learned.context("cannot learn which anchors are disowned").err());
         let read = read.unwrap_or_else(|_| Err(anyhow!("it was not read to its end within {} s", LOG_TIME.as_secs())));
         report.troubles.extend(read.context("the log has not shown whether items are missing").err());
         let mut stock = Stock::default();
@@ -109,19 +121,20 @@ impl Desk {
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
         let certifier = &Certifier::new(&shards, &self.network);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
-            let taken = taker.take(id, &copies).await;
-            (id, stock.confirm(&taken, &copies).await, certifier.certify(&out.join(id.to_string())).await, taken)
+            let (taken, folder) = (taker.take(id, &copies).await, Folder::new(self, out, id));
+            (id, stock.confirm(&taken, &copies).await, certifier.certify(&folder).await, taken, folder)
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
-        while let Some((id, confirmed, facts, taken)) = takes.next().await {
+        while let Some((id, confirmed, word, taken, folder)) = takes.next().await {
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
             );
-            let facts = facts.with_context(|| format!("the certificate of {id} is left to the next fetch"));
-            let facts = facts.map_err(|why| report.troubles.push(why)).unwrap_or_default();
+            let word = word.with_context(|| format!("the certificate of {id} is left to the next fetch"));
+            let word = word.map_err(|why| report.troubles.push(why)).unwrap_or_default();
             match taken {
                 Ok(Taken::Hers { record, is_new }) => {
-                    let fetched = Fetched { item: record.item, folder: out.join(id.to_string()), is_new, facts };
+                    let facts = word.map(|word| folder.facts(&word));
+                    let fetched = Fetched::new(record.item, folder, is_new, facts);
                     is_new.then(|| tell(&fetched));
                     report.items.push(fetched);
                 }

@@ -3,17 +3,28 @@
 use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
-use alibi_base::files;
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
-use alibi_records::Disowned;
-use alibi_verify::{Certificate, Certified};
+use alibi_records::receipts::Attempts;
+use alibi_records::word::Word;
+use alibi_verify::{Certificate, Certified, Uncertified, heed_disowned};
 use anyhow::{Context, ensure};
+use serde::Serialize;
 
 use crate::Desk;
 
+const FAILS: &str = "The certificate FAILS";
+
+/// What an item's certificate says of it.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Facts {
+    pub content_proved: bool,
+    pub attempts: Attempts,
+}
+
 pub struct Folder {
     desk: Desk,
+    id: ItemId,
     pub path: PathBuf,
 }
 
@@ -26,25 +37,40 @@ pub fn inside(folder: &Path, path: &str) -> anyhow::Result<PathBuf> {
 
 impl Folder {
     pub fn new(desk: &Desk, out: &Path, id: ItemId) -> Self {
-        Self { desk: desk.clone(), path: out.join(id.to_string()) }
+        Self { desk: desk.clone(), id, path: out.join(id.to_string()) }
+    }
+
+    /// `None` if there is none that can be read.
+    pub fn certificate(&self) -> Option<Certificate> {
+        Certificate::read(&std::fs::read(self.path.join(Certificate::FILE)).ok()?).ok()?
+    }
+
+    /// Checks all that no later event can change. A sound certificate of another item says nothing of this one.
+    pub fn check<'a>(&self, certificate: &'a Certificate) -> Result<Certified<'a>, Uncertified> {
+        let is_own = |it: &Certified| ItemId::new(&it.word.sender, it.word.item) == self.id;
+        Some(certificate.check(&self.desk.network, None)?).filter(is_own).ok_or(Uncertified::OtherItem)
+    }
+
+    /// The facts of a word that was checked, unless the operator has disowned an anchor that it rests on.
+    pub fn facts(&self, word: &Word) -> anyhow::Result<Facts> {
+        heed_disowned(word, self.desk.disowned()?.as_ref()).context(FAILS)?;
+        Ok(Facts { content_proved: word.content_proved, attempts: word.attempts })
     }
 
     /// Checks its certificate as `alibi verify` does, and lends it.
-    pub fn certified<T>(&self, read: impl FnOnce(Certified) -> T) -> anyhow::Result<T> {
-        let bytes = std::fs::read(self.path.join(Certificate::FILE)).ok().context("The item has no certificate")?;
-        let certificate = Certificate::read(&bytes).ok().flatten().context("The certificate cannot be read")?;
-        let list = Some(&self.desk.disowned).filter(|path| path.exists());
-        let disowned: Option<Disowned> = list.map(|path| files::read_toml(path)).transpose()?;
-        Ok(read(certificate.check(&self.desk.network, disowned.as_ref()).context("The certificate FAILS")?))
+    pub fn certified<T>(&self, read: impl FnOnce(Certified, Facts) -> T) -> anyhow::Result<T> {
+        let certificate = self.certificate().context("The item has no certificate")?;
+        let certified = self.check(&certificate).context(FAILS)?;
+        self.facts(certified.word).map(|facts| read(certified, facts))
     }
 
     /// Fails where `alibi verify --file` would. Otherwise it gives the file's path in the item.
     pub fn verify(&self, name: &str, file: impl Read) -> anyhow::Result<String> {
         let (name, measured) = (Path::new(name).file_name().unwrap_or_default(), measure(file)?);
-        self.certified(|certified| {
+        self.certified(|certified, facts| {
             let found = certified.find(name, measured, &self.path)?.context("It FAILS")?;
             let path = found.context("It FAILS: it is none of the item's files, or not the one of that name")?;
-            ensure!(certified.word.content_proved, "It FAILS: it is the item's, but not all of the content was Proved");
+            ensure!(facts.content_proved, "It FAILS: it is the item's, but not all of the content was Proved");
             Ok(path)
         })?
     }

@@ -20,9 +20,11 @@ mod watch;
 
 pub use alerts::Alert;
 pub use app::App;
+#[doc(hidden)]
+pub use app::upload::receive as receive_reply;
 pub use bureau::Unreached;
-pub use certify::Facts;
 pub use desk::{Desk, Item};
 pub use fetch::{Fetched, Report, Unfetched};
+pub use folder::Facts;
 pub use missing::{Absence, Absent};
 pub use reply::Replied;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{Hash, PublicKey, files};
+use alibi_base::{Hash, PublicKey};
 use alibi_log::Shards;
 use alibi_log::activity::{Activity, ReadActivity};
 use alibi_records::receipts::Circuits;
@@ -109,11 +109,6 @@ impl Watch {
         loop {
             let found = Shards::find(&self.desk.network, &self.desk.identity).await;
             if let Some(shards) = self.note(Part::Finding, found.context("The log cannot be found")) {
-                if let Ok(Ok(list)) = timeout(NAME_TIME, alibi_directory::disowned(&shards.directory)).await
-                    && list.is_of(&self.desk.network)
-                {
-                    self.note(Part::Disk, files::write_toml(&self.desk.disowned, &list).map_err(Into::into));
-                }
                 return shards;
             }
             sleep(ASK_EVERY).await;

@@ -131,11 +131,14 @@ impl Certificate {
         word.circuits.iter().try_for_each(|worst| judge(word, worst)).map_err(Uncertified::Unproved)?;
         let checkpoint = self.cosigned.as_ref().map(|it| it.check(word, network).ok_or(Uncertified::NotInCheckpoint));
         let checkpoint = checkpoint.transpose()?;
-        let rests_on = |key: &_| word.rests_on.as_ref().is_none_or(|all| all.contains(&KeyStart::of(key)));
-        let objection = disowned.and_then(|list| list.find(word.last_day, rests_on));
-        objection
-            .map_or(Ok(Certified { word, checkpoint, certificate: self }), |which| Err(Uncertified::Disowned(which)))
+        heed_disowned(word, disowned).map(|()| Certified { word, checkpoint, certificate: self })
     }
+}
+
+/// Fails if the log's word rests on an anchor that the operator has disowned, perhaps after the word was given.
+pub fn heed_disowned(word: &Word, disowned: Option<&Disowned>) -> Result<(), Uncertified> {
+    let rests_on = |key: &_| word.rests_on.as_ref().is_none_or(|all| all.contains(&KeyStart::of(key)));
+    disowned.and_then(|list| list.find(word.last_day, rests_on)).map(Uncertified::Disowned).map_or(Ok(()), Err)
 }
 
 /// Redoes the inequality, under the borders of its day and under the newest.

@@ -15,7 +15,7 @@ mod times;
 mod tolerance;
 
 pub use bundle::{Bundle, Sealed};
-pub use certificate::{Certificate, Certified, Listing, Uncertified, describe_facts};
+pub use certificate::{Certificate, Certified, Listing, Uncertified, describe_facts, heed_disowned};
 pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with};
 pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};

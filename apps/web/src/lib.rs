@@ -14,4 +14,4 @@ mod tests;
 pub use answers::{Answer, Failure, download};
 pub use assets::assets;
 pub use live::live;
-pub use server::Server;
+pub use server::{Server, show_in_browser};

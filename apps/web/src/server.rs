@@ -31,15 +31,6 @@ impl Server {
         format!("http://{}/{}/", self.guard.host, self.guard.secret)
     }
 
-    /// Opens the page in her browser, if she is at a desktop. The browser is given a file that only she can read, and
-    /// that leads on to the address. Dropping the result removes the file.
-    pub fn show_in_browser(&self) -> Option<NamedTempFile> {
-        ["DISPLAY", "WAYLAND_DISPLAY"].into_iter().find_map(std::env::var_os)?;
-        let mut signpost = tempfile::Builder::new().prefix("alibi-").suffix(".html").tempfile().ok()?;
-        write!(signpost, r#"<!doctype html><meta http-equiv="refresh" content="0;url={}">"#, self.url()).ok()?;
-        open::that_detached(signpost.path()).ok().map(|()| signpost)
-    }
-
     /// Serves `routes` below [`Self::url`], beside the shared script and style sheet, until it is dropped.
     pub async fn serve(self, routes: Router) -> Result<()> {
         let below = Router::new().nest(&format!("/{}/", self.guard.secret), routes.merge(shared()));
@@ -48,4 +39,13 @@ impl Server {
         let listener = self.listener.tap_io(|connection| drop(connection.set_nodelay(true)));
         axum::serve(listener, guarded).await.context("the page's server stopped")
     }
+}
+
+/// Opens a page in her browser, if she is at a desktop. The browser is given a file that only she can read, and
+/// that leads on to the address. Dropping the result removes the file.
+pub fn show_in_browser(url: &str) -> Option<NamedTempFile> {
+    ["DISPLAY", "WAYLAND_DISPLAY"].into_iter().find_map(std::env::var_os)?;
+    let mut signpost = tempfile::Builder::new().prefix("alibi-").suffix(".html").tempfile().ok()?;
+    write!(signpost, r#"<!doctype html><meta http-equiv="refresh" content="0;url={url}">"#).ok()?;
+    open::that_detached(signpost.path()).ok().map(|()| signpost)
 }

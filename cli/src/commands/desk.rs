@@ -105,7 +105,7 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             let program = on_alert.as_deref().map(runnable).transpose()?;
             let app = App::open(editor.open()?.1, out.unwrap_or_else(|| editor.home.join("items")))?;
             let server = runtime.block_on(Server::bind(port.unwrap_or(0)))?;
-            let _shown = (!no_browser).then(|| server.show_in_browser());
+            let _shown = (!no_browser).then(|| alibi_web::show_in_browser(&server.url()));
             runtime.block_on(serve(app, server, program.as_deref()))?;
         }
         Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
@@ -151,6 +151,8 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     }
     let report = report?;
     if !json {
+        let fallen = report.items.iter().filter(|fetched| !fetched.is_new && fetched.flaw.is_some());
+        fallen.for_each(|fetched| println!("{}", in_words(fetched)));
         report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
         report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
     }
@@ -170,10 +172,10 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     Ok(())
 }
 
-fn in_words(Fetched { item, facts, .. }: &Fetched) -> String {
+fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
-    let facts =
-        facts.map_or("NO certificate".into(), |it| alibi_verify::describe_facts(it.content_proved, &it.attempts));
+    let lack = flaw.as_deref().unwrap_or("NO certificate");
+    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content_proved, &it.attempts));
     plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}: {facts}", item.id, item.sender, item.story, item.bureau))
 }
 

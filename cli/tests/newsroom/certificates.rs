@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 
 use alibi_base::{Hash, Identity};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::Value;
 
 use crate::{Newsroom, noise};
 
@@ -50,6 +51,35 @@ fn a_certificate_is_small_and_holds_offline_for_its_own_files_alone() {
     let certificate = room.path(&one).join("certificate.json");
     fs::write(&certificate, fs::read_to_string(&certificate).unwrap().replace("\"ana\"", "\"bo\"")).unwrap();
     verify(&one, "photos/7.jpg").fails(1, "The certificate FAILS");
+}
+
+#[test]
+fn a_desk_shows_no_facts_on_the_word_of_another_items_certificate_or_of_a_disowned_anchor() {
+    let room = Newsroom::start();
+    let [one, another] = ["one", "another"].map(|text| room.seal(&format!("--message {text}")));
+    let path = |item: &str| room.path(&format!("edna-items/{item}/certificate.json"));
+    let statement = |item| serde_json::from_slice::<Value>(&fs::read(path(item)).unwrap()).unwrap()["statement"].take();
+    let await_facts = || {
+        crate::common::eventually("both have facts", || {
+            room.tend_outbox();
+            let told = room.fetch("edna");
+            (0..2).all(|number| told["items"][number]["facts"].is_object()).then_some(()).ok_or(told)
+        })
+    };
+    await_facts();
+    let own = statement(&one);
+    fs::copy(path(&another), path(&one)).unwrap();
+    await_facts();
+    assert_eq!(statement(&one), own);
+
+    room.run("admin disown tower --from 2020-01-01").ok();
+    room.run("admin disown paris --from 2020-01-01").ok();
+    let told = room.fetch("edna");
+    for item in [&told["items"][0], &told["items"][1]] {
+        assert!(item["facts"].is_null() && item["flaw"].as_str().unwrap().contains("has disowned"), "{told}");
+    }
+    room.run_until("desk fetch --home edna --out edna-items", |ran| ran.out.matches("certificate FAILS").count() == 2);
+    room.run(&format!("verify edna-items/{one}/certificate.json --network edna/network.toml")).fails(1, "has disowned");
 }
 
 /// Signs every checkpoint. The log's own tests show what a real one refuses.
@@ -108,7 +138,7 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     verify(&one, &format!("{key}{other} --cosigners-needed 1")).ok();
     verify(&one, &format!("{key}{other}")).fails(1, "too few cosigners");
 
-    let read = |item| serde_json::from_slice::<serde_json::Value>(&fs::read(room.path(&path(item))).unwrap()).unwrap();
+    let read = |item| serde_json::from_slice::<Value>(&fs::read(room.path(&path(item))).unwrap()).unwrap();
     let mut mixed = read(&one);
     mixed["cosigned"] = read(&another)["cosigned"].take();
     fs::write(room.path(&path(&one)), mixed.to_string()).unwrap();

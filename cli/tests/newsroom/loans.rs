@@ -28,6 +28,8 @@ fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
     eventually("two sends share a session", || {
         (session("--story one") == session("--story one")).then_some(()).ok_or(())
     });
+    let sessions = Vec::from_iter((0..12).map(|story| session(&format!("--story s{story}"))));
+    assert_ne!(session("--story s0"), sessions[0], "the app keeps only a few open");
     let (by_story, by_policy) = (send("--story two"), send("--story one --never NZ"));
     room.run_until("send note --home ana --story one --never FR", |ran| ran.err.contains("nothing was sent"));
 
@@ -60,4 +62,22 @@ fn a_command_does_without_an_app_that_is_stopped() {
     app.url();
     rustix::process::kill_process(rustix::process::Pid::from_child(&app.child), rustix::process::Signal::STOP).unwrap();
     room.succeed("send note --home ana");
+}
+
+/// An open bug. The app signs the count only when it closes the session.
+#[test]
+#[should_panic(expected = "a send that exited 0 left its session open")]
+fn a_send_that_exited_0_has_its_count_although_the_app_is_then_killed() {
+    let room = Newsroom::start();
+    room.network.add_editor("chief");
+    // After a stall, the app may have closed a session in time.
+    for story in 0..10 {
+        let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
+        app.url();
+        room.succeed(&format!("send note --home ana --story s{story}"));
+        app.child.kill().and_then(|()| app.child.wait()).unwrap();
+        room.succeed("send note --home ana");
+        let audit = room.run_until(&format!("audit --home chief --story s{story}"), |ran| ran.out.contains("Proved"));
+        assert!(!audit.out.contains("no closing count"), "a send that exited 0 left its session open");
+    }
 }

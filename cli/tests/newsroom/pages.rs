@@ -25,6 +25,7 @@ impl Page {
 
     fn assert_clean(&mut self) {
         assert_eq!(self.tab.eval("document.querySelector('img[src=x]') === null && !('broken' in window)"), true);
+        assert_eq!(self.tab.eval("document.body.spellcheck || document.body.translate"), false);
         self.tab.assert_clean(&self.url);
     }
 }
@@ -71,6 +72,10 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     tab.fill("#message", MARKUP);
     tab.drop_on("#drop", &[&room.path("secret-photos")]);
     tab.shows("#attached", "secret-photos · 40 files · 4.0 MB");
+    tab.fill("#country", "USA");
+    tab.click("#post");
+    tab.shows("#compose [role=alert]", "Nothing was posted: “USA” is not among your countries");
+    tab.fill("#country", "");
     tab.click("#post");
     tab.shows("#items .standing", "Waiting");
     tab.shows("#items", "40 files, 4.0 MB · avoiding Samoa");
@@ -89,6 +94,7 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     desk.click("#items button");
     assert_eq!(desk.text("#sender"), "nia");
     desk.shows("#message", MARKUP);
+    desk.shows("#policy", "never WS");
     assert!(fs::read(desk.download("#files a").1).unwrap() == photos[0].1);
     desk.click("#files button");
     desk.shows("#verified.good", "00.jpg is exactly what nia sent");
@@ -135,6 +141,9 @@ fn a_locked_page_shows_nothing_and_gives_no_command_her_key() {
     let room = Newsroom::start();
     room.run("post --home ana --story unedited --later --message secret-words").ok();
     let mut ana = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    // A second app would stay unlocked.
+    let mut again = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
+    assert!(again.url() == ana.url && again.child.wait().unwrap().success());
     let tab = &mut ana.tab;
     tab.shows("#items", "has no editor");
     tab.click("#lock");

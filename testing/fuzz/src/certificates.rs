@@ -3,15 +3,18 @@
 use std::hint::black_box;
 use std::sync::LazyLock;
 
-use alibi_base::{Hash, Identity};
+use alibi_base::{Hash, Identity, codec};
 use alibi_proof::{Borders, Disc, Policy, Timing, Timings};
 use alibi_records::Network;
+use alibi_records::footing::{Footing, Located};
 use alibi_records::item::{Listed, Statement};
-use alibi_records::receipts::{Attempts, Day, ItemTag, Link};
+use alibi_records::receipts::tree::TreeHead;
+use alibi_records::receipts::{Attempts, Basis, Checkpoint, Context, Day, Hop, ItemTag, Link, Record, Run, Session};
 use alibi_records::word::{Way, Word, Worst};
 use alibi_verify::{Certificate, Listing};
+use base64::prelude::{BASE64_STANDARD, Engine};
 
-use crate::samples::NETWORK;
+use crate::samples::{NETWORK, RECEIPT};
 
 static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
     let (key, item) = (Identity::from_seed([1; 32]), ItemTag([2; 16]));
@@ -43,8 +46,22 @@ static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
     (Network { log_keys: vec![key.public()], ..NETWORK.clone() }, Certificate::new(listing, word.sign(&key)))
 });
 
+/// The same, with a checkpoint that has the item.
+static WITH_FOOTING: LazyLock<Certificate> = LazyLock::new(|| {
+    let (key, word) = (Identity::from_seed([1; 32]), GENUINE.1.check(&GENUINE.0, None).unwrap().word);
+    let session =
+        Session { client: word.sender, nonce: [9; 16], shard: 0, story: word.story.clone(), item: Some(word.item) };
+    let basis = Basis::Stages { timing: Timing::Own, link: Link::Udp };
+    let hops = vec![Hop::SteadyLandmark(RECEIPT.context.endpoint)];
+    let context = Context { session, policy: word.policy.clone(), basis, hops, ..RECEIPT.context.clone() };
+    let record = Record { day: Day(1), run: Run::close(&key, context.hash(), 1), verdicts: Default::default() };
+    let root = alibi_records::merkle::node_hash(&record.leaf(), &Hash::ZERO);
+    let checkpoint = Checkpoint::sign(&GENUINE.0, 0, &TreeHead { size: 2, root }, &key);
+    GENUINE.1.clone().with(Footing::new(checkpoint, &Located::new(context, record, 0, vec![Hash::ZERO])))
+});
+
 pub fn seeds() -> Vec<Vec<u8>> {
-    vec![GENUINE.1.to_json().into()]
+    vec![GENUINE.1.to_json().into(), WITH_FOOTING.to_json().into()]
 }
 
 /// One holds only if it means what the genuine one does.
@@ -52,7 +69,25 @@ pub fn check(input: &[u8]) -> bool {
     let Ok(Some(certificate)) = Certificate::read(input) else { return false };
     if let Ok(certified) = certificate.check(&GENUINE.0, None) {
         black_box(certified.to_string());
-        assert_eq!(certificate, GENUINE.1);
+        // A checkpoint may bear other signatures too.
+        let meaning = |certificate: &Certificate| {
+            let mut json = serde_json::to_value(certificate).unwrap();
+            json["cosigned"]["checkpoint"].take();
+            json
+        };
+        assert!(certificate == GENUINE.1 || meaning(&certificate) == meaning(&WITH_FOOTING));
     }
     true
+}
+
+pub fn footing_seeds() -> Vec<Vec<u8>> {
+    let json = serde_json::to_value(&*WITH_FOOTING).unwrap();
+    vec![BASE64_STANDARD.decode(json["cosigned"]["record"].as_str().unwrap()).unwrap()]
+}
+
+/// The input is the record that a certificate has in Base64.
+pub fn footing(input: &[u8]) -> bool {
+    let mut json = serde_json::to_value(&*WITH_FOOTING).unwrap();
+    json["cosigned"]["record"] = BASE64_STANDARD.encode(input).into();
+    codec::decode::<Located>(input).is_ok() && check(json.to_string().as_bytes())
 }

@@ -8,6 +8,7 @@ mod files;
 mod mail;
 mod messages;
 mod samples;
+mod signs;
 
 use alibi_base::codec;
 use alibi_net::tcp::frame::{self, Unread};
@@ -99,6 +100,19 @@ pub const TARGETS: &[Target] = &[
     Target { name: "mail", run: mail::asks, seeds: mail::seeds },
     Target { name: "pieces", run: files::pieces, seeds: samples::pieces },
     Target { name: "certificate", run: certificates::check, seeds: certificates::seeds },
+    Target { name: "footing", run: certificates::footing, seeds: certificates::footing_seeds },
+    Target { name: "shift", run: messages::shift, seeds: samples::shifts },
+    Target { name: "sign", run: signs::read, seeds: signs::seeds },
+    Target {
+        name: "reply",
+        run: mail::reply,
+        seeds: || vec![b"{\"message\":\"a\",\"files\":[[\"..b\",1],[\"c\",2]]}\n123".into()],
+    },
+    Target {
+        name: "loan",
+        run: alibi_client::loan::reads_as_message,
+        seeds: || vec![vec![0], vec![1, 1, b'a'], vec![2, 9]],
+    },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {

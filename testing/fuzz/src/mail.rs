@@ -1,4 +1,6 @@
-//! What reporters and editors ask an inbox about parcels.
+//! What reporters and editors ask an inbox about parcels, and what an editor's page uploads.
+
+use std::fs;
 
 use alibi_base::{Hash, codec};
 use alibi_protocol::mail::{Answer, Ask, Failure, ItemId, Kind, Label, Search, ShelfKey, editors_file};
@@ -31,4 +33,17 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let asks =
         [Ask::List(Search::Mailbox(key)), Ask::Read { file, offset: 1 }, Ask::Inspect(file)].map(|ask| (false, ask));
     vec![[put].iter().chain(&asks).flat_map(codec::encode).collect()]
+}
+
+/// A reply from the editor's page writes no more than came, and only in its own folder.
+pub fn reply(input: &[u8]) -> bool {
+    let around = tempfile::tempdir().unwrap();
+    let folder = around.path().canonicalize().unwrap().join("reply");
+    fs::create_dir(&folder).unwrap();
+    let received = alibi_desk::receive_reply(input, &folder);
+    assert_eq!(fs::read_dir(around.path()).unwrap().count(), 1);
+    let Ok((message, paths)) = received else { return false };
+    assert!(paths.iter().all(|path| path.canonicalize().unwrap().ancestors().nth(2) == Some(&folder)));
+    assert!(paths.iter().map(|path| fs::read(path).unwrap().len()).sum::<usize>() + message.len() < input.len());
+    true
 }

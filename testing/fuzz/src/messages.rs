@@ -13,7 +13,7 @@ use alibi_protocol::Vouched;
 use alibi_protocol::advice;
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
-use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, check_signatures};
+use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, Shift, check_signatures};
 use alibi_records::registration::{self, Answer};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -152,4 +152,13 @@ pub fn calls(input: &[u8]) -> bool {
         }
     }
     true
+}
+
+/// A sender signs what shift she likes, and a desk and an audit put it in words.
+pub fn shift(input: &[u8]) -> bool {
+    let Ok((shift, context)) = codec::decode::<(Shift, Context)>(input) else { return false };
+    Circuits::default()
+        .add(&context)
+        .inspect(|_| drop(black_box(alibi_verify::describe_shift(&context, &shift))))
+        .is_ok()
 }

@@ -12,7 +12,7 @@ use alibi_protocol::advice::{Feedback, Goal, Heard, Outcome, Timing};
 use alibi_protocol::upload::{Ask, Manifest, measure};
 use alibi_protocol::{Claims, Down, Invitation, Lease, Moment, Up};
 use alibi_records::Network;
-use alibi_records::receipts::{Checkpoint, Context, Listing, Record};
+use alibi_records::receipts::{Checkpoint, Context, Listing, Record, Shift};
 use alibi_records::registration::{Descriptor, Endorsement, Registration, Request, Ticket};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Reading, Standing, WitnessSet};
@@ -161,6 +161,10 @@ pub fn downs() -> Vec<Vec<u8>> {
         unlisted: Vec::new(),
     };
     [plan, Down::Lease(lease.into()), Down::Attempts(Default::default())].iter().map(codec::encode).collect()
+}
+
+pub fn shifts() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(Shift { stage: 0, before_us: 9_000, during_us: 90_000, seqs: 1..9 }, &RECEIPT.context))]
 }
 
 pub fn calls() -> Vec<Vec<u8>> {

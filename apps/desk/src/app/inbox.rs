@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::folder::Folder;
 use crate::watch::unix_ms;
-use crate::{Absent, Desk, Facts, Fetched, Report};
+use crate::{Absent, Desk, Fetched, Report};
 
 /// A sender who was cut off tells the log of no delivery, and a store that loses an item tells nobody.
 const FETCH_EVERY: Duration = Duration::from_secs(30);
@@ -40,8 +40,8 @@ impl Inbox {
     pub fn open(desk: &Desk, out: PathBuf) -> anyhow::Result<Self> {
         let items = desk.items()?.into_iter().filter_map(|item| {
             let folder = Some(Folder::new(desk, &out, item.id)).filter(|folder| folder.path.exists())?;
-            let facts = folder.certified(|it| Facts::of(it.word)).ok();
-            Some(Fetched { item, folder: folder.path, is_new: false, facts })
+            let facts = folder.certificate().map(|_| folder.certified(|_, facts| facts));
+            Some(Fetched::new(item, folder, false, facts))
         });
         let list = Sender::new(List { items: items.collect(), ..List::default() });
         Ok(Self { desk: desk.clone(), out, list })

@@ -2,7 +2,7 @@
 
 mod inbox;
 mod routes;
-mod upload;
+pub mod upload;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -35,6 +35,8 @@ struct Opened {
     files: Vec<Listed>,
     /// What `alibi verify` prints, or why it fails.
     certificate: Result<String, String>,
+    /// What its facts are about, in words.
+    policy: Option<String>,
     replied_ms: Vec<u64>,
 }
 
@@ -77,9 +79,11 @@ async fn open(State(app): Shared, Path(id): Path<ItemId>) -> Answer<Json<Opened>
         let folder = app.folder(id);
         let message = std::fs::read_to_string(folder.path.join(MESSAGE)).context(MESSAGE)?;
         let files = Listing::read(&folder.path)?.files.into_iter().filter(|file| file.path != MESSAGE).collect();
-        let certificate = folder.certified(|it| it.to_string()).map_err(|why| format!("{why:#}"));
+        let certified = folder.certified(|it, _| (it.to_string(), alibi_places::describe(&it.word.policy)));
+        let policy = certified.as_ref().ok().map(|(_, policy)| policy.clone());
+        let certificate = certified.map(|(text, _)| text).map_err(|why| format!("{why:#}"));
         let replied_ms = app.desk.replies_to(id)?.into_iter().map(unix_ms).collect();
-        anyhow::Ok(Opened { message, files, certificate, replied_ms })
+        anyhow::Ok(Opened { message, files, certificate, policy, replied_ms })
     };
     Ok(Json(spawn_blocking(open).await??))
 }

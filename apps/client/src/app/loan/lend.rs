@@ -22,6 +22,8 @@ use crate::{Client, NoReply, Profile, Reporter, Settings, Status, Trip};
 /// How long a session stays open for her next command. An audit of its story fails until it has its closing count.
 const LINGER: Duration = Duration::from_secs(10);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
+/// Each client follows every other's ledger, so 40 would use up the files that a program may usually open.
+const MOST_IDLE: usize = 4;
 
 /// The socket at which her commands find the app.
 pub struct Lender {
@@ -87,14 +89,22 @@ impl Stock {
             return Ok(());
         }
         let ticket = rand::random();
-        self.idle.lock().push((ticket, terms, client));
+        let oldest = self.put_back(ticket, terms, client);
         told.send(Told::Status(Status::Stopped(Ok(())))).ok();
         drop((loan, told));
-        timeout(LINGER, self.stop.cancelled()).await.ok();
-        match self.take(|(its, ..)| *its == ticket) {
-            Some(client) => Ok(client.close(CLOSE_PATIENCE).await?),
-            None => Ok(()),
-        }
+        let linger = async {
+            timeout(LINGER, self.stop.cancelled()).await.ok();
+            close(self.take(|(its, ..)| *its == ticket)).await
+        };
+        tokio::join!(close(oldest), linger);
+        Ok(())
+    }
+
+    /// Returns the one that there is then no room for.
+    fn put_back(&self, ticket: u64, terms: Terms, client: Client) -> Option<Client> {
+        let mut idle = self.idle.lock();
+        idle.push((ticket, terms, client));
+        (idle.len() > MOST_IDLE).then(|| idle.remove(0).2)
     }
 
     /// The one that was put back last, so that any others can close.
@@ -106,6 +116,13 @@ impl Stock {
     fn start(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<Client> {
         let profile = self.reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
         Client::start(&self.reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile })
+    }
+}
+
+/// A count that is not saved stays in her home, for her next client.
+async fn close(client: Option<Client>) {
+    if let Some(client) = client {
+        client.close(CLOSE_PATIENCE).await.ok();
     }
 }
 

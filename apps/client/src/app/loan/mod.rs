@@ -9,3 +9,5 @@ mod wire;
 
 pub use borrow::{is_lending, key_from_app};
 pub use lend::Lender;
+#[doc(hidden)]
+pub use wire::reads_as_message;

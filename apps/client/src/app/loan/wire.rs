@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 
-use alibi_base::{Home, version};
+use alibi_base::{Home, codec, version};
 use alibi_proof::{Policy, Timing, Timings, Verdict};
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::mail::read_frame;
@@ -125,4 +125,12 @@ where
         while read_frame(&mut reading, MAX_FRAME_BYTES).await.is_ok_and(|message| heard.send(message).is_ok()) {}
     });
     (send, receive)
+}
+
+/// For fuzzing: whether these bytes are something that either end says. None stands for more than it brought.
+pub fn reads_as_message(input: &[u8]) -> bool {
+    fn reads_as<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
+        codec::decode::<T>(input).inspect(|message| assert!(codec::encode(message).len() <= input.len())).is_ok()
+    }
+    reads_as::<Call>(input) | reads_as::<Ask>(input) | reads_as::<Told>(input)
 }
