@@ -8,7 +8,7 @@ use std::io;
 use std::sync::LazyLock;
 
 use nix::sys::personality::{self, Persona};
-use rustix::process::setpriority_process;
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
@@ -19,6 +19,8 @@ const ROUND_TRIPS_A_WORKER: f64 = 800.0;
 /// The most of the cores that the workers take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at
 /// its ends, which go by when packets arrived.
 const WORKERS_SHARE: f64 = 9.0 / 16.0;
+/// So many endpoint instances take a core in being woken one by one, which is set aside before the workers' share.
+const INSTANCES_A_CORE: usize = 16;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
 /// Of the cores without a worker, one in this many is left to replicas, planners and the judge.
@@ -42,8 +44,8 @@ pub struct Seating {
 
 impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
-    pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
-        let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
+    pub fn take(round_trips_per_s: f64, instances: usize) -> io::Result<Self> {
+        let workers = workers(cores(), round_trips_per_s, instances);
         if workers <= 1 || cores() < FEWEST_CORES {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
@@ -70,13 +72,12 @@ impl Seating {
 
     /// Starts a node that is on no round trip's path. Under load it takes no core by waking, and still gets its share.
     pub fn behind<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
-        let take_rank = || {
-            let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
-            // The policy takes hold even if the priority is refused.
-            let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
-            let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
-        };
-        self.start(take_rank, start)
+        self.start(|| be_patient(AHEAD_NICE), start)
+    }
+
+    /// Starts a relay. Under load it takes no core by waking, so its worker first delivers the rest of what is due.
+    pub fn beside<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
+        self.start(|| be_patient(getpriority_process(Some(gettid())).expect("this thread exists")), start)
     }
 
     /// What a thread starts takes its priority, and only a privileged thread can change back.
@@ -92,6 +93,20 @@ impl Seating {
     }
 }
 
+/// Has this thread wait its turn when it wakes.
+fn be_patient(nice: i32) {
+    let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
+    // The policy takes hold even if the priority is refused.
+    let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
+    let _unprivileged = setpriority_process(Some(gettid()), nice);
+}
+
+/// How many cores a host's load and endpoint instances leave to the Earth and the relays.
+fn workers(cores: usize, round_trips_per_s: f64, instances: usize) -> usize {
+    let shared = cores - (instances / INSTANCES_A_CORE).min(cores / 4);
+    (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(shared as f64 * WORKERS_SHARE) as usize
+}
+
 /// Takes the highest cores out of a set.
 fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
     let taken: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| set.is_set(core)).take(count).collect();
@@ -101,10 +116,15 @@ fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::getpriority_process;
     use thread_priority::thread_schedule_policy;
 
     use super::*;
+
+    #[test]
+    fn many_endpoints_take_cores_from_the_earth_but_never_most_of_them() {
+        assert_eq!([15, 100, 5_000].map(|instances| workers(32, 33_000.0, instances)), [18, 14, 13]);
+        assert_eq!(workers(32, 2_000.0, 100), 3);
+    }
 
     #[test]
     fn replicas_have_the_same_claim_on_a_full_core_as_clients() {
