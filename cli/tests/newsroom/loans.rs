@@ -28,7 +28,7 @@ fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
     eventually("two sends share a session", || {
         (session("--story one") == session("--story one")).then_some(()).ok_or(())
     });
-    let sessions = Vec::from_iter((0..12).map(|story| session(&format!("--story s{story}"))));
+    let sessions = Vec::from_iter((0..32).map(|story| session(&format!("--story s{story}"))));
     assert_ne!(session("--story s0"), sessions[0], "the app keeps only a few open");
     let (by_story, by_policy) = (send("--story two"), send("--story one --never NZ"));
     room.run_until("send note --home ana --story one --never FR", |ran| ran.err.contains("nothing was sent"));

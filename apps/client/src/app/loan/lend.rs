@@ -23,7 +23,7 @@ use crate::{Client, NoReply, Profile, Reporter, Settings, Status, Trip};
 const LINGER: Duration = Duration::from_secs(10);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
 /// Each client follows every other's ledger, so 40 would use up the files that a program may usually open.
-const MOST_IDLE: usize = 4;
+const MOST_IDLE: usize = 16;
 
 /// The socket at which her commands find the app.
 pub struct Lender {
