@@ -1,5 +1,6 @@
 //! Files, and what people type.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::hint::black_box;
 
@@ -119,4 +120,13 @@ pub fn settings(input: &[u8]) -> bool {
         "volunteer-0" => alibi_relay::Config::of(&home).map(|config| black_box(config.offered_per_s())).is_ok(),
         _ => home.config::<alibi_endpoint::Config>().is_ok(),
     }
+}
+
+/// An archive that is accepted names two stores or more, and none twice. No store is asked anything.
+pub fn stores(input: &[u8]) -> bool {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, input).unwrap();
+    let Ok(labels) = alibi_log::archiving::Settings::read(file.path()).map(|it| it.labels()) else { return false };
+    assert!(labels.len() >= 2 && BTreeSet::from_iter(&labels).len() == labels.len());
+    true
 }

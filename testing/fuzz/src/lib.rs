@@ -10,6 +10,7 @@ mod messages;
 mod samples;
 
 use alibi_base::codec;
+use alibi_log::archiving::fuzz as archive;
 use alibi_net::tcp::frame::{self, Unread};
 use alibi_onion::fuzz as cells;
 use alibi_protocol::service::{Exchange, Slice, Standing};
@@ -108,6 +109,8 @@ pub const TARGETS: &[Target] = &[
     },
     Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
     Target { name: "settings", run: files::settings, seeds: samples::settings },
+    Target { name: "stores", run: files::stores, seeds: samples::stores },
+    Target { name: "archive", run: archive::hostile_store, seeds: archive::seeds },
 ];
 
 /// A frame has one encoding, and none is waited for that is longer than a cell.

@@ -220,3 +220,9 @@ pub fn settings() -> Vec<Vec<u8>> {
     let seed = |(which, (home, name))| [vec![which], stored(&format!("{home}/{name}"))].concat();
     (0..).zip(SETTINGS).map(seed).collect()
 }
+
+pub fn stores() -> Vec<Vec<u8>> {
+    let bucket = "endpoint = 'http://127.0.0.1:9'\nname = 'n'\naccess_key_id = 'a'\nsecret_access_key = 's'";
+    let folders = "folders = ['/a', '/b']\ndisk_gb = 0.5\ncheck_days = 7";
+    vec![folders.into(), format!("folders = ['/a']\n[[bucket]]\n{bucket}").into_bytes()]
+}

@@ -7,6 +7,8 @@
 
 mod backup;
 mod condition;
+#[cfg(feature = "fuzzing")]
+pub mod fuzz;
 mod looking;
 mod moving;
 mod settings;
