@@ -29,7 +29,7 @@ from typing import TypeVar
 
 T = TypeVar("T")
 HER, FAR = (f"links-{os.getpid()}-{side}" for side in ("her", "far"))
-HER_IP, FAR_IP = "10.77.0.1", "10.77.0.2"
+HER_IP, FAR_IP = "10.61.0.1", "10.61.0.2"
 PLACE = "0,10"
 RELAYS = 12
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001

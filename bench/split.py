@@ -15,7 +15,7 @@ PLANNERS_A_SCALE = 3
 IDLE, WAITING, STOLEN = 3, 4, 7
 
 
-def write_world(alibi: str, world: Path, scale: float, seed: int, warmup_s: int, duration_s: int, hop_ms: float) -> None:
+def write_world(alibi: str, world: Path, scale: float, seed: int, warmup_s: int, duration_s: int) -> None:
     """Gives `fenwater` planners and instances in step with its load."""
     drawn = [f"--scale={scale}", f"--seed={seed}", f"--duration-s={duration_s}"]
     subprocess.run([alibi, "lab", "world", "fenwater", "--out", world, *drawn], check=True, stdout=sys.stderr)
@@ -23,7 +23,6 @@ def write_world(alibi: str, world: Path, scale: float, seed: int, warmup_s: int,
     text = settings.read_text(encoding="utf-8")
     for key, value in [("warmup_s", warmup_s), ("planners", PLANNERS_A_SCALE * scale), ("endpoint_instances", scale)]:
         text = re.sub(rf"(?m)^{key} = .*$", f"{key} = {math.ceil(value)}", text)
-    text = re.sub(r"(?m)^hop_ms = .*$", f"hop_ms = {hop_ms}", text)
     settings.write_text(text, encoding="utf-8")
 
 
@@ -54,11 +53,10 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="gets the folders world and run")
     parser.add_argument("--warmup-s", type=int, default=40)
     parser.add_argument("--duration-s", type=int, default=40)
-    parser.add_argument("--hop-ms", type=float, default=0.1, help="each hop's fixed delay, which hides as much transit")
     parser.add_argument("--alibi", default="target/release/alibi")
     args, options = parser.parse_known_args()
     world, scale = args.out / "world", args.scale
-    write_world(args.alibi, world, scale, args.seed, args.warmup_s, args.duration_s, args.hop_ms)
+    write_world(args.alibi, world, scale, args.seed, args.warmup_s, args.duration_s)
     split = [f"--begin-at={args.begin_at}", f"--replica-hosts={int(REPLICA_HOSTS_A_SCALE * scale)}", "--keep-clients=0"]
     with subprocess.Popen([args.alibi, "lab", "run", world, "--out", args.out / "run", *split, *options]) as run:
         scored_from_s = args.begin_at + args.warmup_s

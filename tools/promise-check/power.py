@@ -129,10 +129,11 @@ def send(network: Network, record: Path) -> None:
 
 def take_stock(network: Network, record: Path) -> None:
     """Hashes what this host's folders hold."""
+    began = time.time()
     for store in network.folder.glob("store-*"):
         files = [*store.glob("messages/*"), *store.glob("files/*/file-*")]
         hashes = {str(file.relative_to(store)): digest(file.read_bytes()) for file in files}
-        (record / f"{store.name}.json").write_text(json.dumps(hashes))
+        (record / f"{store.name}.json").write_text(json.dumps({"began": began, "hashes": hashes}))
 
 
 def check_log(network: Network, attempts: list[Json], findings: Findings) -> None:
@@ -171,12 +172,14 @@ def check_items(network: Network, record: Path, attempts: list[Json], findings: 
         bureau: [json.loads((record / f"store-{bureau}-{number}.json").read_text()) for number in range(folders)]
         for bureau, (folders, _) in BUREAUS.items()
     }
+    listed = min(stock["began"] for each in stocks.values() for stock in each)
+    findings.require(all(it["ended"] < listed for it in attempts), "`stock` ran after the last command", listed)
     fetch = network.run("desk", "fetch", "--home", "editor", "--out", "items")
     findings.require(fetch.returncode == 0, "the desk misses nothing", fetch.stdout[-500:] + fetch.stderr[-500:])
     for it in attempts:
         told = it["told"]
         if path := told.get("stored_as") or str(told.get("reply") or "").partition("Stored as ")[2].strip():
-            copies = {stock.get(path) for stock in stocks[it["bureau"]]}
+            copies = {stock["hashes"].get(path) for stock in stocks[it["bureau"]]}
             findings.require(copies == {it["hash"]}, f"P7: each folder of `{it['bureau']}` has it", it)
             findings.counts["messages and files that were called stored"] += 1
         if item := told.get("item"):
