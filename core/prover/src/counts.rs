@@ -20,6 +20,8 @@ const CREDIT: u64 = 720_720 * 8;
 const FADING: Duration = Duration::from_secs(600);
 /// A count that has not risen for this long is packed.
 const IDLE: Duration = Duration::from_secs(60);
+/// The rises that a count remembers. A verdict that so many have overtaken earns nothing.
+const RISES: usize = 16;
 
 pub struct Counts {
     /// The reporter's limits, for a circuit and for the session.
@@ -57,11 +59,21 @@ struct Count {
     largest: u32,
     unfinished: u32,
     guessed: u32,
-    /// When it last rose, the latest first. A count that fades is passed if it rises once more with no credit between.
-    rose: [Stamp; DEFAULT_MAX_UNPROVED as usize + 1],
+    /// The latest first.
+    rose: [Rise; RISES],
+    /// Whether its circuit is stopped only unless late verdicts bring every peak within the limit.
+    is_undecided: bool,
     /// The [`order`] of its relays, and whether another shares the count, which then never fades.
     order: Option<u32>,
     mixed: bool,
+}
+
+/// An Unproved round trip, and its count's parts just before and just after it.
+#[derive(Default, Clone, Copy)]
+struct Rise {
+    at: Stamp,
+    before: u64,
+    peak: u64,
 }
 
 /// A count with no round trip under way. A session keeps one for each circuit that it has left unstopped.
@@ -95,6 +107,7 @@ fn order(relays: &[PublicKey]) -> u32 {
 impl Count {
     fn give_back(&mut self, parts: u64) {
         self.parts += parts;
+        self.rose.iter_mut().for_each(|rise| rise.peak += parts);
         self.rounded_up |= parts > 0;
     }
 
@@ -107,7 +120,8 @@ impl Count {
     /// Of what has faded, only one round trip's credit can still be taken back.
     fn unpack(Packed { parts, order, largest, rounded_up, has_faded, mixed, .. }: Packed, rose: Stamp) -> Self {
         let (parts, largest, faded) = (parts.into(), largest.into(), CREDIT * u64::from(has_faded));
-        Self { parts, rounded_up, faded, largest, rose: [rose; _], order: Some(order), mixed, ..Self::default() }
+        let rose = [Rise { at: rose, ..Rise::default() }; _];
+        Self { parts, rounded_up, faded, largest, rose, order: Some(order), mixed, ..Self::default() }
     }
 }
 
@@ -139,10 +153,10 @@ impl Counts {
     pub fn give_back_room(&mut self, now: Stamp) {
         let known = self.packed.len();
         self.circuits.retain(|&name, count| {
-            let idle = count.pack(name).filter(|_| now.at_least_since(count.rose[0]) >= IDLE);
+            let idle = count.pack(name).filter(|_| now.at_least_since(count.rose[0].at) >= IDLE);
             let Some(packed) = idle else { return true };
             self.packed.push(packed);
-            self.packed_rose = self.packed_rose.max(count.rose[0]);
+            self.packed_rose = self.packed_rose.max(count.rose[0].at);
             false
         });
         if self.packed.len() > known {
@@ -215,12 +229,15 @@ impl Counts {
     /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
     pub(crate) fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
-        let count = self.count(relays);
+        let (most, count) = (self.most_parts(), self.count(relays));
+        count.rose.rotate_right(1);
+        // No verdict can lower a peak that is forgotten.
+        count.is_undecided &= count.rose[0].peak <= most;
+        count.rose[0] = Rise { at: now, before: count.parts, peak: count.parts + WHOLE };
         count.parts += WHOLE;
         count.mixed |= count.order.replace(order(relays)).is_some_and(|last| Some(last) != count.order);
         count.rounded_up |= count.mixed;
-        count.rose.rotate_right(1);
-        (count.unfinished, count.guessed, count.rose[0]) = (count.unfinished + 1, count.guessed.max(cells), now);
+        (count.unfinished, count.guessed) = (count.unfinished + 1, count.guessed.max(cells));
         let counted = Counted { faded: count.faded };
         self.check(relays, now);
         counted
@@ -245,43 +262,85 @@ impl Counts {
     }
 
     fn check(&mut self, relays: &[PublicKey], now: Stamp) {
-        let (count, circuit) = (&self.circuits[&name(relays)], name(relays));
-        if count.parts > self.most_parts() && self.stopped.insert(circuit) && !count.rounded_up {
-            self.stops = [Some(now), self.stops[0]];
+        let (circuit, most, fades) = (name(relays), self.most_parts(), self.fades(now));
+        let count = self.circuits.entry(circuit).or_default();
+        if count.parts > most && self.stopped.insert(circuit) {
+            count.is_undecided = count.rounded_up && fades;
+            if !count.rounded_up {
+                self.stops = [Some(now), self.stops[0]];
+            }
         }
-        if count.unfinished == 0 && self.stopped.contains(&circuit) {
+        self.tidy(circuit);
+    }
+
+    fn tidy(&mut self, circuit: RelayId) {
+        let count = &self.circuits[&circuit];
+        if count.unfinished == 0 && !count.is_undecided && self.stopped.contains(&circuit) {
             self.circuits.remove(&circuit);
         }
     }
 
-    /// Takes a Proved round trip, whose reply came at `replied`.
-    pub(crate) fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
-        let fades = self.max_unproved.is_none()
+    fn fades(&self, at: Stamp) -> bool {
+        self.max_unproved.is_none()
             && !self.never_twice
-            && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
-        if !fades {
+            && self.stops[1].is_some_and(|stop| at.at_most_since(stop) < FADING)
+    }
+
+    /// Whether verdicts on the `replies` that have come may yet show that a stopped circuit never passed its count.
+    /// If not, its stop is final.
+    pub fn awaits_verdicts(&mut self, relays: &[PublicKey], mut replies: impl Iterator<Item = Stamp>) -> bool {
+        let most = self.most_parts();
+        let Some(count) = self.circuits.get_mut(&name(relays)) else { return false };
+        let passed = count.rose.iter().rposition(|rise| rise.peak > most);
+        // Four in a row pass the count, whatever came before them.
+        let four = passed.and_then(|last| count.rose.get(last..=last + DEFAULT_MAX_UNPROVED as usize));
+        count.is_undecided &=
+            matches!(four, Some([last, .., first]) if replies.any(|replied| first.at < replied && replied < last.at));
+        let is_undecided = count.is_undecided;
+        self.tidy(name(relays));
+        is_undecided
+    }
+
+    /// Takes a Proved round trip, whose reply came at `replied`.
+    ///
+    /// Its credit belongs to that moment, although under `echo` its verdict comes later. Each round trip that was counted
+    /// since stays whole, so the credit passes it only as far as the count was above zero before it. The count and its peaks
+    /// are thus never below what they would be had every verdict come at once.
+    pub(crate) fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
+        if !self.fades(replied) {
             return;
         }
-        self.unpack(name(relays));
-        let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| count.parts > 0) else { return };
+        let (circuit, most) = (name(relays), self.most_parts());
+        self.unpack(circuit);
+        let Some(count) = self.circuits.get_mut(&circuit).filter(|count| count.parts > 0) else { return };
         if count.mixed || count.order != Some(order(relays)) {
             return;
         }
-        // A reply earns nothing against what was counted at or after its own moment. Under `echo` its verdict comes later.
-        // Those round trips stay whole, so the count is never below what it would be had the verdict come at once.
-        let is_since = |at: Stamp| replied.at_least_since(at).as_micros() == 0;
-        let since = count.rose.into_iter().filter(|&at| is_since(at)).count();
+        // Where the order is not sure, a reply earns nothing against a rise, and does not lower its peak either.
+        let is_before = |one: Stamp, other: Stamp| other.at_least_since(one).as_micros() > 0;
+        let since = count.rose.iter().rposition(|rise| !is_before(rise.at, replied)).map_or(0, |first| first + 1);
         count.rounded_up |= since > 0;
-        if since == count.rose.len() || self.stops[0].is_some_and(is_since) {
+        if since == RISES || self.stops[0].is_some_and(|stop| !is_before(stop, replied)) {
             return count.rounded_up = true;
         }
         let largest = u64::from(count.largest.max(count.guessed).max(cells));
-        let credit = (CREDIT * u64::from(cells) / largest).min(count.parts.saturating_sub(since as u64 * WHOLE));
+        let owed = count.rose[..since].last().map_or(count.parts, |first| first.before);
+        let earned = (CREDIT * u64::from(cells) / largest).min(owed);
+        let mut credit = earned;
+        for rise in count.rose[..since].iter_mut().rev() {
+            credit = credit.min(rise.before);
+            rise.before -= credit;
+            rise.peak -= credit * u64::from(is_before(replied, rise.at));
+        }
         let guessed = count.guessed > count.largest.max(cells);
         count.rounded_up |= guessed || !(CREDIT * u64::from(cells)).is_multiple_of(largest);
-        (count.parts, count.faded) = (count.parts - credit, count.faded + credit);
+        (count.parts, count.faded) = (count.parts.saturating_sub(credit), count.faded + earned);
         count.rounded_up &= count.parts > 0;
-        self.any_faded |= credit > 0;
+        self.any_faded |= earned > 0;
+        if count.is_undecided && count.parts <= most && count.rose.iter().all(|rise| rise.peak <= most) {
+            count.is_undecided = false;
+            self.stopped.remove(&circuit);
+        }
     }
 }
 
@@ -350,6 +409,57 @@ mod tests {
             miss(&mut counts, &RELAYS, 2, at(30 + detoured));
             (0..100).for_each(|_| counts.proved(&RELAYS, 2, at(20)));
             assert_eq!(counts.has_stopped(&RELAYS), detoured == 4);
+        }
+    }
+
+    #[test]
+    fn late_verdicts_lift_a_stop_only_if_the_rule_never_made_one() {
+        let (mut random, mut lifted) = (StdRng::seed_from_u64(903), 0);
+        for run in 0..4000 {
+            let (diverted, longest_ms) = (random.random_range(0.01..0.15), random.random_range(1..400));
+            let (mut parts, mut largest, mut passed_ms, mut verdicts) = (0_u64, 1_u32, u64::MAX, Vec::new());
+            for ms in 10..410 {
+                // The rule takes a reply before an Unproved round trip of the same moment.
+                for is_proved in [true, false].into_iter().take(1 + usize::from(random.random_bool(diverted))) {
+                    let cells = random.random_range(2..=2 + run % 3);
+                    if is_proved {
+                        parts -= parts.min(CREDIT * u64::from(largest.min(cells)) / u64::from(largest));
+                    } else {
+                        (parts, largest) = (parts + WHOLE, largest.max(cells));
+                    }
+                    passed_ms = passed_ms.min(if parts > 3 * WHOLE { ms } else { u64::MAX });
+                    let known_ms = ms + u64::from(is_proved) * random.random_range(0..longest_ms);
+                    verdicts.push((known_ms, is_proved, ms, cells));
+                }
+            }
+            verdicts.sort_unstable();
+            let mut counts = fading();
+            for (known_ms, is_proved, ms, cells) in verdicts {
+                let was_stopped = counts.has_stopped(&RELAYS);
+                if is_proved {
+                    counts.proved(&RELAYS, cells, at(ms));
+                } else {
+                    miss(&mut counts, &RELAYS, cells, at(ms));
+                }
+                assert!(counts.has_stopped(&RELAYS) || known_ms < passed_ms, "run {run}");
+                lifted += u32::from(was_stopped && !counts.has_stopped(&RELAYS));
+            }
+        }
+        assert!(lifted > 500, "only {lifted} stops were lifted");
+    }
+
+    #[test]
+    fn a_stop_is_final_once_no_verdict_is_awaited() {
+        for is_awaited in [false, true] {
+            let mut counts = fading();
+            miss(&mut counts, &RELAYS, 2, at(10));
+            counts.proved(&RELAYS, 2, at(5));
+            (31..34).for_each(|ms| miss(&mut counts, &RELAYS, 2, at(ms)));
+            assert!(counts.has_stopped(&RELAYS));
+            let replies = [at(5), at(40)].into_iter().chain(is_awaited.then_some(at(20)));
+            assert_eq!(counts.awaits_verdicts(&RELAYS, replies), is_awaited);
+            (0..10).for_each(|_| counts.proved(&RELAYS, 2, at(20)));
+            assert_eq!(counts.has_stopped(&RELAYS), !is_awaited);
         }
     }
 

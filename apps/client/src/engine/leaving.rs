@@ -1,6 +1,7 @@
 //! Ending a circuit's payload, and what each ending counts against.
 
 use alibi_onion::LinkId;
+use alibi_records::receipts::Link;
 
 use super::state::Core;
 use crate::routing::chooser::Ending;
@@ -60,11 +61,20 @@ impl Core {
         self.circuits.ids().into_iter().for_each(|id| self.leave(id, Ending::Closed, turn));
     }
 
+    /// Whether a circuit that the counts have stopped is kept, with no payload, for verdicts that may clear it.
+    fn awaits_verdicts(&mut self, id: LinkId) -> bool {
+        let circuit = &self.circuits[id];
+        // Only a reset keeps her kernel from sending what it holds.
+        let proving = circuit.proving.iter().filter(|_| circuit.link() != Link::Tcp);
+        let replies = proving.flat_map(|it| it.flights.values()).filter_map(|it| it.left.as_ref()?.owed.replied());
+        self.counts.awaits_verdicts(&circuit.relays, replies)
+    }
+
     /// Leaves every circuit on which the counts allow no more payload.
     pub(super) fn heed_counts(&mut self, turn: &mut Turn) {
         let barred = self.session_bar(turn).is_some();
         for id in self.circuits.ids() {
-            if self.counts.has_stopped(&self.circuits[id].relays) {
+            if self.counts.has_stopped(&self.circuits[id].relays) && !self.awaits_verdicts(id) {
                 self.leave(id, Ending::Stopped { explained: false }, turn);
             } else if barred {
                 self.leave(id, Ending::Closed, turn);

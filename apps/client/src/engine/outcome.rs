@@ -136,7 +136,7 @@ impl Core {
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id: claim, verdict, timings, last_payload, cells, retry });
         again.into_iter().for_each(|attempt| self.offers.wait_again(attempt));
-        if !verdict.is_proved() {
+        if !verdict.is_proved() || self.counts.has_stopped(&self.circuits[id].relays) {
             self.heed_counts(turn);
         }
         if !is_bulk && let Some(slow) = standby::too_slow(&mut self.circuits, self.traffic.own_link.slow_circuits, turn)
