@@ -8,6 +8,7 @@
 //! - Otherwise it rises by a *step* each RTT, which could queue for a small part of the slack.
 //! - A queue's growth shows how much too high the rate is. The rate falls to just below the path's, and a pause lets
 //!   the queue drain.
+//! - The cells in flight at a cut left at the earlier rate. If they find the queue gone, it was not hers, and the cut is undone.
 //!
 //! `journal/congestion.md` has the designs that lost.
 
@@ -51,11 +52,24 @@ pub struct Pace {
     steps_left: u32,
     queued_rate: f64,
     cuts_in_a_row: u32,
+    uncut: Option<Uncut>,
     /// The cells that bulk counts for with each of its request cells.
     cells_apart: u32,
     size: Size,
     resends: Resends,
     policer: Policer,
+}
+
+/// How things stood before the latest cut for a queue, while answers to earlier cells may yet undo it.
+#[derive(Debug, Clone, Copy)]
+struct Uncut {
+    rate: f64,
+    changed: u64,
+    cut: u64,
+    steps_left: u32,
+    queued_rate: f64,
+    queue_s: f64,
+    pause_s: f64,
 }
 
 impl Pace {
@@ -155,7 +169,9 @@ impl Pace {
         {
             self.changed = self.pacer.place();
         }
-        if ticket.place < self.cut {
+        if ticket.place >= self.cut {
+            self.uncut = None;
+        } else if self.uncut.is_none_or(|uncut| ticket.place < uncut.cut) {
             return;
         }
         let answer = Answer { ticket, left_s: seconds(left), passage };
@@ -174,9 +190,22 @@ impl Pace {
         self.base_s = self.base_s.min(look.least_rtt_s);
         let (queue_s, growth) = (look.least_rtt_s - self.base_s, look.growth_s() / look.span_s());
         let step = (1.3 * self.path.queue_s() / (self.path.rtt_s + look.span_s())).clamp(STEPS[0], STEPS[1]);
-        if look.steady_growth_s() > self.path.room_s() {
+        let is_steep = look.steady_growth_s() > self.path.room_s();
+        let least_queue_s = self.path.queue_s() + look.doubt() * self.path.jitter_s;
+        let is_calm = !is_steep && queue_s <= least_queue_s;
+        if let Some(uncut) = self.uncut {
+            if !is_calm {
+                // A queue that goes on growing is hers, although a gap in her own cells may then drain it.
+                self.uncut.take_if(|_| queue_s > uncut.queue_s + least_queue_s);
+                return;
+            }
+            (self.rate, self.changed, self.cut) = (uncut.rate, uncut.changed, uncut.cut);
+            (self.steps_left, self.queued_rate, self.uncut) = (uncut.steps_left, uncut.queued_rate, None);
+            self.pacer.resume(uncut.pause_s, now_s);
+        }
+        if is_steep {
             self.back_off(look, queue_s, growth, step, now_s);
-        } else if queue_s <= self.path.queue_s() + look.doubt() * self.path.jitter_s {
+        } else if is_calm {
             self.cuts_in_a_row = 0;
             if look.first_place() >= self.changed && look.was_held && look.missing_share() < 1.5 * RANDOM_SHARE {
                 self.rise(look, step, now_s);
@@ -213,14 +242,13 @@ impl Pace {
         if self.cuts_in_a_row > VAIN_CUTS {
             return (self.base_s, self.cuts_in_a_row) = (look.least_rtt_s, 0);
         }
+        let Self { rate, changed, cut, steps_left, queued_rate, .. } = *self;
         let sent =
             if look.was_held { self.rate } else { (look.gaps() / look.span_s()).clamp(self.rate / 2.0, self.rate) };
         let carried = sent / (1.0 + growth);
-        self.pacer.pause(
-            queue_s.min(self.path.rtt_s)
-                + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs()),
-            now_s,
-        );
+        let pause_s = queue_s.min(self.path.rtt_s)
+            + (growth * (self.path.rtt_s + look.span_s())).min(self.path.rtt_s + look.growth_s().abs());
+        self.pacer.pause(pause_s, now_s);
         if carried < self.rate * (1.0 - f64::from(CALM_STEPS) * STEPS[1]) {
             // Steps would take long to undo a deep cut, and most of those come of a hiccup.
             self.steps_left = 1;
@@ -230,6 +258,7 @@ impl Pace {
         // The queues that a few messages meet are others'.
         let least = if look.has_bulk { 0.0 } else { self.path.first_rate() };
         self.cut_to(least.max(carried * (1.0 - 2.0 * step)));
+        self.uncut = look.has_bulk.then_some(Uncut { rate, changed, cut, steps_left, queued_rate, queue_s, pause_s });
     }
 
     /// Takes a round trip that lost a cell.
@@ -269,6 +298,7 @@ impl Pace {
         if rate >= greatest {
             self.steps_left = CALM_STEPS;
         }
+        self.uncut = None;
         (self.rate, self.changed) = (rate.max(self.path.least_rate()).min(greatest), self.pacer.place());
         tracing::debug!(searching = self.is_searching(), "the pace is {:.0} cells a second", self.rate);
     }

@@ -86,6 +86,14 @@ impl Pacer {
         self.is_holding = true;
     }
 
+    /// Takes back what is left of a pause of so many seconds.
+    pub fn resume(&mut self, seconds: f64, now_s: f64) {
+        if self.train == self.place {
+            self.due_s = (self.due_s - seconds).max(now_s).min(self.due_s);
+            self.next_s = self.due_s;
+        }
+    }
+
     /// Ends the train, and lets nothing out for so much longer.
     pub fn pause(&mut self, seconds: f64, now_s: f64) {
         self.due_s = self.due_s.max(now_s) + seconds;

@@ -1,14 +1,16 @@
 //! Bulk over links that have a rate, a buffer, a policer or stalls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_earth::{Bottleneck, Limits};
 use alibi_proof::{Policy, Timing};
 use alibi_protocol::service::{Exchange, Request, Step, Token, UPLOAD_PORT};
+use rand::Rng;
 
-use super::sim::{CLIENT, LANDMARK, Sim};
-use super::{RTT, TIMINGS};
+use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim};
+use super::{RTT, TIMINGS, ask_twice};
 use crate::turn::time as time_of;
 use crate::{Event, Flow};
 
@@ -23,6 +25,9 @@ struct Case {
     slack_ms: f64,
     loss: f64,
     jitter_ms: f64,
+    keeps_order: bool,
+    /// How often others' traffic comes in a burst, and so delays her by 2 to 4 ms, for 10 to 30 ms.
+    bursts_per_s: f64,
     timing: Timing,
     is_down: bool,
     seed: u64,
@@ -45,6 +50,10 @@ struct Bulk {
     /// The cells and bytes of each round trip that has not ended.
     flying: BTreeMap<u64, (u32, usize)>,
     cells: u32,
+    /// The milliseconds that are left of others' burst.
+    burst_ms: u32,
+    /// The relays of each circuit that she has used.
+    circuits: BTreeSet<Vec<PublicKey>>,
 }
 
 fn link(mbit: f64) -> Case {
@@ -55,6 +64,8 @@ fn link(mbit: f64) -> Case {
         slack_ms: 15.0,
         loss: 0.0,
         jitter_ms: 0.1,
+        keeps_order: false,
+        bursts_per_s: 0.0,
         timing: Timing::Own,
         is_down: false,
         seed: 1,
@@ -81,14 +92,39 @@ impl Bulk {
         let (mut sim, added) = (begin(), (rtt - RTT - cells) / 2);
         sim.detour = Box::new(move |from, to, _| Some(added * u32::from(from.max(to) == CLIENT)));
         sim.bureau.rtt_us = rtt.as_micros() as u32;
+        Self::start(sim, case, rtt)
+    }
+
+    fn start(mut sim: Sim, case: Case, rtt: Duration) -> Self {
         sim.bottleneck = Some(Bottleneck::new(case.limits, case.seed));
+        sim.in_order = case.keeps_order.then(Default::default);
         sim.last_mile.1 = Duration::from_secs_f64(case.jitter_ms / 1e3);
         sim.offer_request(Request::Stream { id: 1, step: Step::Open { host: "inbox".into(), port: UPLOAD_PORT } });
         while !sim.events.iter().any(|(_, event)| matches!(event, Event::Replied { .. } | Event::Refused { .. })) {
             sim.run(RTT);
         }
         sim.last_mile.0 = case.loss;
-        Self { sim, case, rtt, flow: Flow::default(), flying: BTreeMap::new(), cells: 0 }
+        Self {
+            sim,
+            case,
+            rtt,
+            flow: Flow::default(),
+            flying: BTreeMap::new(),
+            cells: 0,
+            burst_ms: 0,
+            circuits: BTreeSet::new(),
+        }
+    }
+
+    fn let_others_send(&mut self) {
+        let Self { sim, case, burst_ms, .. } = self;
+        if *burst_ms > 0 {
+            *burst_ms -= 1;
+            sim.diversion *= u32::from(*burst_ms > 0);
+        } else if case.bursts_per_s > 0.0 && sim.random.random_bool(case.bursts_per_s / 1e3) {
+            *burst_ms = sim.random.random_range(10..=30);
+            sim.diversion = Duration::from_micros(sim.random.random_range(2_000..=4_000));
+        }
     }
 
     /// Keeps the window full, as a line does.
@@ -112,6 +148,7 @@ impl Bulk {
                         outcome.unproved_bytes += bytes * usize::from(!verdict.is_proved());
                     }
                     Event::Refused { tag, .. } => self.cells -= self.flying.remove(&tag).unwrap_or_default().0,
+                    Event::Ready(outlook) => _ = self.circuits.insert(outlook.relays),
                     _ => {}
                 }
             }
@@ -124,6 +161,7 @@ impl Bulk {
                 self.flying.insert(tag, (self.flow.piece_cells, size));
                 self.cells += self.flow.piece_cells;
             }
+            self.let_others_send();
             self.sim.run(Duration::from_millis(1));
         }
         outcome
@@ -213,6 +251,93 @@ fn known_issue_stalls_do_not_use_up_a_small_networks_relays() {
     bulk.sim.bureau.routes.truncate(4);
     bulk.run(Duration::from_secs(40));
     assert!(bulk.run(Duration::from_secs(10)).bytes > 0, "a known issue: each stall stops a circuit for good");
+}
+
+#[test]
+fn others_bursts_do_not_drag_the_pace_down() {
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..3).map(move |seed| (timing, seed))) {
+        let (goodput, unproved) =
+            under_way(Case { timing, seed, loss: 0.005, slack_ms: 11.0, bursts_per_s: 15.0, ..link(50.0) }).measure(6);
+        assert!(goodput > 0.55 && unproved < 0.03, "{timing:?}, seed {seed}: {goodput} {unproved}");
+    }
+}
+
+/// Two are stopped before any count fades.
+#[test]
+fn verdicts_that_echo_makes_late_do_not_use_up_circuits_on_a_lossy_link() {
+    for seed in 0..3 {
+        let mut bulk = Bulk::open(Case { timing: Timing::Echo, loss: 0.005, keeps_order: true, seed, ..link(50.0) });
+        let (goodput, _) = bulk.measure(10);
+        assert!(goodput > 0.5 && bulk.circuits.len() <= 10, "seed {seed}: {goodput} {}", bulk.circuits.len());
+    }
+}
+
+#[test]
+fn a_file_crosses_a_mobile_link_whose_jitter_fits_the_slack() {
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..2).map(move |seed| (timing, seed))) {
+        let mobile = Case { loss: 0.01, jitter_ms: 4.0, keeps_order: true, ..link(15.0) };
+        let case = Case { timing, seed, never: "SG", slack_ms: 40.0, ..mobile }.within(|it| it.stalls_per_s = 0.5);
+        let Outcome { bytes, unproved_bytes, .. } = Bulk::open(case).run(Duration::from_secs(90));
+        assert!(
+            bytes - unproved_bytes > 30_000_000 && unproved_bytes < bytes / 5,
+            "{bytes} {unproved_bytes}: {case:?}"
+        );
+    }
+}
+
+/// Sends through a middle relay that claims far more than it can send, and checks the queue from `from_s` on.
+fn through_an_over_claiming_relay(from_s: u64) {
+    for (capacity, slack_ms) in [(2_500.0, 12.0), (2_500.0, 40.0), (6_000.0, 12.0), (6_000.0, 40.0), (12_000.0, 100.0)]
+    {
+        let never = if slack_ms < 20.0 {
+            "CN"
+        } else if slack_ms < 50.0 {
+            "SG"
+        } else {
+            "NZ"
+        };
+        let mut bulk = Bulk::open(Case { never, slack_ms, ..link(1_000.0) });
+        let Case { limits, .. } = link(capacity * 1228.0 * 8e-6);
+        bulk.sim.narrow_relays.extend((1..RELAYS).step_by(3).map(|middle| (middle, Bottleneck::new(limits, 1))));
+        let (start, rest) = (bulk.run(Duration::from_secs(from_s)), bulk.run(Duration::from_secs(15 - from_s)));
+        let used = (start.bytes + rest.bytes) as f64 / f64::from(bulk.flow.cell_bytes) / capacity / 15.0;
+        let queue_ms = (rest.longest_rtt - bulk.rtt).as_secs_f64() * 1e3;
+        assert!(used > 0.7, "{capacity} {slack_ms}: {used}");
+        assert!(queue_ms < slack_ms, "a queue of {queue_ms} ms passed the slack: {capacity} {slack_ms}");
+    }
+}
+
+#[test]
+fn it_keeps_to_the_real_capacity_of_a_relay_that_claims_far_more() {
+    through_an_over_claiming_relay(2);
+}
+
+/// Trains miss the replies that the relay also sends, so the search overshoots by their share.
+#[test]
+#[should_panic(expected = "passed the slack")]
+fn known_issue_the_first_search_stays_within_the_slack_at_a_relay_that_claims_far_more() {
+    through_an_over_claiming_relay(0);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_is_always_late() {
+    let mut sim = Sim::new(1, |profile| ask_twice(profile, true));
+    (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
+    let mut bulk = Bulk::start(sim, link(1_000.0), RTT + 2 * LONG_HAUL);
+    let ready = |(_, it): &(_, Event)| if let Event::Ready(outlook) = it { Some(outlook.bytes_per_s) } else { None };
+    let [least_per_s, _] = bulk.sim.events.iter().find_map(ready).unwrap();
+    let mut bytes = 0;
+    for step in 0..100 {
+        // It falls further behind with each RTT, and catches up only before that would spoil her proofs.
+        let late = Duration::from_millis(2 * (step % 5));
+        let is_long_haul = |from: usize, to: usize| from.max(to) < RELAYS && (from % 3, to % 3) == (1, 2);
+        bulk.sim.detour = Box::new(move |from, to, _| Some(late * u32::from(is_long_haul(from, to))));
+        bytes += bulk.run(bulk.rtt).bytes;
+    }
+    let share = bytes as f64 / (least_per_s as f64 * 100.0 * bulk.rtt.as_secs_f64());
+    assert!(share >= 0.5, "{share}");
+    assert!(share >= 1.0, "a known issue: the pace can fall below the forecast's slowest, which is its start");
 }
 
 /// Bulk that has found the rate of its link.

@@ -117,7 +117,11 @@ pub struct Sim {
     pub queue: Duration,
     /// The share of packets that her own link loses, and the mean of its jitter, each way.
     pub last_mile: (f64, Duration),
+    /// If her link keeps packets in order, as a radio does: when the latest will be through, down and up.
+    pub in_order: Option<[Stamp; 2]>,
     pub bottleneck: Option<Bottleneck>,
+    /// What relays can really send, whatever they claim.
+    pub narrow_relays: BTreeMap<usize, Bottleneck>,
     /// Added to payload cells only, as by someone who can tell them from probes.
     pub diversion: Duration,
     /// The same, on their way back.
@@ -227,7 +231,9 @@ impl Sim {
             tcp: Connections::default(),
             queue: Duration::ZERO,
             last_mile: Default::default(),
+            in_order: None,
             bottleneck: None,
+            narrow_relays: BTreeMap::new(),
             diversion: Duration::ZERO,
             diversion_back: Duration::ZERO,
             detour: Box::new(|_, _, _| Some(Duration::ZERO)),
@@ -462,19 +468,28 @@ impl Sim {
             let direction = if from == CLIENT { Direction::Up } else { Direction::Down };
             let narrow = self.bottleneck.as_mut().filter(|_| from == CLIENT || to == CLIENT);
             let wait_ns = narrow.map_or(Some(0), |link| link.wait_ns(direction, bytes.len(), self.now.raw_ns));
-            let Some(delay) = wait_ns.map(|ns| delay + Duration::from_nanos(ns)) else { continue };
+            let relay = self.narrow_relays.get_mut(&from);
+            let relay_ns = relay.map_or(Some(0), |link| link.wait_ns(Direction::Up, bytes.len(), self.now.raw_ns));
+            let Some((wait_ns, relay_ns)) = wait_ns.zip(relay_ns) else { continue };
+            let delay = delay + Duration::from_nanos(wait_ns + relay_ns);
             let is_long = self.is_abroad && from.max(to) < RELAYS && from % 3 + to % 3 == 3;
             let delay = delay + LONG_HAUL * u32::from(is_long);
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
             let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };
             let mut draw = || self.random.random_range(f64::EPSILON..1.0);
-            let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
+            let mut through = self.now + delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
+            if let Some(ways) = self.in_order.as_mut().filter(|_| from == CLIENT || to == CLIENT) {
+                // A packet that would wait long behind another shares its frame.
+                let latest = &mut ways[usize::from(from == CLIENT)];
+                *latest = if self.now + delay + jitter <= *latest { *latest } else { through.max(*latest) };
+                through = *latest;
+            }
             let lost = loss > 0.0 && draw() < loss || self.drops_payload && tag != 0 && from != CLIENT;
             let by_tcp = self.tcp.carry(&bytes, from == CLIENT, tag != 0);
             let lost = lost || from.max(to) == CLIENT && !by_tcp.unwrap_or(bytes.len() <= self.mtu);
             if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
-                self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+                self.in_flight.insert((through.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }
         }
     }
