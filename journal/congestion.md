@@ -84,6 +84,8 @@ The backlog stays. Taking out the allowance was not tried. [Its own entry](storm
 
 ## What is left
 
+[A later entry](queues-that-are-not-hers.md) has the causes of the first three.
+
 - Plans prefer few landmarks, so a file from Madrid got 11 ms of slack where a landmark offered several times that. It then stopped a circuit about every 0.3 s on a lossy link.
   The guess that more slack would cure this was wrong. Under `echo`, at 50 Mbit/s with 0.5% loss, TCP sent 30 MB in 5.3 s. A file took 10.3 and 12.4 s when it began with about 10 ms of slack, and 9.6 and 11.7 s with 29 ms.
   Those are single runs of a dev build on a busy machine, each of about 15,400 round trips of two cells. The early forecasts suggest a slow start.
