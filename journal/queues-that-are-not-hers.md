@@ -25,6 +25,7 @@ With 1.5% Unproved, a fading count should seldom pass its limit, yet a fast uplo
 
 The count now remembers its last sixteen rises, and a late credit lowers the peaks that came after its reply. No payload leaves while any peak is over the limit. The stop is lifted only if all come back within it,
 and is final once no verdict that could do so is awaited. A seeded test checks that no circuit carries after the rule would have stopped it.
+The judge found no payload after a count in a simulated world of six fast clients under `echo`, with 1.5% loss and 65,925 round trips.
 By itself this took an upload of 8 s from 14 and 17 circuits to 3 and 4. The guess that it would gain a seventh in speed was wrong, since a hold costs nearly what a change of circuit does.
 
 ## On links that were not tuned on
