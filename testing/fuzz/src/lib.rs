@@ -8,8 +8,10 @@ mod files;
 mod mail;
 mod messages;
 mod samples;
+mod signs;
 
 use alibi_base::codec;
+use alibi_log::archiving::fuzz as archive;
 use alibi_net::tcp::frame::{self, Unread};
 use alibi_onion::fuzz as cells;
 use alibi_protocol::service::{Exchange, Slice, Standing};
@@ -99,6 +101,19 @@ pub const TARGETS: &[Target] = &[
     Target { name: "mail", run: mail::asks, seeds: mail::seeds },
     Target { name: "pieces", run: files::pieces, seeds: samples::pieces },
     Target { name: "certificate", run: certificates::check, seeds: certificates::seeds },
+    Target { name: "footing", run: certificates::footing, seeds: certificates::footing_seeds },
+    Target { name: "shift", run: messages::shift, seeds: samples::shifts },
+    Target { name: "sign", run: signs::read, seeds: signs::seeds },
+    Target {
+        name: "reply",
+        run: mail::reply,
+        seeds: || vec![b"{\"message\":\"a\",\"files\":[[\"..b\",1],[\"c\",2]]}\n123".into()],
+    },
+    Target {
+        name: "loan",
+        run: alibi_client::loan::reads_as_message,
+        seeds: || vec![vec![0], vec![1, 1, b'a'], vec![2, 9]],
+    },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {
@@ -108,6 +123,8 @@ pub const TARGETS: &[Target] = &[
     },
     Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
     Target { name: "settings", run: files::settings, seeds: samples::settings },
+    Target { name: "stores", run: files::stores, seeds: samples::stores },
+    Target { name: "archive", run: archive::hostile_store, seeds: archive::seeds },
 ];
 
 /// A frame has one encoding, and none is waited for that is longer than a cell.

@@ -12,7 +12,7 @@ use alibi_protocol::advice::{Feedback, Goal, Heard, Outcome, Timing};
 use alibi_protocol::upload::{Ask, Manifest, measure};
 use alibi_protocol::{Claims, Down, Invitation, Lease, Moment, Up};
 use alibi_records::Network;
-use alibi_records::receipts::{Checkpoint, Context, Listing, Record};
+use alibi_records::receipts::{Checkpoint, Context, Listing, Record, Shift};
 use alibi_records::registration::{Descriptor, Endorsement, Registration, Request, Ticket};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Reading, Standing, WitnessSet};
@@ -163,6 +163,10 @@ pub fn downs() -> Vec<Vec<u8>> {
     [plan, Down::Lease(lease.into()), Down::Attempts(Default::default())].iter().map(codec::encode).collect()
 }
 
+pub fn shifts() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(Shift { stage: 0, before_us: 9_000, during_us: 90_000, seqs: 1..9 }, &RECEIPT.context))]
+}
+
 pub fn calls() -> Vec<Vec<u8>> {
     let (contexts, runs) = (vec![RECEIPT.context.clone().into()], vec![RECEIPT.record.run.clone()]);
     let note = codec::decode(&codec::encode(&RECEIPT.checkpoint)).unwrap();
@@ -219,4 +223,10 @@ pub fn typed() -> Vec<Vec<u8>> {
 pub fn settings() -> Vec<Vec<u8>> {
     let seed = |(which, (home, name))| [vec![which], stored(&format!("{home}/{name}"))].concat();
     (0..).zip(SETTINGS).map(seed).collect()
+}
+
+pub fn stores() -> Vec<Vec<u8>> {
+    let bucket = "endpoint = 'http://127.0.0.1:9'\nname = 'n'\naccess_key_id = 'a'\nsecret_access_key = 's'";
+    let folders = "folders = ['/a', '/b']\ndisk_gb = 0.5\ncheck_days = 7";
+    vec![folders.into(), format!("folders = ['/a']\n[[bucket]]\n{bucket}").into_bytes()]
 }
