@@ -107,7 +107,7 @@ These are drawn on from the runs above and from earlier entries. None was measur
 | Part | Why more hosts do not help | Near scale |
 |---|---|---|
 | The witnesses' sums of stored items | They have room for about 300 endpoints, and the world has 15 for each unit of scale. Past that, a restore of the directory needs a person. | 20 |
-| A witness | Each hears every shard. It took 0.16 cores at scale 10, and gains 0.014 for each unit. | One core at 70 |
+| A witness | Each hears every shard. It took 0.16 cores on average at scale 10, and gains 0.014 for each unit. | One core at 70 |
 | The busiest landmark | There are 64 at any scale ([the census](ten-times.md#what-would-cap-a-hundred-times)). | 65 |
 | The directory's leader | There is one. It took 0.41 cores, and gained 0.016 for each unit from scale 3 on. It also takes a write for each item that an inbox stores, which this world has none of. | One core at 50 |
 | A planner | Each follows every relay. One's cost rose from 0.23 to 0.37 cores for the same number of clients. | Not known |
