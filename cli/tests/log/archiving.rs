@@ -62,9 +62,21 @@ async fn a_bucket_alone_has_all_that_was_dropped() {
     let mut room = Newsroom::start().await;
     let weed = std::env::var_os("ALIBI_TEST_WEED").expect("ALIBI_TEST_WEED is set");
     let (_server, bucket): (Process, _) = room.rig.start_s3(weed.as_ref()).unwrap();
-    let told = room.archive_under_faults(&(room.folders(&["a"]) + &bucket("log"))).await;
+    let told = room.archive_under_faults(&(room.folders(&["a"]) + "settle_s = 1\n" + &bucket("log"))).await;
     room.rig.set_archive(0, &(room.folders(&["new"]) + &bucket("log"))).await.unwrap();
     assert!(room.read(&room.editor, &Filter::default()).await.unwrap() == told);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_stays_until_its_copies_have_had_time_to_reach_a_disk() {
+    let mut room = Newsroom::start().await;
+    room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8\nsettle_s = 5")).await.unwrap();
+    // By then the wait of a new leader is mostly over, and only the copy's own age holds it.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let began = std::time::Instant::now();
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
+    assert!(began.elapsed() >= Duration::from_secs(5));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,8 @@
 //! The leader's care of the archive.
 //!
 //! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
-//! seen that those are two, and that a majority of the replicas reach both. The witnesses must hold all of it too.
+//! seen that those are two, and that a majority of the replicas reach both. The witnesses must hold all of it too,
+//! and no copy may be younger than `settle_s`.
 //!
 //! Saving never waits for any of this, and no command reads the archive.
 
@@ -12,6 +13,7 @@ pub mod fuzz;
 mod looking;
 mod moving;
 mod settings;
+mod settling;
 pub(crate) mod sweeping;
 mod tending;
 
@@ -29,6 +31,7 @@ pub use settings::Settings;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use self::settling::Settling;
 use crate::machine::{Archival, Command, Log};
 use crate::reading::Reading;
 use crate::store::{Archive, Catalogue, Key};
@@ -58,6 +61,7 @@ pub(crate) struct Keeper {
     archive: Arc<Archive>,
     /// By store, since this replica took the lead.
     found: Mutex<Vec<Found>>,
+    settling: Mutex<Settling>,
     /// Held while marks are written and read.
     looking: tokio::sync::Mutex<()>,
 }
@@ -71,7 +75,16 @@ pub(crate) fn serve(
 ) -> Option<Arc<Keeper>> {
     let keeper = configured.map(|Configured { settings, archive }| {
         let found = Mutex::new(archive.stores.iter().map(|_| Found::default()).collect());
-        Arc::new(Keeper { log: log.clone(), node: node.clone(), settings, archive, found, looking: ().into() })
+        let settling = Settling::new(settings.settle_time()).into();
+        Arc::new(Keeper {
+            log: log.clone(),
+            node: node.clone(),
+            settings,
+            archive,
+            found,
+            settling,
+            looking: ().into(),
+        })
     });
     let operators = log.network.operator_keys.clone();
     let is_operator = move |key: &PublicKey| operators.contains(key);
@@ -90,6 +103,7 @@ impl Keeper {
         loop {
             sleep(PAUSE).await;
             let Some(lead) = self.lead() else { continue };
+            *self.settling.lock() = Settling::new(self.settings.settle_time());
             let work = async {
                 tokio::join!(
                     repeat(|| self.watch_stores()),

@@ -38,6 +38,7 @@ impl Keeper {
         }
         let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
         let mut surplus = self.local(|log| log.surplus(most))?;
+        surplus.retain(|object| self.has_settled(object));
         surplus.truncate(AT_ONCE);
         if !surplus.is_empty() {
             self.drop_from_replicas(surplus).await?;
@@ -55,11 +56,16 @@ impl Keeper {
                 anyhow::Ok((packer.keyed.object, mended))
             })
             .await??;
+        self.settling.lock().note_write(object.contents.id());
         mended.written.clear();
         let holders = self.note(&object, &stores, &mended);
         ensure!(holders.len() >= COPIES, "too few stores took {}", object.contents);
         ensure!(filling == self.log.replica.fillings(), "this replica was refilled meanwhile");
         Ok(self.order(Archival::Copied(object)).await?)
+    }
+
+    fn has_settled(&self, object: &Object) -> bool {
+        self.settling.lock().is_over(object.contents.id())
     }
 
     async fn drop_from_replicas(&self, objects: Vec<Object>) -> anyhow::Result<()> {
@@ -71,6 +77,8 @@ impl Keeper {
         }
         // A folder that was unmounted meanwhile has taken its copies onto this host's own disk.
         let (sound, mut kept) = (self.look().await?, 0);
+        // Reading one back may have repaired it.
+        checked.retain(|(_, object)| self.has_settled(object));
         for (holders, object) in checked {
             if holders.iter().filter(|store| sound.contains(store)).count() >= COPIES {
                 self.order(Archival::Drop(object)).await?;

@@ -11,6 +11,8 @@ use serde::Deserialize;
 pub const COPIES: usize = 2;
 const MOST_STORES: usize = 8;
 const MOST_CHECK_DAYS: f64 = 3650.0;
+/// Linux writes out what nobody syncs after about 35 s.
+const BUCKET_SETTLE_S: u16 = 120;
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,12 +23,14 @@ pub struct Settings {
     disk_gb: f64,
     /// How long the leader takes to read every copy through.
     check_days: f64,
+    /// How old a copy must be before the replicas drop their own.
+    settle_s: Option<u16>,
 }
 
 impl Default for Settings {
     /// A new replica copies this much in under a minute at 42 MB/s, which a link of 100 ms allows.
     fn default() -> Self {
-        Self { folders: Vec::new(), bucket: Vec::new(), disk_gb: 2.0, check_days: 30.0 }
+        Self { folders: Vec::new(), bucket: Vec::new(), disk_gb: 2.0, check_days: 30.0, settle_s: None }
     }
 }
 
@@ -85,5 +89,10 @@ impl Settings {
 
     pub(super) fn check_time(&self) -> Duration {
         Duration::from_hours(24).mul_f64(self.check_days)
+    }
+
+    /// The log syncs a folder itself.
+    pub(super) fn settle_time(&self) -> Duration {
+        Duration::from_secs(self.settle_s.unwrap_or(if self.bucket.is_empty() { 0 } else { BUCKET_SETTLE_S }).into())
     }
 }
