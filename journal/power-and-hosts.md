@@ -42,8 +42,10 @@ Against the right listings all 32,098 matched. The check now refuses a listing t
 SeaweedFS 4.18, started as the tests start it, answers before it syncs. With two of them, one power loss of all hosts took 32 dropped segments for good. `status` said `archive_lost`, and the audit exited 1.
 Reading a copy back proves nothing here, since the server reads its own cache. `status` found nothing missing from the inbox, whose own folder had synced.
 
-The manual already asked for a server that syncs, and now names this one. With the default `disk_gb`, a copy is usually old before its segment is dropped. It is not when an archive is first added, or returns from an outage.
-Dropping only segments whose copies are a few minutes old should close most of that window. That was not built.
+The manual already asked for a server that syncs. With the default `disk_gb`, a copy is usually old before its segment is dropped. It is not when an archive is first added, or returns from an outage.
+So with a bucket, the replicas now drop a segment only once its copies are two minutes old (`settle_s`). A repair starts that wait again, and so does a new leader, which cannot know what the last one wrote.
+A store's own date of the object would have spared that, but it rests on another machine's clock. The wait has a test on real processes. The power losses were not repeated with it.
+An inbox cannot wait minutes before it says "stored", so its buckets must still sync.
 
 ### Not shown
 
