@@ -39,3 +39,13 @@ The first build left it to roll calls to give the roll what only the directory h
 after its third restore, with 980 items on the roll. The endpoint had been killed some 8 s before. The likely cause was a mark that was counted, never reached the roll,
 and had left the witnesses' 16 by the restore. The roll now catches up before the first item after a start or a failure, so such marks are always the newest.
 With that, the same seed kept every promise through 5 restores and 279 stored items.
+
+## Accepting a gap
+
+At first `--accept` set the sum to that of the items which could still be named. An item that had lost its name but was still in a store so left every memory.
+When the store was lost later, the list had the new sum and passed for whole. Random mixes of losses met that in 2 of 20 cases: 80 listed of 86, and 245 of 255.
+The shortfalls, 6 and 10, are the counts of such items at the acceptances before them.
+
+`--accept` now first asks the inbox for every item that the roll lacks, and puts those on the roll and in the directory. It needs every store to be readable.
+Remembering that a gap was once accepted would have been simpler, but every later list would then say `may not be whole`, and those items would stay unwatched.
+The price is that an instance takes on the items of others that share its inbox, so `status` can count one lost item at each.

@@ -43,7 +43,9 @@ fn bucket_at(address: &str) -> String {
 fn call_roll(site: &Network, items: &[Item]) -> Attendance {
     let names = BTreeSet::from_iter(items.iter().map(|item| Name::at(&item.path).unwrap()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let call = async { roll::call(tokio::net::TcpStream::connect(site.address(PORT)).await?, &names).await };
+    let call = async {
+        roll::call(tokio::net::TcpStream::connect(site.address(PORT)).await?, &names, roll::Adopt::Older).await
+    };
     runtime.block_on(call).unwrap()
 }
 

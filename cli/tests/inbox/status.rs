@@ -144,8 +144,8 @@ fn a_restore_of_the_directory_hides_no_loss_of_a_bureaus_disks() {
     assert!(lost.code == Some(1) && lost.out.contains("marked/"), "{lost:?}");
 }
 
-#[test]
-fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_it_may_not_be() {
+/// Stores items, moves the roll to `roll` and restores the directory from before them. The endpoint is left stopped.
+fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 18]) {
     let mut bureau = Bureau::new();
     bureau.start_inbox(&[]);
     let network = &mut bureau.network;
@@ -169,14 +169,42 @@ fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_i
         network.kill(name);
         fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
     }
-    network.kill("inbox");
-    lose(network, "inbox");
     let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
     network.start_listed(&told);
+    (bureau, names)
+}
+
+fn lose_the_store(bureau: &mut Bureau) {
+    bureau.network.kill("inbox");
+    lose(&bureau.network, "inbox");
     bureau.start_inbox(&[]);
-    let lost = |bureau: &Bureau| {
-        eventually("a list", || Some(bureau.lost(&[])).filter(|ran| ran.err.contains("items are lost")).ok_or(()))
+}
+
+fn lost(bureau: &Bureau) -> Ran {
+    eventually("a list", || Some(bureau.lost(&[])).filter(|ran| ran.err.contains("items are lost")).ok_or(()))
+}
+
+#[test]
+fn items_that_outlast_an_accepted_gap_are_listed_when_they_are_lost_later() {
+    let (mut bureau, names) = bureau_that_cannot_name_its_items();
+    eventually("a gap", || bureau.lost(&[]).err.find("items may be lost").ok_or(()));
+    eventually("it is accepted", || bureau.lost(&["--accept"]).code.filter(|code| *code == 0).ok_or(()));
+    lose_the_store(&mut bureau);
+    let named = lost(&bureau);
+    let is_listed = |name: &String| {
+        named.out.contains(name) || named.out.contains(&Name::of_mark(Name::at(name).unwrap().mark()).to_string())
     };
+    assert!(names.iter().all(is_listed) && !named.err.contains("may not"), "{named:?}");
+    fs::remove_file(bureau.network.home_of("endpoint-7400").join("data/stored")).unwrap();
+    let marked = lost(&bureau);
+    assert!(marked.out.lines().count() == named.out.lines().count() && !marked.err.contains("may not"), "{marked:?}");
+}
+
+#[test]
+fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_it_may_not_be() {
+    let (mut bureau, names) = bureau_that_cannot_name_its_items();
+    let roll = bureau.network.home_of("endpoint-7400").join("data/stored");
+    lose_the_store(&mut bureau);
     let part = lost(&bureau);
     assert!(part.code == Some(1) && part.err.contains("may not be whole"), "{part:?}");
     bureau.network.start_node("endpoint-7400");

@@ -120,11 +120,16 @@ impl OffSite {
         Ok(())
     }
 
+    /// Has the directory keep the last of these marks, which are on the roll.
+    pub async fn recall(&self, marks: &[Mark]) -> io::Result<()> {
+        self.change(Change::Recall, &marks[marks.len().saturating_sub(KEPT)..]).await
+    }
+
     /// Takes what a roll call found of the marks that were `held`, and the `rest` if the roll has them all.
     pub async fn tidy(&self, held: &Account, rest: Option<&[Mark]>, missing: &BTreeSet<Mark>) -> io::Result<()> {
         match rest.filter(|_| held.has_gap) {
             Some([]) => self.keeper.change(Change::Recall(Vec::new())).await?,
-            Some(rest) => self.change(Change::Recall, &rest[rest.len().saturating_sub(KEPT)..]).await?,
+            Some(rest) => self.recall(rest).await?,
             None => {}
         }
         let newest_found = held.marks.iter().rev().filter(|mark| !missing.contains(*mark));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use alibi_base::{Home, Identity, codec};
 use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
-use alibi_inbox::roll::{self, Condition, Roll};
+use alibi_inbox::roll::{self, Adopt, Attendance, Condition, Roll};
 use alibi_protocol::service::{Failure, INBOX_STORED};
 use alibi_protocol::upload::{Answer, MAX_FRAME_BYTES};
 use alibi_records::Network;
@@ -168,17 +168,38 @@ impl Stored {
         found
     }
 
+    async fn ask(&self, names: &BTreeSet<Name>, adopt: Adopt) -> io::Result<Vec<Attendance>> {
+        let call =
+            async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, names, adopt).await;
+        timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await?
+    }
+
+    /// Puts every item that the stores still have on the roll, since any may be one whose name was forgotten.
+    ///
+    /// An acceptance then gives up only what is gone, so a later list that has the new sum is whole.
+    async fn adopt_all(&self) -> io::Result<()> {
+        loop {
+            let answers = self.ask(&BTreeSet::from_iter(self.roll.read()?), Adopt::All).await?;
+            if answers.iter().any(|answer| answer.stores.contains(&Condition::Unread)) {
+                return Err(io::Error::other("a store cannot be read"));
+            }
+            let found = Vec::from_iter(answers.into_iter().flat_map(|answer| answer.adoptions));
+            self.roll.note(&found)?;
+            self.off_site.recall(&Vec::from_iter(found.iter().map(Name::mark))).await?;
+            if found.len() < roll::MOST_LOST {
+                return Ok(());
+            }
+        }
+    }
+
     async fn call(self: &Arc<Self>) -> io::Result<Called> {
         if self.inboxes.is_empty() {
             return Ok(Called::default());
         }
         let (held, names, marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
         let names = BTreeSet::from_iter(names);
-        let call = async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, &names).await;
-        let answers =
-            timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await??;
-        let adoptions = answers.iter().flat_map(|answer| &answer.adoptions).filter(|name| !names.contains(name));
-        let adoptions = Vec::from_iter(adoptions.cloned());
+        let answers = self.ask(&names, Adopt::Older).await?;
+        let adoptions = Vec::from_iter(answers.iter().flat_map(|answer| &answer.adoptions).cloned());
         if !adoptions.is_empty() {
             self.note(adoptions).await?;
         }
@@ -220,6 +241,9 @@ pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<Lost> {
     let Called { lost, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
     for (store, condition) in unwhole {
         ensure!(lost.names.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
+    }
+    if accept && lost.may_be_more {
+        stored.adopt_all().await.context("cannot put the items that are left on the endpoint's roll")?;
     }
     if accept && (lost.may_be_more || !lost.names.is_empty()) {
         stored.roll.accept_loss(&lost.names).context("cannot write to the endpoint's roll")?;

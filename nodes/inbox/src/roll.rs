@@ -21,13 +21,15 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::item::Name;
+use crate::item::{ADOPTED, Name};
 use crate::partial::unless_gone;
 use crate::store::{make_folder, sync};
 use crate::stores::Stores;
 
 /// Starts a call, which has a name on each line and ends with an empty one. It starts the answer too.
 pub const MARK: &[u8] = b"\0\xffalibi-roll\0\x01";
+/// A line of a call that asks for [`Adopt::All`].
+const ALL: &str = "all\n";
 const STORED: &str = "stored";
 const ACCEPTED: &str = "accepted-as-lost";
 const MAX_LINE_BYTES: u64 = 128;
@@ -48,8 +50,16 @@ pub struct Attendance {
     pub stores: Vec<Condition>,
     /// Those called for which no store that could be read accounts.
     pub missing: BTreeSet<Name>,
-    /// Items that stand for older ones, and belong on the roll.
+    /// Items that were not called, and belong on the roll.
     pub adoptions: Vec<Name>,
+}
+
+/// Which of the stores' items belong on the caller's roll.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Adopt {
+    /// Those that stand for an older release's items.
+    Older,
+    All,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,9 +122,10 @@ impl Roll {
 }
 
 /// Asks an inbox about these items, which must have been stored before the connection was made.
-pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>) -> io::Result<Attendance> {
+pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>, adopt: Adopt) -> io::Result<Attendance> {
+    let first = if adopt == Adopt::All { ALL } else { "" };
     let lines = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-    inbox.write_all(&[MARK, lines.as_bytes(), b"\n"].concat()).await?;
+    inbox.write_all(&[MARK, first.as_bytes(), lines.as_bytes(), b"\n"].concat()).await?;
     let mut answer = Vec::new();
     inbox.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
     answer.strip_prefix(MARK).and_then(|it| codec::decode(it).ok()).ok_or_else(|| ErrorKind::InvalidData.into())
@@ -124,16 +135,24 @@ pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>) -> io::Result<At
 pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
     let (survey, stores) = tokio::task::spawn_blocking(move || stores.examine()).await?;
     let (mut call, mut missing) = (BufReader::new(call), BTreeSet::new());
-    let marks = LazyLock::new(|| survey.marks());
+    let marks = LazyLock::new(|| BTreeMap::from_iter(survey.items().map(|name| (name.mark(), name))));
+    let mut uncalled = BTreeSet::from_iter(survey.items().filter(|name| name.is(ADOPTED)));
     loop {
         let mut line = String::new();
         (&mut call).take(MAX_LINE_BYTES).read_line(&mut line).await?;
         if line == "\n" {
-            return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions: survey.adoptions() })].concat());
+            let adoptions = uncalled.into_iter().take(MOST_LOST).cloned().collect();
+            return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions })].concat());
+        }
+        if line == ALL {
+            uncalled = survey.items().collect();
+            continue;
         }
         let name = line.strip_suffix('\n').and_then(Name::at).ok_or(ErrorKind::InvalidData)?;
-        let is_there = name.bare_mark().map_or_else(|| survey.accounts_for(&name), |mark| marks.contains(&mark));
-        if !is_there && missing.len() < MOST_LOST {
+        let by_name = || survey.accounts_for(&name).then_some(&name);
+        if let Some(item) = name.bare_mark().map_or_else(by_name, |mark| marks.get(&mark).copied()) {
+            uncalled.remove(item);
+        } else if missing.len() < MOST_LOST {
             missing.insert(name);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::member::Stock;
 use super::{PATIENCE, Stores};
-use crate::item::{ADOPTED, Name};
+use crate::item::Name;
 use crate::roll::Condition;
 
 /// For a store that answers to list all that it has.
@@ -83,13 +83,9 @@ impl Survey {
         self.stocks().any(|stock| stock.accounts_for(name))
     }
 
-    /// Those of the items that it accounts for.
-    pub fn marks(&self) -> BTreeSet<[u8; 8]> {
-        self.names().into_iter().filter(|name| self.accounts_for(name)).map(Name::mark).collect()
-    }
-
-    pub fn adoptions(&self) -> Vec<Name> {
-        self.names().into_iter().filter(|name| name.is(ADOPTED) && self.accounts_for(name)).cloned().collect()
+    /// The items that it accounts for.
+    pub fn items(&self) -> impl Iterator<Item = &Name> {
+        self.names().into_iter().filter(|name| self.accounts_for(name))
     }
 
     pub(super) fn wants(&self, index: usize) -> BTreeSet<Want> {
