@@ -9,6 +9,8 @@ use anyhow::Context;
 
 use crate::Folder;
 
+const LOCK: &str = "lock";
+
 /// The folder as it is now. No other command changes its `network.toml`, keys or homes until this is dropped.
 pub(crate) struct Locked {
     folder: Folder,
@@ -26,7 +28,17 @@ impl Deref for Locked {
 impl Folder {
     /// Also finishes what a command that was cut short has left.
     pub(crate) fn lock(&self) -> anyhow::Result<Locked> {
-        let _turn = files::take_turn(&self.home().path().join("lock"))?;
+        self.locked_by(files::take_turn(&self.home().path().join(LOCK))?)
+    }
+
+    /// Fails at once if a command holds the folder, even this one.
+    pub(crate) fn try_lock(&self) -> anyhow::Result<Locked> {
+        let turn = File::options().append(true).create(true).open(self.home().path().join(LOCK))?;
+        turn.try_lock()?;
+        self.locked_by(turn)
+    }
+
+    fn locked_by(&self, _turn: File) -> anyhow::Result<Locked> {
         let locked = Locked { folder: Self::open(self.home().path())?, _turn };
         locked.settle()?;
         Ok(locked)

@@ -122,13 +122,29 @@ fn until_a_new_witness_starts_status_names_only_that_one() {
 
 #[test]
 fn no_change_starts_from_the_disk_that_a_witness_had_when_alone() {
+    check_that_a_lone_disk_does_not_count_after(Network::grow_witnesses);
+}
+
+#[test]
+fn status_notes_a_takeover_that_add_witnesses_did_not_wait_for() {
+    check_that_a_lone_disk_does_not_count_after(|network| {
+        let new = [7911, 7912, 7913].map(|port| network.address(port)).join(" ");
+        let told = network.say(&format!("admin add-witnesses {new} --wait-s 0")).out;
+        network.start_listed(&told);
+        // The first may have read the registers just before they joined.
+        network.await_status("a quorum is 3 of 4");
+        network.await_status("a quorum is 3 of 4");
+    });
+}
+
+fn check_that_a_lone_disk_does_not_count_after(grow: fn(&mut Network)) {
     let mut network = Network::start();
     let (data, alone) = (network.home_of(WITNESS).join("data"), network.path("alone"));
     network.kill(WITNESS);
     assert!(Command::new("cp").arg("-r").args([&data, &alone]).status().unwrap().success());
     network.start_node(WITNESS);
     network.await_status("a quorum is 1 of 1");
-    network.grow_witnesses();
+    grow(&mut network);
     network.names().iter().filter(|name| name.starts_with("witness")).for_each(|name| network.kill(name));
     std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(alone, &data)).unwrap();
     network.start_node(WITNESS);

@@ -44,6 +44,12 @@ impl Folder {
         self.network.witnesses.as_ref().map_or(&[], |set| &set.members)
     }
 
+    /// Whether `network.toml` names this set, and does not yet say that it has taken over from another.
+    fn awaits(&self, set: &WitnessSet) -> bool {
+        let is_news = |named: &WitnessSet| named == set && named.served() < set.generation;
+        !set.previous.is_empty() && self.network.witnesses.as_ref().is_some_and(is_news)
+    }
+
     /// Takes the blank disks out of the homes of these witnesses, or a second copy would put one back on its first disk.
     pub(crate) fn spend_witnesses<'a>(&self, answers: impl IntoIterator<Item = &'a Answer>) {
         for answer in answers {
@@ -103,6 +109,14 @@ impl Locked {
         self.pending(DRAFT).discard()
     }
 
+    /// Takes a set that was seen to serve.
+    fn note_takeover(&mut self, set: &WitnessSet) -> anyhow::Result<()> {
+        if self.awaits(set) {
+            self.publish(|network| network.witnesses = Some(set.clone().knowing(set.generation)))?;
+        }
+        Ok(())
+    }
+
     fn witness_homes(&self, addresses: &[SocketAddr]) -> Vec<Home> {
         addresses.iter().map(|address| self.hosts().home(Program::Witness, *address)).collect()
     }
@@ -117,6 +131,10 @@ impl Session {
     pub(crate) async fn registers(&self) -> anyhow::Result<Reading> {
         let reading = self.witnesses()?.read_all(READ_TIME).await.context(NO_QUORUM)?;
         self.folder.spend_witnesses(&reading.answers);
+        if self.folder.awaits(&reading.set) {
+            // The command that named them may have been cut short. A busy folder is left to the next read.
+            let _ = self.folder.try_lock().and_then(|mut folder| folder.note_takeover(&reading.set));
+        }
         Ok(reading)
     }
 
@@ -183,11 +201,7 @@ impl Session {
         }
         let replaced = set.previous.iter().filter(|old| !set.has(&old.key));
         self.folder.record(|orders| orders.gone.extend(replaced.map(|old| old.key)))?;
-        let mut folder = self.folder.lock()?;
-        if folder.network.witnesses.as_ref().is_some_and(|named| *named == set && named.served() < set.generation) {
-            folder.publish(|network| network.witnesses = Some(set.clone().knowing(set.generation)))?;
-        }
-        Ok(())
+        self.folder.lock()?.note_takeover(&set)
     }
 
     /// Replaces all the witnesses by ones that remember nothing, and returns their homes.
