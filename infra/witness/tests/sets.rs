@@ -259,6 +259,7 @@ async fn a_witness_on_the_disk_that_it_had_when_alone_is_no_quorum() {
     assert!(has(&held(&seen_by).await, "a"));
     rig.servers.fill_with(|| None);
     rig.put_back(0, &alone).await;
+    assert!(seen_by.read_all(A_WHILE).await.is_err());
     let grown = seen_by.set();
     for set in [grown.changed(&operator(), rig.peers[..5].into()), grown] {
         rig.network.witnesses = Some(set);
