@@ -10,7 +10,7 @@ Random faults lost nothing. The worst finds each took a sequence of an operator'
 | After `change-keys`, a backup from before the archive was restored. A newer backup was then restored, and a segment was sound in no store and not in that backup. | The first restore began under a new secret. It gave the same segment the same path, took the old chunks for damage, and wrote over them. A refused `backup` did the same to the newer folder. | The secret is part of an object's hash, and so of its path. | Always deriving from the first signing key. Replicas no longer have it. |
 | A prune deleted the last copy of a held receipt that a restore had lost. | The sweep knew a pruned object by its day and leaves. The restored shard had given those to another segment. | The catalogue keeps each pruned object's hash: 32 bytes. Any other object goes only if no hold needs it. | Judging every object by the holds. One that is half deleted cannot be read, and would stay for as long as any hold. |
 | `status` passed while a new store had 0 of 8 objects, in four tries of four. The manual then tells the operator to take the old store out. | A store lacked nothing until it was listed. And `status` took the leader's word for which stores there are, even if it had not been restarted. | A store is in trouble until it is listed. `status` compares the leader's stores with the operator's file, and fails if the leader gives no report. | |
-| One witness of four was away while its head's piece of the tree was dropped. A second stopped, the shard restarted, and the first came back. Three ran, and yet an audit had no answer in 25 s. It now takes 0.3 s. | The leader could not work out the old head's root, so that witness could be no part of its first quorum. By default a piece goes after some 440 million records. | Nothing is dropped until the witnesses hold a tree that has all of it. A head that ends within what was dropped is then behind a witnessed one, and needs no check. This replaces the check of whole tiles alone, which nothing had justified. | Reading the archive for it. No witness may depend on a store. |
+| One witness of four was away while its head's piece of the tree was dropped. A second stopped, the shard restarted, and the first came back. Three ran, and yet an audit had no answer in 25 s. It now takes 0.3 s. | The leader could not work out the old head's root, so that witness could be no part of its first quorum. By default a piece goes after some 440 million records. | Nothing is dropped until the witnesses hold a tree that has all of it. A head that ends within what was dropped is then behind a witnessed one, and needs no check. That argument needs witnesses that never forgot, so whole tiles are still compared while their hashes are on the replicas. | Reading the archive for it. No witness may depend on a store. |
 | Two changed chunks were still unrepaired after 45 s, with `check_days` worth 26 s. | Each new leader began to read the archive through afresh, in a random order. With frequent changes of leader, about a third is unread after one period. | An object's hash gives it a moment in each period of the calendar. A turn is missed if its store is down, or if the shard has no leader for ten minutes. | A cursor in the state, which takes a command for each step. |
 | With any hold, one lost segment stopped every prune. This was found by reading. | Each candidate had to be read. | A lost segment counts as held. | Counting every unreadable one so. A prune would then exit 0 while the archive is down. |
 | A backup into a folder whose name has a tab, or is not UTF-8, failed even with no archive. | The backup's store was always opened. | It is opened only for a shard that has an archive. | |

@@ -46,14 +46,17 @@ impl Log {
         }
         let mut view = self.view(Arc::default());
         let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
+        let is_dropped = |why: &io::Error| why.get_ref().is_some_and(|why| why.is::<Unavailable>());
         let outcome = match has(head.tree) {
             Err(ReadError::Pruned(_)) => has(head.whole_tiles),
+            // Witnesses that were founded anew, or went back, may hold a fork. The hashes that are left can show that.
+            Err(ReadError::Io(why)) if is_dropped(&why) => has(head.whole_tiles),
             other => other,
         };
         match outcome {
             // The head ends within what was dropped, so a later tree of this log has been witnessed. That one descends
             // from all that was witnessed before it, which leaves this head nothing to guard.
-            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => Ok(true),
+            Err(ReadError::Io(why)) if is_dropped(&why) => Ok(true),
             other => other.map_err(io::Error::other),
         }
     }

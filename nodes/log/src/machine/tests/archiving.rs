@@ -324,6 +324,23 @@ async fn a_log_answers_for_the_head_of_a_witness_that_was_away_while_its_hashes_
     .await;
 }
 
+#[tokio::test]
+async fn a_log_that_has_dropped_only_segments_still_tells_a_fork_by_its_whole_tiles() {
+    let fork = log_of_days(&[(7, 1), (7, 2)]).await;
+    let (head, fork) = (fork.own_head(), fork.head());
+    assert!((1..head.tree.size).contains(&head.whole_tiles.size));
+    with_archived_days(&[(1, 1)], move |mut log, stores, _| {
+        let (mut rng, context) = (StdRng::seed_from_u64(0), context(1, 1));
+        for day in 2..16 {
+            log.apply(append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+        }
+        stores.take_all(&mut log);
+        assert!(log.on_disk().all(|segment| segment.leaves.start > head.tree.size));
+        assert!(!Log::open(&log.limits, Some(&log.save()), log.files.clone()).unwrap().descends_from(&fork).unwrap());
+    })
+    .await;
+}
+
 #[test]
 fn no_name_in_a_store_causes_a_panic_or_passes_for_another() {
     let object = Object { contents: Contents::Segment(Segment::new(640, Day(9))), hash: Hash([0xab; 32]) };
