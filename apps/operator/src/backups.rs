@@ -60,8 +60,8 @@ impl Session {
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
-        self.folder.drop_damaged_pages()?;
         let (registers, roster) = (self.registers().await?, self.view().await?.roster);
+        self.mend_pages().await?;
         let (date, strays) = (self.date_at_least().await, strays(&registers, &roster));
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;

@@ -26,7 +26,17 @@ impl Session {
 
     /// Fetches those that the folder lacks.
     pub(crate) async fn keep_pages(&self, book: &Book) -> anyhow::Result<()> {
-        let lacking = Vec::from_iter(book.sealed.iter().copied().filter(|hash| !self.folder.page_path(hash).exists()));
+        self.fetch_pages(book, |hash| !self.folder.page_path(hash).exists()).await
+    }
+
+    /// Replaces those that are damaged, before a restore needs them. None is deleted first, since one that cannot be
+    /// read just now may be sound, and the last copy.
+    pub(crate) async fn mend_pages(&self) -> anyhow::Result<()> {
+        self.fetch_pages(&self.folder.orders()?.book, |hash| self.folder.sound_page(hash).is_none()).await
+    }
+
+    async fn fetch_pages(&self, book: &Book, is_lacking: impl Fn(&Hash) -> bool) -> anyhow::Result<()> {
+        let lacking = Vec::from_iter(book.sealed.iter().copied().filter(is_lacking));
         let keep = |hash| async move {
             let (bytes, path) = (self.directory.page(hash).await.context(UNREAD)?, self.folder.page_path(&hash));
             make_private_folder(files::folder_of(&path))?;
@@ -53,13 +63,6 @@ impl Folder {
         }
         table.turn(book.open.clone());
         Ok(table)
-    }
-
-    /// Deletes the damaged pages, so that they are fetched again before a restore needs them.
-    pub(crate) fn drop_damaged_pages(&self) -> anyhow::Result<()> {
-        let damaged = self.orders()?.book.sealed.into_iter().filter(|hash| self.sound_page(hash).is_none());
-        let mut paths = damaged.map(|hash| self.page_path(&hash)).filter(|path| path.exists());
-        paths.try_for_each(|path| fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display())))
     }
 
     fn sound_page(&self, hash: &Hash) -> Option<Vec<u8>> {
