@@ -15,6 +15,9 @@ Random faults lost nothing. The worst finds each took a sequence of an operator'
 | With any hold, one lost segment stopped every prune. This was found by reading. | Each candidate had to be read. | A lost segment counts as held. | Counting every unreadable one so. A prune would then exit 0 while the archive is down. |
 | A backup into a folder whose name has a tab, or is not UTF-8, failed even with no archive. | The backup's store was always opened. | It is opened only for a shard that has an archive. | |
 
+A later check restored a backup from before a prune, while a hold stood. `admin restore` aborted, since it read the backup's archive on a thread that must not block.
+Only a unit test had reached that code, and it ran on a blocking thread. The restore now does too.
+
 The tests are in `nodes/log/src/machine/tests/archiving.rs` and `cli/tests/restore/archived.rs`.
 
 ## Wrong guesses

@@ -129,6 +129,7 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
         chunks_in(&network.path(store)).into_iter().find(is_first).unwrap()
     });
     network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    network.run(&["admin", "backup", "unpruned"]).ok();
     let prune = async {
         let session = Session::open(Folder::open(&network.path("alibi-network")).unwrap()).unwrap();
         session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
@@ -138,5 +139,11 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
     network.await_status("archive: ");
     network.run(&["admin", "backup", "backup"]).ok();
     eventually("the pruned segment goes", || oldest.iter().find(|chunk| chunk.exists()).map_or(Ok(()), Err));
+    assert!(network.audit("sued").1 >= 1);
+
+    // That restore must look in the backup's archive for held receipts, since it prunes again.
+    network.stop("log");
+    network.restore(&["unpruned", "--group", "log-0"]);
+    network.await_status("archive: ");
     assert!(network.audit("sued").1 >= 1);
 }

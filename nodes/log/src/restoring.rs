@@ -10,6 +10,7 @@ use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
 use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use crate::calls::Retained;
 use crate::days::Span;
@@ -84,7 +85,8 @@ impl Restoring<'_> {
         if let Some(folder) = self.archive {
             let copy = alibi_replica::replay(self.source, &Limits::FORMAT_1)?;
             let store = Store::in_folder(folder).map_err(io::Error::other)?;
-            then.extend(sparing(&copy, Archive::new(vec![store]).into(), self.orders, self.shard));
+            let (archive, orders, shard) = (Archive::new(vec![store]).into(), self.orders.clone(), self.shard);
+            then.extend(spawn_blocking(move || sparing(&copy, archive, &orders, shard)).await?);
         }
         then.extend(carrying_out(self.orders, self.shard, spans));
         alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &then).await

@@ -49,7 +49,7 @@ impl Log {
         let is_dropped = |why: &io::Error| why.get_ref().is_some_and(|why| why.is::<Unavailable>());
         let outcome = match has(head.tree) {
             Err(ReadError::Pruned(_)) => has(head.whole_tiles),
-            // Witnesses that were founded anew, or went back, may hold a fork. The hashes that are left can show that.
+            // Witnesses that went back with the shard may hold a fork. The hashes that are left can show that.
             Err(ReadError::Io(why)) if is_dropped(&why) => has(head.whole_tiles),
             other => other,
         };
