@@ -30,3 +30,15 @@ The longest line is looked for only when a newcomer has less than its share, so 
 Putting listed relays first would mend that.
 
 **`status`** counts every set-up that comes to no circuit, and not only those turned away: a flood within the ration wastes as much of a thread.
+
+**With circuits spread by link id**, one sender's creates reach every thread. The same measurement, one run of each on a busy machine, gave these medians and 99th percentiles of the echo, in ms.
+
+| Creates a second, and senders | Threads by sender | Threads by link id | By sender, apart | By link id, apart |
+|---|---|---|---|---|
+| None | 4.3, 6 | 4.0, 7 | 4.1, 6 | 3.8, 6 |
+| 20,000 from 1 | 5.0, 9 | 7.6, 26 | 4.4, 12 | 5.0, 23 |
+| Up to 100,000 from 1 | 7.1, 27 | 14.2, 51 | 6.1, 18 | 5.7, 14 |
+| 20,000 from 200 | 6.7, 34 | 11.8, 51 | 9.3, 29 | 4.8, 18 |
+
+In the first two columns, four threads share four cores with the relays, the client and the flood. In the last two, two threads have two cores apart from those.
+No connection broke, and every `send` passed within 210 ms. But an open circuit does feel a flood, most where the endpoint shares its cores, and one sender can now do what took many. Each thread has a ration of its own, which is about a whole core's work.
