@@ -47,7 +47,8 @@ def found(network: Network, hosts: Hosts) -> None:
     (network.folder / "layout.toml").write_text(layout)
     network.run("init", "layout.toml", check=True)
     # So little disk that each segment is dropped within a second, and then has only the archive's copies.
-    (network.folder / "archive.toml").write_text("disk_gb = 1e-8\n" + buckets(hosts["stores"], "receipts"))
+    settings = "disk_gb = 1e-8\nsettle_s = 0\n" + buckets(hosts["stores"], "receipts")
+    (network.folder / "archive.toml").write_text(settings)
     network.run("admin", "archive", "archive.toml", check=True)
 
 
