@@ -6,7 +6,7 @@
 
 ## Runs
 
-All are at scale 1, on 32 quiet cores. docs/performance.md has the six that alternated with 0.6.0.
+All are at scale 1, on 32 quiet cores. The last two rows ran in turn, on seed 9417.
 
 | Build | Warm-up | Proved and saved a second | Refused `NoPlanner`, in % |
 |---|---|---|---|
@@ -17,7 +17,13 @@ All are at scale 1, on 32 quiet cores. docs/performance.md has the six that alte
 The first row looked like a regression. It had a shorter warm-up and no 0.6.0 beside it, so it shows nothing of the kind, and does not show what the two later changes gained either.
 The first run of each program was about half as fast as its others. There was no untimed run before them, and the cause was not looked for.
 
-## What is left, in the best run
+| Seed 9417 | 0.6.0 | `6dbd99fb` |
+|---|---|---|
+| CPU a round trip, in µs | 3,068; 1,644; 1,317 | 1,531; 826; 773 |
+| Packets that are payload, in % | 13; 22; 29 | 24; 54; 56 |
+| Reply overhead in s at p99 | 14.6; 10.0; 9.3 | 10.1; 6.2; 5.8 |
+
+## What was left, in the best of those runs
 
 | Role | Cores |
 |---|---|
@@ -31,6 +37,30 @@ The first run of each program was about half as fast as its others. There was no
 The slow replies are offers that were held before they left: 5.7 s of the 5.8 s at p99. `Busy` refused 9.5% of offers, and 9% of those sent were not Proved and saved.
 An endpoint still costs about 200 µs a round trip, against 33 when it is busy alone. [An Earth that lends its cores](lending-cores.md) was too late to use.
 [Giving the Earth fewer cores](earth-share.md) came next.
+
+## After the Earth's new share and the door
+
+The question was whether [refusing at the door](the-door.md) had cost proofs, as it does in a simulated burst. 0.6.0 and `ab58a609` ran in turn on seed 9671, which nothing was tuned on.
+[docs/performance.md](../docs/performance.md#against-060) has the command and the headline figures. The median of 24,166 is level with the 22,745 and 24,066 from before the door, so the door was not run alone.
+Those two had another seed and no link-time optimisation, so a small loss could hide in that. Replies were 5 to 7 s late at p99 then.
+
+| `ab58a609` | First run | Second | Third |
+|---|---|---|---|
+| Proved and saved a second | 20,777 | 26,566 | 24,166 |
+| CPU-seconds that the machine waited for its host, in about 135 s | 75 | 1 | 113 |
+| Of those sent, in % | 90.0 | 99.2 | 96.8 |
+| `Busy`, in % | 7.7 | 0.08 | 2.8 |
+| Reply overhead in ms at p50 and p99 | 3.6; 2,474 | 1.3; 85 | 2.6; 239 |
+| Held in ms at p99 | 2,146 | 78 | 145 |
+| Circuit switches a minute | 37,542 | 5,880 | 13,542 |
+| Cores of the Earth; of relays | 8.3; 5.9 | 9.5; 4.7 | 8.8; 5.5 |
+| Of endpoints; clients; planners; the log | 5.0; 4.4; 0.9; 1.1 | 4.8; 4.1; 0.5; 1.0 | 4.8; 4.4; 0.8; 1.0 |
+
+The second run was not overloaded, and proved 92.5% of its ceiling. The other two lost time to the host. That is the likely cause, but the run that lost most was not the worst, and it is not known when the waits fell.
+The share of packets that are payload was not kept for these runs.
+
+0.6.0's second run reported 585 µs a round trip. Its meters gave the clients 2 CPU-seconds and the runner none, against about 34 and 10 in its other runs, while the whole machine used as much CPU as in those.
+That figure is therefore left out as misread. The cause was not looked for.
 
 ## An earlier comparison, on the even world
 
