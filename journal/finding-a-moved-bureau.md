@@ -1,7 +1,7 @@
 # Finding a moved bureau
 
 **The problem.** Only an endpoint hands out contacts. When the only bureau was rebuilt at new addresses, 0 of 4 reporters came back in 60 s, and 20 of 20 sends failed.
-Her ways out were a new invitation, or [showing a landmark her address](bug-replaced-instance-locks-her-out.md).
+Her ways out were a new invitation, or [showing a landmark her address](bugs/replaced-instance-locks-her-out.md).
 
 | Option | Why not, or why |
 |---|---|

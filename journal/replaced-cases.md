@@ -41,7 +41,7 @@ On that build `costly-policy-stalls-planners` showed once, by a message that was
 ## The earlier run
 
 Of 175 cases, run once on a build near the last on a very busy machine, 157 showed no bug, and 17 are in the table. The other is `sender/refusal-names-bureau-that-refuses`, which is
-[partly open](bug-refusal-names-bureau-that-refuses.md).
+[partly open](bugs/refusal-names-bureau-that-refuses.md).
 
 On that build, the replacements in the last four rows showed no bug, and nor did their controls, but for one run. In the control of `one-reporter-fills-endpoint`, at a load of over 100 on 32 cores, one send of five was
 delivered Unproved as too slow, which the script counts as a failure. Its bug is a send that is not delivered. With less load, all five were Proved.

@@ -46,6 +46,6 @@ With the endpoint stopped for 400 ms again and again for 40 s, one of two upload
 
 One full run failed when a first `send` was refused: "every circuit that was tried was too slow or broke". The test's six volunteers share an address. 160 more runs under load did not repeat it,
 though one had a round trip go Unproved. The likely cause was found by reading. A relay dropped the first create toward each near address, and a client makes three attempts,
-so a circuit with three new near hops could never open. Going from three volunteers to six had made more hops new. [The relay now holds that create](bug-relay-reaches-own-machine.md).
+so a circuit with three new near hops could never open. Going from three volunteers to six had made more hops new. [The relay now holds that create](bugs/relay-reaches-own-machine.md).
 
 A test harness that repeats a refused `send` was weighed, and not built. It would have hidden this fault.

@@ -85,4 +85,4 @@ A busy client's control packets rose from under 0.64 to 1.2. A stop of either en
 
 ### What it left open
 
-[Both ends stopping at once](bug-both-ends-stop.md) has been closed in part. [Delay that changes sides under never-twice](bug-delay-changes-sides-hides-stop.md) has been closed, at a further cost.
+[Both ends stopping at once](bugs/both-ends-stop.md) has been closed in part. [Delay that changes sides under never-twice](bugs/delay-changes-sides-hides-stop.md) has been closed, at a further cost.

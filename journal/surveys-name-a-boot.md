@@ -55,7 +55,7 @@ and never one that catches up. A stop during a timing still shows as an answer t
 ## What went wrong on the way
 
 At first a conflict was settled once one side was stopped, so that a wrong survey took one other anchor with it at most. Reading
-[an old bug](bug-two-instances-outvote-their-witness.md) again showed the flaw: a misplaced bureau's first instance stops its only witness,
+[an old bug](bugs/two-instances-outvote-their-witness.md) again showed the flaw: a misplaced bureau's first instance stops its only witness,
 and the second works on. A stopped anchor now goes on timing, and counts against every survey that is no later than its stop.
 The price is that one wrong place among equals stops every anchor that is too near to it.
 

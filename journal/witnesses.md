@@ -1,7 +1,7 @@
 # Witnesses in place of guesses about old disks
 
 **The problem.** A replica cannot tell that its disk is old. Tickets, seats, testimony and rules for outgrown disks each tried to tell from evidence that a sound run also gives,
-and each mended case bred another: [one founder](bug-grown-group-splits.md), [two](bug-two-founders-lead-alone.md), [a replica that only lagged](bug-lagging-replica-taken-for-outgrown.md).
+and each mended case bred another: [one founder](bugs/grown-group-splits.md), [two](bugs/two-founders-lead-alone.md), [a replica that only lagged](bugs/lagging-replica-taken-for-outgrown.md).
 Five tests of the `replica` crate were still expected failures.
 
 **The choice.** A few processes outside the groups keep a register for each, and a leader swaps its state in. [The manual](../docs/replication.md#witnesses) has the rules and the argument.

@@ -1,25 +1,0 @@
-# An audit passed on a network whose directory and shards had all been replaced
-
-**Found** while mending [the same for the directory alone](bug-replaced-directory-returns.md).
-
-**It showed** when `restore --replace` had moved every group, and the old hosts ran on. An editor with her first `network.toml` audited those, and passed without all that had been saved since.
-
-**Cause.** She asked only the directory and the shards, and none of the old ones can know that it was replaced.
-
-**Fix.** Only an endpoint saves receipts, so the old shards lack one only if an endpoint has followed the new directory. Before a directory names the shards to a reader, it asks each enrolled endpoint for its position, at the address at which that last registered.
-It refuses if one is a whole restore ahead. The answer is signed by the endpoint, which keeps it in `data/tidings-1` for a start with no directory (`nodes/directory/src/tidings.rs`). The directory asks, so this guards an editor of 0.5.0 too.
-
-**Test.** `an_audit_refuses_a_network_whose_directory_and_shards_were_all_replaced_and_run_on`, in `cli/tests/restore/replaced.rs`.
-
-**Cost.** A datagram each way with each endpoint, for each audit. While an enrolled endpoint is down, or still runs 0.5.0, an audit starts 3 s later, or up to 6 s beside others.
-
-**Passed over.**
-- Having the new directory tell the old hosts: an audit could come before the word did.
-- Having the old directory remember the answer, and suspend its anchors: a trial restore that one endpoint was pointed at would stop the real network.
-- Asking landmarks too: they save nothing, and one is nearly always down, so every audit would wait.
-
-**Left.** If every endpoint that went over is down, out of the old directory's reach, at a new address or enrolled since, the audit passes.
-
-No full fix is possible. Cut every node that has the new `network.toml` off from her and from the old hosts. What she then reaches has the same keys, disks and packets as a sound network whose bureaus are down, and that one's audits must pass:
-`a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn` demands it.
-`known_issue_an_audit_refuses_a_network_that_was_replaced_whole_and_runs_on_while_every_bureau_is_down`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
