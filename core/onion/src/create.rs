@@ -18,8 +18,8 @@ use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Channel, Seed};
-use crate::client::{Cause, Hop};
 use crate::frame::Left;
+use crate::hop::{Cause, Hop};
 use crate::link::{Link, Onward};
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;

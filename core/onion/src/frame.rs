@@ -4,19 +4,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::Trip;
 use crate::message::{Chunk, Chunks};
 use crate::packet::Cell;
 use crate::question::{Answer, Question};
-use crate::shape::Shape;
+use crate::shape::{LEFT_BYTES, Shape};
 use crate::stamping::Stamps;
 use crate::{CELL_BYTES, layer};
 
-/// The most that a reply's cell holds beside its chunk's bytes and its stamps: [`Left`], the frame's kind, the trip, the
-/// hold, the count of stamps, and the chunk's index, count and length.
-pub const REPLY_OVERHEAD_BYTES: usize = size_of::<Left>() + 1 + 5 + 4 + 1 + 4;
 /// The longest list of holds in one frame.
 pub const MOST_HOLDS: usize = 36;
+
+/// A round trip's or probe's number on its circuit.
+pub type Trip = u32;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame<'a> {
@@ -70,7 +69,7 @@ pub enum Frame<'a> {
 
 /// The endpoint's raw clock in microseconds, before a cell left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Left([u8; 7]);
+pub struct Left([u8; LEFT_BYTES]);
 
 impl Left {
     pub fn from_us(us: u64) -> Self {

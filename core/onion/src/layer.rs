@@ -9,11 +9,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{self, Channel, NUMBER_BYTES, TAG_BYTES};
-use crate::client::Cause;
+use crate::hop::Cause;
 use crate::link::{CELL_BODY, CREATED_BODY};
 use crate::packet::{Cell, get, put};
 use crate::question::Question;
-use crate::stamping::Reading;
+use crate::timing::Reading;
 use crate::{Direction, noise};
 
 /// The start of a relay's layer. Only `Pass`, `Stamped`, `Asking` and `Turned` have another layer after it.

@@ -16,6 +16,7 @@ pub mod endpoint;
 mod frame;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
+mod hop;
 mod keys;
 mod layer;
 mod link;

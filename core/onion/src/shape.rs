@@ -3,9 +3,14 @@
 use alibi_proof::{LEAST_RELAYS, MOST_RELAYS};
 
 use crate::CHUNK_BYTES;
-use crate::frame::REPLY_OVERHEAD_BYTES;
 use crate::layer::CELL;
-use crate::stamping::Reading;
+use crate::timing::Reading;
+
+/// The length of a [`Left`](crate::frame::Left).
+pub const LEFT_BYTES: usize = 7;
+/// The most that a reply's cell holds beside its chunk's bytes and its stamps: that, the frame's kind, the trip, the
+/// hold, the count of stamps, and the chunk's index, count and length.
+const REPLY_OVERHEAD_BYTES: usize = LEFT_BYTES + 1 + 5 + 4 + 1 + 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Shape {

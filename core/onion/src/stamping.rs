@@ -15,12 +15,10 @@ use crate::layer::CELL;
 use crate::packet::Cell;
 use crate::question::Questions;
 use crate::shape::Shape;
-use crate::timing::{has_slept, raw_us};
+use crate::timing::{Reading, has_slept, raw_us};
 
 /// What the client gives one landmark, for one hop of one circuit.
 pub type StampKey = [u8; 16];
-/// A landmark's clock in microseconds. It wraps after 71 minutes, and no round trip of over 30 s has a time.
-pub type Reading = [u8; 4];
 /// When one cell passed each landmark, from the client on. The entry is a volunteer's.
 pub type Stamps = ArrayVec<[Reading; MOST_RELAYS - 1]>;
 

@@ -3,7 +3,8 @@
 use alibi_base::Stamp;
 use alibi_base::planted::{Fault, planted};
 
-use crate::stamping::Reading;
+/// A landmark's clock in microseconds. It wraps after 71 minutes, and no round trip of over 30 s has a time.
+pub type Reading = [u8; 4];
 
 const MILLION: u128 = 1_000_000;
 /// How much faster or slower than true time a raw clock may run.

@@ -1,5 +1,7 @@
 //! Who belongs to the cooperative, and as what. The roster is private: no snapshot holds it.
 
+mod stored;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -43,7 +45,7 @@ pub struct Member {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "crate::stored::Role", into = "crate::stored::Role")]
+#[serde(from = "stored::Role", into = "stored::Role")]
 pub enum Role {
     /// A reporter's client.
     Client,

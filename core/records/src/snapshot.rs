@@ -3,14 +3,16 @@
 //! A head has two Merkle roots. A proof rests only on *anchors* (landmarks and endpoints), whose places were
 //! surveyed and which seldom change, so a client can follow the volunteers' churn without fetching new paths.
 
+mod stored;
+
 use std::net::{Ipv6Addr, SocketAddr};
 
 use alibi_base::{Hash, Identity, Peer, PublicKey, Signature, codec};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::merkle;
 use crate::receipts::tree::TreeHead;
-use crate::{merkle, stored};
 
 const HEAD_PURPOSE: &str = "alibi snapshot head 1";
 

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_proof::Timings;
-use serde::{Deserialize, Serialize};
 
 use super::Passage;
-
-/// A round trip's or probe's number on its circuit.
-pub type Trip = u32;
+use crate::frame::Trip;
+use crate::hop::Cause;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
@@ -113,25 +111,4 @@ pub enum Ending {
     Idle,
     #[error("the client closed the circuit")]
     Local,
-}
-
-/// What went wrong at one hop.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Cause {
-    #[error("did not answer")]
-    Silent,
-    #[error("has a newer circuit key")]
-    StaleKey,
-    #[error("is too busy")]
-    Busy,
-    #[error("will not send to the next hop's address")]
-    ForbiddenAddress,
-    #[error("no longer knows the circuit")]
-    Forgotten,
-    #[error("reads only an older version of cells")]
-    Older,
-    #[error("reads only a newer version of cells")]
-    Newer,
-    #[error("is not stated to be a steady landmark")]
-    Unsteady,
 }

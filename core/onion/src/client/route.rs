@@ -1,29 +1,12 @@
 //! What a client chooses before it builds a circuit.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
 use alibi_proof::{MOST_RELAYS, Timing};
 
+use crate::hop::Hop;
 use crate::shape::Shape;
 use crate::{CHUNK_BYTES, MAX_HELLO_BYTES, create};
-
-/// One node of a circuit.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Hop {
-    pub key: PublicKey,
-    pub address: SocketAddr,
-    /// The key that the node made when it last started. `None` uses its identity key, and a circuit with any
-    /// such hop carries no payload.
-    pub circuit_key: Option<[u8; 32]>,
-}
-
-impl From<Peer> for Hop {
-    fn from(Peer { key, address }: Peer) -> Self {
-        Self { key, address, circuit_key: None }
-    }
-}
 
 /// A circuit's nodes, and how it will be used.
 #[derive(Debug, Clone)]
