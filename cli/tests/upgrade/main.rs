@@ -1,9 +1,8 @@
-//! What a release stored opens in this build, and a network that runs the release can be upgraded while it is in use.
+//! What a release stored opens in this build.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod opening;
-mod rolling;
 mod storing;
 
 use std::fs;

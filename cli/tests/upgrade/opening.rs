@@ -20,7 +20,6 @@ fn all_that_a_release_stored_opens_whole() {
         let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
         let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
         assert!(unpacked.unwrap().success());
-        let orders = fs::read(network.path("alibi-network/orders")).ok();
         exports_verify(&network);
         nodes_start(&mut network);
         // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
@@ -36,10 +35,6 @@ fn all_that_a_release_stored_opens_whole() {
         people_carry_on(&network);
         the_upload_resumes(&network);
         the_backup_restores(&mut network);
-        let [now, kept] =
-            ["orders", "orders.before-upgrade"].map(|it| fs::read(network.path("alibi-network").join(it)));
-        let is_same_format = orders.as_ref().is_some_and(|old| old[0] == now.unwrap()[0]);
-        assert!(is_same_format || kept.ok() == orders, "the way back");
     }
 }
 

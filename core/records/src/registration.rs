@@ -3,6 +3,8 @@
 //! It asks for a ticket, which shows that it receives at its address, and sends it back inside a signed
 //! descriptor. Requests are padded to be longer than their answers, and the padding ends with the version of cells.
 
+mod stored;
+
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::CircuitKey;
-use crate::{Confirmation, Network, stored};
+use crate::{Confirmation, Network};
 
 /// The length of every request.
 pub const REQUEST_BYTES: usize = 400;
@@ -142,8 +144,6 @@ pub enum Answer {
         nonce: u64,
         standing: Standing,
     },
-    /// What a relay of 0.5.0 takes for a [`Self::Reminder`].
-    Again,
     /// Unasked, from a directory that was restored and may have forgotten the node. Anyone can forge one, so it counts
     /// only if it is as long as the registration that answers it.
     Reminder(Ticket),

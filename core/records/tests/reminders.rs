@@ -33,8 +33,8 @@ fn a_forged_reminder_draws_no_more_bytes_than_it_has() {
     assert_eq!(registrar.poll(at(2)), []);
 
     let ticket = Ticket { position: 1, seal: [2; 16] };
-    let [again, bare] = [Answer::Again, Answer::Reminder(ticket)].map(|answer| codec::encode(&answer));
-    for (second, forged, answers) in [(2, again, 0), (4, bare, 0), (6, Answer::reminder(ticket), 1)] {
+    let bare = codec::encode(&Answer::Reminder(ticket));
+    for (second, forged, answers) in [(2, bare[..1].to_vec(), 0), (4, bare, 0), (6, Answer::reminder(ticket), 1)] {
         let mut drawn = Vec::from_iter((0..9).filter_map(|_| registrar.handle(registry, &forged, at(second))));
         drawn.extend(registrar.poll(at(second + 1)).into_iter().map(|(_, bytes)| bytes));
         assert_eq!(drawn.len(), answers);

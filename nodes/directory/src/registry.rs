@@ -109,11 +109,10 @@ impl Reminder {
 
     fn send(&self, nodes: &[SocketAddr]) {
         let Ok(position) = self.replica.local(|state| state.listing.position()) else { return };
-        let (mut outbox, again) = (Outbox::default(), codec::encode(&Answer::Again));
+        let mut outbox = Outbox::default();
         for some in nodes.chunks(BATCH) {
             for &node in some {
                 outbox.push(node, None, 0, &Answer::reminder(self.sealer.ticket(node.ip(), position)));
-                outbox.push(node, None, 0, &again);
             }
             self.socket.send(&mut outbox);
         }
