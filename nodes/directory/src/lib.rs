@@ -24,7 +24,6 @@ pub mod marks;
 mod node;
 mod reads;
 mod registry;
-mod released;
 mod reporters;
 mod restoring;
 mod second_address;

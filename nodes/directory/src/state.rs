@@ -1,5 +1,8 @@
 //! The state that the replicas agree on, and the commands that change it.
 
+mod command;
+mod released;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -10,20 +13,21 @@ use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::Delta;
 use alibi_replica::{Files, Machine};
-use serde::{Deserialize, Serialize};
+pub use command::Command;
+use serde::Deserialize;
 
 use crate::calls::Feed;
 use crate::head::Head;
 use crate::history::History;
 use crate::joinings::Joinings;
-use crate::listing::{Application, Listing};
-use crate::marks::{self, Marks};
+use crate::listing::Listing;
+use crate::marks::Marks;
 use crate::reporters::Reporters;
 use crate::restoring::{RosterPart, Succession};
-use crate::surveys::{Boot, Dispatch, Surveys};
+use crate::surveys::{Boot, Surveys};
 use crate::trail::Trail;
 use crate::view::Event;
-use crate::{Finding, Ledger, Order, View, key_changes, released};
+use crate::{Ledger, Order, View, key_changes};
 
 /// Those before it are [`released`].
 const FORMAT: u8 = 6;
@@ -79,79 +83,6 @@ pub struct Saved {
     pub leapt_from: Option<u64>,
 }
 
-/// Those that are called `Released` are only in the logs of releases up to 0.6.
-#[derive(Serialize, Deserialize)]
-pub enum Command {
-    /// A [`Command::Found`] of a release up to 0.6, which leaves no survey open.
-    ReleasedFound(Vec<Member>),
-    /// An order of a release up to 0.5.
-    Roster {
-        enrolled: Vec<Member>,
-        removed: Vec<PublicKey>,
-    },
-    /// A [`Command::Join`] that is not noted, as earlier releases logged it.
-    Redeem {
-        invitation: PublicKey,
-        client: PublicKey,
-    },
-    Register(Vec<Application>),
-    Report(Vec<Finding>),
-    /// A [`Command::Publish`] that writes its anchors in whole, as other replicas' files may already have them.
-    ReleasedPublish(Box<Delta>),
-    ReleasedRemember(released::Remember),
-    /// Written by a restore. It counts only if the directory is older than it, or lacked an order.
-    Recall(RosterPart),
-    /// Ended a restore, as [`Command::Succeed`] does.
-    ReleasedLeap(u64),
-    /// Marks every replica of this one's shard, which has thus started.
-    SetFull {
-        replica: PublicKey,
-        full: bool,
-    },
-    ReleasedDoubt,
-    ReleasedTestify(Box<released::Testify>),
-    ReleasedGoneBack(u64),
-    /// A [`Command::Order`] that leaves no survey open.
-    ReleasedOrder(Order),
-    /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
-    RecallOrders(Vec<u64>),
-    ReleasedAccuse(released::Accuse),
-    ReleasedWord(released::Word),
-    ReleasedTidemark(released::Tidemark),
-    /// A [`Command::Join`] that the ledger notes.
-    ReleasedJoin {
-        invitation: PublicKey,
-        client: PublicKey,
-    },
-    /// Keys that were once anchors'. Those that are no nodes' any more were revoked.
-    WereAnchors(Vec<PublicKey>),
-    ReleasedCallRoll,
-    ReleasedAttend(PublicKey),
-    /// Enrols the first members, once.
-    Found(Vec<Member>),
-    /// It is carried out if the ledger admits it. The surveys of the anchors in it name these boots.
-    Order(Order, Vec<(PublicKey, Boot)>),
-    Dispatch(PublicKey, Box<Dispatch>),
-    /// Ends a restore.
-    Succeed(Succession),
-    /// From this endpoint.
-    ChangeMarks(PublicKey, marks::Change),
-    /// A node has seen what the directory lacks. It closes, and counts on from here.
-    GoneBack(u64),
-    /// The operator's word that the members are right, if the ledger admits it.
-    Confirm(Order),
-    /// An endpoint's mark of this shard, from release 0.6.
-    KeepReleasedMark(u16, Vec<u8>),
-    Join {
-        invitation: PublicKey,
-        client: PublicKey,
-    },
-    /// As [`Command::RecallOrders`], for joinings.
-    RecallJoinings(Vec<u64>),
-    /// Signed by the leader. It counts only if it follows the newest snapshot.
-    Publish(Box<Delta>),
-}
-
 impl Machine for State {
     type Config = ();
     type Command = Command;
@@ -196,31 +127,15 @@ impl Machine for State {
         match command {
             Command::Found(enrolled) if !self.founded => {
                 self.listing.change_surveys().order(&enrolled, &[], |_| true);
-                return self.apply(Command::ReleasedFound(enrolled));
+                self.found(enrolled);
             }
-            Command::ReleasedFound(enrolled) if !self.founded => {
-                self.founded = true;
-                enrolled.iter().for_each(|member| self.listing.forget(member.key));
-                let enrolled = self.take_reporters(enrolled);
-                self.record(Event::enrolling(enrolled));
-                self.listing.change_surveys().follow(&self.view.roster);
-            }
-            Command::Found(_) | Command::ReleasedFound(_) => {}
-            Command::Roster { enrolled, removed } => self.change_members(enrolled, removed, Amendment::default()),
-            Command::Order(order, boots) => return self.order(order, Some(&boots)),
-            Command::ReleasedOrder(order) => return self.order(order, None),
+            Command::Found(_) => {}
+            Command::Order(order, boots) => self.order(order, &boots),
             Command::RecallOrders(ids) => self.ledger.recall(ids),
-            Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
             Command::RecallJoinings(ids) => {
                 ids.into_iter()
                     .filter(|id| self.reporters.note_joining(*id))
                     .for_each(|_| self.ledger.recall_joining());
-            }
-            Command::ReleasedJoin { invitation, client } => {
-                if self.redeem(invitation, client) {
-                    self.ledger.done.insert(Ledger::id_of_joining(&invitation));
-                    self.trail.extend(&(invitation, client));
-                }
             }
             Command::Join { invitation, client } => {
                 // The first order stands for all who joined before it.
@@ -236,7 +151,6 @@ impl Machine for State {
                 return Ok(applications.into_iter().map(|one| self.listing.register(one, &self.view.roster)).collect());
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
-            Command::ReleasedPublish(delta) => self.publish(delta.into(), true),
             Command::Publish(delta) => self.publish(delta.into(), false),
             Command::Dispatch(anchor, dispatch) => {
                 if let Some(surveys) = self.listing.surveys_after(&anchor, &dispatch, &self.view.roster) {
@@ -259,15 +173,18 @@ impl Machine for State {
             Command::GoneBack(_) => {}
             Command::Confirm(order) => {
                 let before = self.trail.end();
-                self.order(order, Some(&[]))?;
+                self.order(order, &[]);
                 self.is_closed &= self.trail.end() == before;
             }
             Command::ReleasedTidemark(change) => self.released_marks.change(change),
             Command::KeepReleasedMark(shard, mark) => _ = self.released_marks.endpoints.insert((shard, mark)),
-            Command::ReleasedLeap(start) => {
-                released::unstarted(&self.view.roster).iter().for_each(|replica| self.set_full(replica, false));
-                self.leap(start);
-            }
+            Command::ReleasedLeap(start) => self.released_leap(start),
+            Command::ReleasedFound(enrolled) => self.found(enrolled),
+            Command::Roster { enrolled, removed } => self.change_members(enrolled, removed, Amendment::default()),
+            Command::ReleasedOrder(order) => self.released_order(order),
+            Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
+            Command::ReleasedJoin { invitation, client } => self.released_join(invitation, client),
+            Command::ReleasedPublish(delta) => self.publish(delta.into(), true),
             Command::ReleasedRemember(_)
             | Command::ReleasedAccuse(_)
             | Command::ReleasedWord(_)
@@ -318,26 +235,30 @@ impl State {
         self.member(key).is_some_and(|member| member.role == Role::Client)
     }
 
-    /// An earlier release's order has no `boots`, and leaves no survey open.
-    fn order(&mut self, order: Order, boots: Option<&[(PublicKey, Boot)]>) -> io::Result<Vec<Option<Standing>>> {
+    fn found(&mut self, enrolled: Vec<Member>) {
+        if !std::mem::replace(&mut self.founded, true) {
+            enrolled.iter().for_each(|member| self.listing.forget(member.key));
+            let enrolled = self.take_reporters(enrolled);
+            self.record(Event::enrolling(enrolled));
+            self.listing.change_surveys().follow(&self.view.roster);
+        }
+    }
+
+    fn order(&mut self, order: Order, boots: &[(PublicKey, Boot)]) {
         if !self.ledger.admit(&order, &self.view.roster, self.reporters.table()) {
-            return Ok(Vec::new());
+            return;
         }
         self.trail.extend(&order.id);
-        if let Some(boots) = boots {
-            let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
-            if !(is_empty && key_changes::among(&self.ledger.done).contains(&order.id)) {
-                (self.last_order, self.joinings) = (Some(order.id), Joinings::default());
-            }
-            let returning =
-                Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
-            self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
+        let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
+        if !(is_empty && key_changes::among(&self.ledger.done).contains(&order.id)) {
+            (self.last_order, self.joinings) = (Some(order.id), Joinings::default());
         }
-        // Replicas are upgraded from saves of different moments, so no released command may list a key or seal a page.
-        let amendment = boots.map(|_| self.amendment(&order)).unwrap_or_default();
+        let returning =
+            Vec::from_iter(order.enrolled.iter().map(|it| it.key).filter(|key| self.listing.is_revoked(key)));
+        self.listing.change_surveys().order(&order.enrolled, boots, |key| !returning.contains(key));
+        let amendment = self.amendment(&order);
         self.change_members(order.enrolled, order.removed, amendment);
-        boots.inspect(|_| self.seal_full_page());
-        Ok(Vec::new())
+        self.seal_full_page();
     }
 
     /// A reporter's key that is given any other role is revoked as hers.

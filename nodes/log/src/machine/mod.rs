@@ -5,6 +5,7 @@ mod archiving;
 mod descent;
 mod lineage;
 mod losing;
+mod released;
 mod retaining;
 mod state;
 
@@ -19,8 +20,7 @@ pub use appending::Append;
 pub use archiving::{Archival, Inventory};
 use descent::Trail;
 pub use lineage::Branch;
-use losing::FirstLost;
-use retaining::FirstRetain;
+use released::{FirstLost, FirstRetain};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use state::State;

@@ -6,24 +6,12 @@ use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::Day;
-use serde::{Deserialize, Serialize};
 
 use super::{Branch, Log, Outcome};
 use crate::calls::{Doomed, Refusal};
-use crate::keeping::{foreign_to, older};
+use crate::keeping::foreign_to;
 use crate::store::{Contents, Dictionaries, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
-
-const MOST_FIRST_HOLDS: usize = 200;
-
-/// An order in the write-ahead log of a release before 0.6. It must do here just what it did there.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum FirstRetain {
-    Look,
-    Hold { name: String, filter: Filter },
-    Release { name: String },
-    PruneOne { before: Day },
-}
 
 impl Log {
     /// With those that were released.
@@ -48,7 +36,7 @@ impl Log {
         }
     }
 
-    fn set_filter(&mut self, name: String, filter: Option<Filter>) {
+    pub(super) fn set_filter(&mut self, name: String, filter: Option<Filter>) {
         match filter {
             Some(filter) => self.state.holds.insert(name, filter),
             None => self.state.holds.remove(&name),
@@ -67,26 +55,6 @@ impl Log {
             _ => return Ok(Outcome::Refused(Refusal::Changed)),
         }
         Ok(Outcome::Done)
-    }
-
-    pub(super) fn first_retain(&mut self, order: FirstRetain, operator: PublicKey, today: Day) -> io::Result<()> {
-        let holds = &self.state.holds;
-        match order {
-            FirstRetain::Hold { name, filter } if holds.len() < MOST_FIRST_HOLDS || holds.contains_key(&name) => {
-                self.set_filter(name, Some(filter))
-            }
-            FirstRetain::Release { name } => self.set_filter(name, None),
-            FirstRetain::PruneOne { before } if before.0.saturating_sub(1) <= today.0 => {
-                let segments = self.state.segments.clone();
-                for segment in older(&segments, before, today) {
-                    if let (Some(number), false) = (self.kept_segment(segment.leaves.start), self.is_held(segment)?) {
-                        return self.delete(number, operator, today);
-                    }
-                }
-            }
-            FirstRetain::Look | FirstRetain::Hold { .. } | FirstRetain::PruneOne { .. } => {}
-        }
-        Ok(())
     }
 
     pub fn prunings(&self, shard: u16) -> Vec<Pruning> {
@@ -139,7 +107,7 @@ impl Log {
         self.delete(number, gone.ordered_by, gone.ordered_on)
     }
 
-    fn delete(&mut self, number: usize, operator: PublicKey, today: Day) -> io::Result<()> {
+    pub(super) fn delete(&mut self, number: usize, operator: PublicKey, today: Day) -> io::Result<()> {
         if number + 1 == self.state.segments.len() {
             self.seal();
         }
@@ -151,7 +119,7 @@ impl Log {
     }
 
     /// One that was dropped counts as held by any hold on its day.
-    fn is_held(&self, segment: &Segment) -> io::Result<bool> {
+    pub(super) fn is_held(&self, segment: &Segment) -> io::Result<bool> {
         let mut holds = self.state.holds.values().filter(|hold| hold.takes_day(segment.day)).peekable();
         if holds.peek().is_none() {
             return Ok(false);

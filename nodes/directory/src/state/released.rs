@@ -13,16 +13,16 @@ use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, codec};
 use alibi_proof::Point;
-use alibi_records::credential::Revocations;
+use alibi_records::credential::{Amendment, Revocations};
 use alibi_records::roster::{Role, Roster};
 use alibi_records::snapshot::{Anchors, Entry, SignedHead};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::{Saved, State};
 use crate::reporters::Reporters;
-use crate::state::Saved;
 use crate::trail::Trail;
-use crate::{Ledger, Listing, View};
+use crate::{Ledger, Listing, Order, View};
 
 type Keys = BTreeSet<PublicKey>;
 type ByKey<T> = BTreeMap<PublicKey, T>;
@@ -104,7 +104,26 @@ pub fn open(format: u8, mut bytes: &[u8]) -> io::Result<Saved> {
     })
 }
 
-/// The replicas of the shards that their restores took for started.
-pub fn unstarted(roster: &Roster) -> Vec<PublicKey> {
-    roster.nodes().filter(|node| matches!(node.role, Role::Log { started: false, .. })).map(|node| node.key).collect()
+/// Replicas are upgraded from saves of different moments, so no released command may list a key or seal a page.
+impl State {
+    pub(super) fn released_order(&mut self, order: Order) {
+        if self.ledger.admit(&order, &self.view.roster, self.reporters.table()) {
+            self.trail.extend(&order.id);
+            self.change_members(order.enrolled, order.removed, Amendment::default());
+        }
+    }
+
+    pub(super) fn released_join(&mut self, invitation: PublicKey, client: PublicKey) {
+        if self.redeem(invitation, client) {
+            self.ledger.done.insert(Ledger::id_of_joining(&invitation));
+            self.trail.extend(&(invitation, client));
+        }
+    }
+
+    /// Their restores took every shard for started.
+    pub(super) fn released_leap(&mut self, start: u64) {
+        let unstarted = self.view.roster.nodes().filter(|node| matches!(node.role, Role::Log { started: false, .. }));
+        Vec::from_iter(unstarted.map(|node| node.key)).iter().for_each(|replica| self.set_full(replica, false));
+        self.leap(start);
+    }
 }
