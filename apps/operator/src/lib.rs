@@ -29,6 +29,7 @@ mod witnesses;
 pub use folder::Folder;
 pub use layout::{Layout, resolve};
 pub use nodes::init;
+pub use orders::reads_as_orders;
 pub use people::names_in;
 pub use restoring::Restore;
 pub use retention::Retention;

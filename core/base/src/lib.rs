@@ -3,6 +3,7 @@
 //! It knows nothing of geography, circuits or receipts, and opens no socket.
 
 mod bytes;
+pub mod checksummed;
 pub mod codec;
 mod delivery;
 pub mod files;

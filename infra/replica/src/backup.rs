@@ -10,7 +10,7 @@ use alibi_base::{Peer, codec};
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use serde::Serialize;
 
-use crate::raft::{self, Entry, LogId, Members};
+use crate::raft::{self, Entry, LEAP, LogId, Members};
 use crate::state::apply_to;
 use crate::store::blocks;
 use crate::store::disk::{self, Disk};
@@ -19,9 +19,6 @@ use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
 use crate::{Epoch, Files, Machine, blocking};
-
-/// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
-pub(crate) const LEAP: u64 = 1 << 20;
 
 /// Formats one replica of a new group. Every member must be formatted with the same list before any can serve.
 pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {

@@ -18,21 +18,13 @@ use tokio::time::sleep;
 use crate::changing::{Change, Edit};
 use crate::member::Member;
 use crate::raft;
-use crate::recovery::{ASK_TIMEOUT, Ask, Electorate, Report};
+use crate::recovery::{ASK_TIMEOUT, Electorate};
+use crate::report::{Ask, Reaches, Report};
 
 /// The fewest voters of which one is barred unasked. One more disk may then be lost.
 const FEWEST_VOTERS: usize = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const BAR_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Asks whether a replica gets an answer from another.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Reaches(pub Peer);
-
-impl Call for Reaches {
-    const NAME: &'static str = "replica.reaches";
-    type Reply = bool;
-}
 
 /// The operator's word that these replicas are gone for good. The reply names all that are barred by then.
 #[derive(Serialize, Deserialize)]

@@ -17,7 +17,8 @@ use tokio::time::{Instant, timeout};
 use crate::Unavailable;
 use crate::member::Member;
 use crate::raft::{self, LogId};
-use crate::recovery::{ASK_TIMEOUT, Ask, Report};
+use crate::recovery::ASK_TIMEOUT;
+use crate::report::{Ask, Report};
 
 const FILLING_POLL: Duration = Duration::from_millis(50);
 /// How long the leader watches a joining node before it says that the node is not full yet.

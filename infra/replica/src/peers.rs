@@ -1,95 +1,23 @@
-//! Raft's messages between replicas, both ends.
+//! Answering the other replicas.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use alibi_base::planted::{Fault, planted};
-use alibi_base::{Peer, PublicKey};
-use alibi_rpc::{Call, Node};
-use openraft::alias::SnapshotOf;
-use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
-use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
-};
-use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
-use serde::{Deserialize, Serialize};
+use alibi_base::PublicKey;
+use alibi_rpc::{Call, Error};
+use openraft::LogIdOptionExt;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest};
 
-use crate::Epoch;
-use crate::backing::Backing;
-use crate::barring::Reaches;
 use crate::epoch::Within;
-use crate::fitness::Fitness;
 use crate::leadership::Watch;
 use crate::member::Member;
-use crate::raft::{self, LogId, Types, Vote};
-use crate::recovery::Ask;
+use crate::network::{Append, Canvass, HandOver, Install, ReadIndex};
+use crate::raft::{LogId, Types};
 use crate::rejoining::Rejoin;
-use crate::roll::Roll;
+use crate::report::{Ask, Reaches};
 use crate::skipping::LastSave;
-use crate::store::manifest::{MAX_MANIFEST, Manifest};
-use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
-use crate::{MAX_COMMAND, Unavailable, state};
-
-/// For heartbeats and pre-votes. When one of these meets silence, the connection is dialled afresh.
-const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
-/// For calls that wait for the disk.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
-const SLOWEST_LINK_BYTES_PER_S: u64 = 256 << 10;
-/// A dead peer fails a call long before this. A live one may have terabytes to copy.
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
-
-#[derive(Serialize, Deserialize)]
-struct Append(AppendEntriesRequest<Types>);
-
-impl Call for Append {
-    const NAME: &'static str = "replica.append.3";
-    const MAX_REQUEST: usize = MAX_COMMAND + 2 * BATCH_BYTES as usize;
-    type Reply = Result<StreamAppendResult<Types>, Unavailable>;
-}
-
-#[derive(Serialize, Deserialize)]
-struct Canvass {
-    request: VoteRequest<Types>,
-    pre_vote: bool,
-    /// Whether the candidate could do a leader's work.
-    is_fit: bool,
-}
-
-impl Call for Canvass {
-    const NAME: &'static str = "replica.canvass.3";
-    type Reply = Result<VoteResponse<Types>, Unavailable>;
-}
-
-/// Has a follower copy the files of a save from the caller, then adopt it.
-#[derive(Serialize, Deserialize)]
-struct Install(Vote, Arc<Manifest>);
-
-impl Call for Install {
-    const NAME: &'static str = "replica.install.3";
-    const MAX_REQUEST: usize = MAX_MANIFEST;
-    type Reply = Result<SnapshotResponse<Types>, Unavailable>;
-}
-
-#[derive(Serialize, Deserialize)]
-struct HandOver(TransferLeaderRequest<Types>);
-
-impl Call for HandOver {
-    const NAME: &'static str = "replica.hand-over.3";
-    type Reply = Result<TransferLeaderResponse<Types>, Unavailable>;
-}
-
-/// Asks the leader how many entries a read that begins now must see.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadIndex;
-
-impl Call for ReadIndex {
-    const NAME: &'static str = "replica.read-index.2";
-    type Reply = Result<u64, Unavailable>;
-}
+use crate::{Unavailable, state};
 
 impl Member {
     /// Serves a call to the keys that `allow` accepts.
@@ -100,6 +28,20 @@ impl Member {
     ) {
         let (gate, member) = (self.clone(), self.clone());
         self.node.serve(move |key| allow(&gate, key), move |caller, call| handler(member.clone(), caller, call));
+    }
+
+    /// Serves a call to the keys that `allow` accepts, within this replica's epoch.
+    pub fn serve_within<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+        self: &Arc<Self>,
+        allow: fn(&Self, &PublicKey) -> bool,
+        handler: impl Fn(Arc<Self>, PublicKey, C) -> F + Send + Sync + 'static,
+    ) {
+        let (gate, member) = (self.clone(), self.clone());
+        let answer = move |caller, Within(epoch, call)| {
+            let answer = (member.roll.epoch() == Some(epoch)).then(|| handler(member.clone(), caller, call));
+            async move { Ok(answer.ok_or(Error::NotReady)?.await) }
+        };
+        self.node.serve_or_refuse(move |key| allow(&gate, key), answer);
     }
 
     pub fn serve_peers(self: &Arc<Self>) {
@@ -210,105 +152,4 @@ impl Member {
 
 fn stopping<E>(_: E) -> Unavailable {
     Unavailable::CatchingUp
-}
-
-#[derive(Clone)]
-pub(crate) struct Network {
-    pub node: Node,
-    pub epoch: Epoch,
-    pub roll: Arc<Roll>,
-    pub backing: Arc<Backing>,
-    pub fitness: Arc<Fitness>,
-}
-
-pub(crate) struct Link {
-    network: Network,
-    peer: Peer,
-}
-
-impl RaftNetworkFactory<Types> for Network {
-    type Network = Link;
-
-    async fn new_client(&mut self, key: PublicKey, address: &SocketAddr) -> Link {
-        Link { network: self.clone(), peer: Peer { key, address: *address } }
-    }
-}
-
-impl Link {
-    async fn call<T>(
-        &self,
-        call: impl Call<Reply = Result<T, Unavailable>>,
-        timeout: Duration,
-    ) -> Result<T, Unreachable<Types>> {
-        let Network { node, epoch, roll, .. } = &self.network;
-        let unless_barred = || match roll.is_barred(*epoch, &self.peer.key) {
-            true => Err(Unreachable::new(&alibi_rpc::Error::Denied)),
-            false => Ok(()),
-        };
-        unless_barred()?;
-        let reply = node.call(self.peer, &Within(*epoch, call), timeout).await.map_err(|why| Unreachable::new(&why))?;
-        unless_barred()?;
-        reply.map_err(|why| Unreachable::new(&why))
-    }
-}
-
-impl RaftNetworkV2<Types> for Link {
-    type SnapshotData = Arc<Manifest>;
-
-    async fn append_entries(
-        &mut self,
-        request: AppendEntriesRequest<Types>,
-        _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        if planted(Fault::SavedEarly) && !request.entries.is_empty() {
-            // The follower counts as holding whatever was sent to it, whether or not it says so.
-            let sent = request.last_log_id();
-            let answer = self.call(Append(request), Duration::from_millis(50)).await;
-            return Ok(answer.unwrap_or(Ok(sent)).map_err(Into::into));
-        }
-        let timeout = match request.entries.iter().map(raft::weight).sum::<u64>() {
-            0 => SHORT_TIMEOUT,
-            bytes => SYNC_TIMEOUT + Duration::from_secs(bytes / SLOWEST_LINK_BYTES_PER_S),
-        };
-        Ok(self.call(Append(request), timeout).await?.map_err(Into::into))
-    }
-
-    async fn vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, pre_vote: false, is_fit: true }, SYNC_TIMEOUT).await?)
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.network.backing.backs(&request);
-        let is_fit = self.network.fitness.is_fit();
-        Ok(self.call(Canvass { request, pre_vote: true, is_fit }, SHORT_TIMEOUT).await?)
-    }
-
-    async fn full_snapshot(
-        &mut self,
-        vote: Vote,
-        snapshot: SnapshotOf<Types, Arc<Manifest>>,
-        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
-    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        tokio::select! {
-            reply = self.call(Install(vote, snapshot.snapshot), INSTALL_TIMEOUT) => Ok(reply?),
-            closed = cancel => Err(closed.into()),
-        }
-    }
-
-    async fn transfer_leader(
-        &mut self,
-        request: TransferLeaderRequest<Types>,
-        _: RPCOption,
-    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(HandOver(request), SHORT_TIMEOUT).await?)
-    }
 }

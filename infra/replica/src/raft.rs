@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use alibi_base::{Peer, PublicKey};
 use alibi_records::witness::EntryId;
 use bytes::Bytes;
-use openraft::async_runtime::watch::WatchReceiver;
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{Config, EntryPayload, SnapshotPolicy, alias};
@@ -23,12 +22,13 @@ openraft::declare_raft_types!(
         LeaderId = LeaderId<u64, PublicKey>,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, crate::state::State>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = openraft::LogId<CommittedLeaderId<u64>>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Members = alias::StoredMembershipOf<Types>;
 
+/// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
+pub(crate) const LEAP: u64 = 1 << 20;
 /// What an entry costs beyond its command's bytes, so that limits in bytes also bound counts.
 const ENTRY_OVERHEAD: u64 = 256;
 /// No replica has this key.
@@ -81,20 +81,6 @@ pub(crate) fn config() -> Config {
         ..Config::default()
     };
     config.validate().expect("these settings are fixed, and every test starts with them")
-}
-
-/// Returns once Raft has stopped by itself, for a panic or an error of storage.
-pub(crate) async fn fatal_error(raft: &Raft) -> String {
-    let mut metrics = raft.metrics();
-    loop {
-        if let Err(fatal) = &metrics.borrow_watched().running_state {
-            return fatal.to_string();
-        }
-        if metrics.changed().await.is_err() {
-            // A panic leaves no word in the metrics, but any call then gives it.
-            return raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into());
-        }
-    }
 }
 
 pub(crate) fn log_id(term: u64, index: u64) -> LogId {

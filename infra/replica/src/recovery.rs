@@ -21,61 +21,17 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::witness::Held;
-use alibi_rpc::{Call, Line, Node};
+use alibi_rpc::{Line, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 
-use crate::raft::{self, LogId, Members};
+use crate::raft::{self, LogId};
+use crate::report::{Ask, Report};
 use crate::roll::{Roll, Sighting};
 use crate::{Epoch, Phase};
 
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(100);
-
-/// Asks a replica for its [`Report`]. It answers while it is recovering itself, or a whole group could never restart.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Ask;
-
-impl Call for Ask {
-    const NAME: &'static str = "replica.report.3";
-    type Reply = Report;
-}
-
-/// What a replica holds, durable or not: it may have been acted on either way.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Report {
-    /// `None` for an empty disk, until the replica has recovered.
-    pub epoch: Option<Epoch>,
-    pub term: u64,
-    pub last: Option<LogId>,
-    /// How far its last save goes, and the rules that it is of.
-    pub saved: Option<LogId>,
-    pub rules: u32,
-    pub committed: Members,
-    /// The newest membership in its log.
-    pub newest: Members,
-    /// Those whose messages it was refusing before it looked at its log.
-    pub barred: BTreeSet<PublicKey>,
-    /// Whether its machine has opened, on a disk that is not empty.
-    pub is_sound: bool,
-    pub takes_commands: bool,
-    /// Whether it could take over as leader.
-    pub is_fit: bool,
-    pub reaches_witnesses: bool,
-    /// Whether its disk says that the group has had a register.
-    pub was_registered: bool,
-    /// Whether none of its reads has stalled lately.
-    pub reads_promptly: bool,
-}
-
-impl Report {
-    /// One that is about to get its vote, or has lost it, cannot stand, so its log sets no floor: none could reach that.
-    /// Whatever was committed with its help is on a majority of a set of voters without it.
-    fn may_stand(&self, sender: &PublicKey) -> bool {
-        [&self.committed, &self.newest].into_iter().any(|members| members.voter_ids().any(|voter| voter == *sender))
-    }
-}
 
 /// A peer's latest report.
 struct Answer {

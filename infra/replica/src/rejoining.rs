@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::{self, LogId};
-use crate::recovery::Report;
+use crate::report::Report;
 use crate::{Epoch, Unavailable};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);

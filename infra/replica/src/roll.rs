@@ -8,7 +8,7 @@ use alibi_records::witness::Held;
 use parking_lot::RwLock;
 
 use crate::raft::{self, Members};
-use crate::recovery::Report;
+use crate::report::Report;
 use crate::{Epoch, Phase};
 
 pub(crate) struct Roll {

@@ -8,16 +8,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Peer;
 use alibi_records::witness::{EntryId, Register};
 use alibi_rpc::Call;
 use alibi_witness::{MAX_HEAD, Proposal};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,36 +30,6 @@ const ROUNDS_AT_ONCE: usize = 4;
 const UNASKED_EVERY: Duration = Duration::from_millis(250);
 /// A witness that has gone back is mended this soon, even by a group that is idle.
 const IDLE_EVERY: Duration = Duration::from_secs(5);
-
-type Waiter = oneshot::Sender<Result<(), Unavailable>>;
-
-pub(crate) struct Rounds {
-    waiting: Mutex<Vec<Waiter>>,
-    wanted: Notify,
-    /// With the disk's filling, it names a series of values that descend from each other.
-    process: u64,
-    proposing: Mutex<Proposing>,
-}
-
-#[derive(Default)]
-struct Proposing {
-    proposals: u64,
-    /// The voters that this replica means to change to, and the term in which it does.
-    intent: Option<(u64, Vec<Peer>)>,
-    /// The series and the entry of a value that has had its round.
-    witnessed: Option<(u64, Option<EntryId>)>,
-}
-
-impl Rounds {
-    pub fn new() -> Self {
-        Self { waiting: Mutex::default(), wanted: Notify::new(), process: rand::random(), proposing: Mutex::default() }
-    }
-
-    /// Every round that begins from now on in this term names these voters too.
-    pub fn intend(&self, intent: Option<(u64, Vec<Peer>)>) {
-        self.proposing.lock().intent = intent;
-    }
-}
 
 /// Asks the leader for a round that covers a follower's state: so many entries, with this head.
 #[derive(Serialize, Deserialize)]

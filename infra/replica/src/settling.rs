@@ -18,7 +18,8 @@ use futures_util::stream::FuturesUnordered;
 
 use crate::epoch::Within;
 use crate::member::Member;
-use crate::recovery::{ASK_AGAIN, ASK_TIMEOUT, Ask};
+use crate::recovery::{ASK_AGAIN, ASK_TIMEOUT};
+use crate::report::Ask;
 use crate::skipping::LastSave;
 use crate::store::manifest::{Manifest, RULES};
 use crate::transfer::Copy;

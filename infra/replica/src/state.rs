@@ -23,6 +23,8 @@ use crate::store::wal::Wal;
 use crate::store::watchdog::STALLED_AFTER;
 use crate::{Files, Machine, blocking};
 
+pub(crate) type Raft = openraft::Raft<Types, State>;
+
 /// How often one who waits for the machine looks whether that is worth it.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 

@@ -12,7 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::leadership::Leadership;
 use crate::member::Member;
-use crate::raft::{self, Raft};
+use crate::raft;
+use crate::state::Raft;
 use crate::store::blocks;
 use crate::{Epoch, Phase, blocking};
 
@@ -72,7 +73,7 @@ impl Member {
                 _ = work => None,
                 _ = recalled.changed() => None,
                 found = self.way_past(epoch) => Some(found),
-                fatal = raft::fatal_error(raft) => return Err(io::Error::other(format!("Raft has stopped: {fatal}"))),
+                fatal = fatal_error(raft) => return Err(io::Error::other(format!("Raft has stopped: {fatal}"))),
             };
             self.stop_raft().await?;
             match later_save {
@@ -207,6 +208,20 @@ impl Member {
                 Ok(_) => {}
             }
             sleep(pause).await;
+        }
+    }
+}
+
+/// Returns once Raft has stopped by itself, for a panic or an error of storage.
+async fn fatal_error(raft: &Raft) -> String {
+    let mut metrics = raft.metrics();
+    loop {
+        if let Err(fatal) = &metrics.borrow_watched().running_state {
+            return fatal.to_string();
+        }
+        if metrics.changed().await.is_err() {
+            // A panic leaves no word in the metrics, but any call then gives it.
+            return raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into());
         }
     }
 }

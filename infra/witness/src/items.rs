@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, Identity, Peer, files};
+use alibi_base::{BadInput, Hash, Identity, Peer, checksummed, files};
 use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::witness::{GroupName, Standing, WitnessSet};
 use alibi_rpc::{Call, Node};
@@ -19,8 +19,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::calls::Pass;
-use crate::store::{decode, encode};
 
+const FORMAT: u32 = 1;
 /// A page for another witness ends with the file that takes it past this many attempts.
 const PAGE: usize = 20_000;
 const PAGE_TIME: Duration = Duration::from_secs(20);
@@ -100,7 +100,7 @@ impl Items {
                         held.insert(attempt);
                     }
                 }
-                files::write_durably(&self.path(file), &encode(&held))
+                files::write_durably(&self.path(file), &checksummed::encode(FORMAT, &held))
             })
         };
         spawn_blocking(add).await?
@@ -142,7 +142,7 @@ impl Items {
         let path = self.path(file);
         match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
-            bytes => decode(&bytes?)
+            bytes => checksummed::decode(FORMAT, &bytes?)
                 .map_err(|why| io::Error::other(self.damage.get_or_init(|| files::blame(&path, why)).to_string())),
         }
     }

@@ -4,14 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use alibi_base::{Hash, codec, files};
+use alibi_base::{checksummed, files};
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::registers::Registers;
 
-const FORMAT: u8 = 1;
+const FORMAT: u32 = 1;
 
 pub(crate) struct Store {
     path: PathBuf,
@@ -28,7 +26,7 @@ impl Store {
         if path.exists() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("{} exists", path.display())));
         }
-        files::write_durably(&path, &encode(registers))
+        files::write_durably(&path, &checksummed::encode(FORMAT, registers))
     }
 
     pub fn open(data: &Path) -> io::Result<Self> {
@@ -37,7 +35,8 @@ impl Store {
             let advice = "A witness that has lost its registers cannot be mended: replace it";
             io::Error::other(format!("{}: {why}. {advice}", path.display()))
         };
-        let registers = decode(&std::fs::read(&path).map_err(|why| lost(&why))?).map_err(|why| lost(&why))?;
+        let bytes = std::fs::read(&path).map_err(|why| lost(&why))?;
+        let registers = checksummed::decode(FORMAT, &bytes).map_err(|why| lost(&why))?;
         // A process that was killed may have left its last write unsynced, so that counts as a change.
         Ok(Self { path, registers: (registers, 1).into(), synced: 0.into() })
     }
@@ -69,7 +68,7 @@ impl Store {
         if *synced < needed {
             let (registers, changes) = self.registers.lock().clone();
             let began = std::time::Instant::now();
-            files::write_durably(&self.path, &encode(&registers))?;
+            files::write_durably(&self.path, &checksummed::encode(FORMAT, &registers))?;
             metrics::histogram!("alibi_witness_sync_seconds").record(began.elapsed());
             *synced = changes;
         }
@@ -79,15 +78,4 @@ impl Store {
 
 fn path_in(data: &Path) -> PathBuf {
     data.join("registers")
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    let body = codec::encode(&(FORMAT, value));
-    [&Hash::of_parts(&[&body]).0[..], &body].concat()
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, &'static str> {
-    let sound = bytes.split_first_chunk().filter(|(sum, body)| **sum == Hash::of_parts(&[body]).0);
-    let (_, body) = sound.ok_or("it is damaged")?;
-    body.strip_prefix(&[FORMAT]).and_then(|rest| codec::decode(rest).ok()).ok_or("it is of an unknown format")
 }

@@ -4,12 +4,14 @@
 
 use std::path::{Path, PathBuf};
 
-use alibi_base::{Hash, codec, files};
+use alibi_base::{checksummed, files};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::state::State;
 use crate::trail::Footprint;
+
+const FORMAT: u32 = 1;
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -32,8 +34,7 @@ impl Bookmark {
 
     /// A file that is missing or damaged says nothing against the directory.
     pub(crate) fn read(path: &Path) -> Self {
-        let kept = std::fs::read(path).ok().and_then(|bytes| codec::decode::<(Self, Hash)>(&bytes).ok());
-        kept.filter(|(bookmark, sum)| bookmark.sum() == *sum).map_or_else(Self::default, |(bookmark, _)| bookmark)
+        std::fs::read(path).ok().and_then(|bytes| checksummed::decode(FORMAT, &bytes).ok()).unwrap_or_default()
     }
 
     /// Writes the newest after each order or joining. No read of the directory waits for that.
@@ -41,17 +42,13 @@ impl Bookmark {
         let mut kept = Self::read(&path).trail;
         while let Ok(bookmark) = newest.wait_for(|it| it.trail != kept).await.map(|it| *it) {
             kept = bookmark.trail;
-            let (path, bytes) = (path.clone(), codec::encode(&(bookmark, bookmark.sum())));
+            let (path, bytes) = (path.clone(), checksummed::encode(FORMAT, &bookmark));
             let write =
                 move || std::fs::create_dir_all(files::folder_of(&path)).and(files::write_durably(&path, &bytes));
             if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
                 tracing::warn!(%error, "cannot note how far the directory has come");
             }
         }
-    }
-
-    fn sum(&self) -> Hash {
-        Hash::of("alibi bookmark 1", self)
     }
 }
 

@@ -32,33 +32,11 @@ pub struct Orders {
     pub pruned: Vec<Pruning>,
 }
 
-/// The same without versions, as a restored shard's write-ahead log and the operator's folder of 0.4 and 0.5 have it.
+/// The same without versions, as a restored shard's write-ahead log has it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct FirstOrders {
     pub(crate) holds: BTreeMap<String, Option<Filter>>,
     pub(crate) pruned: Vec<Pruned>,
-}
-
-impl From<FirstOrders> for Orders {
-    fn from(FirstOrders { holds, pruned }: FirstOrders) -> Self {
-        let holds = holds.into_iter().map(|(name, filter)| (name, Hold { version: 0, filter })).collect();
-        // Until a shard says otherwise.
-        SecondOrders { holds, pruned: pruned.into_iter().map(|record| (record, true)).collect() }.into()
-    }
-}
-
-/// The same with versions, but no branches.
-#[derive(Deserialize)]
-pub struct SecondOrders {
-    holds: BTreeMap<String, Hold>,
-    pruned: Vec<(Pruned, bool)>,
-}
-
-impl From<SecondOrders> for Orders {
-    fn from(SecondOrders { holds, pruned }: SecondOrders) -> Self {
-        let pruning = |(record, forked)| Pruning { record, forked, branches: BTreeSet::new() };
-        Self { holds, pruned: pruned.into_iter().map(pruning).collect() }
-    }
 }
 
 impl Orders {

@@ -1,13 +1,15 @@
-//! A small file that an anchor keeps for its next run: a value, and then its hash.
+//! A small file that an anchor keeps for its next run.
 
 use std::fs;
 use std::path::PathBuf;
 
-use alibi_base::{Hash, Home, codec, files};
+use alibi_base::{Home, checksummed, files};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
+
+const FORMAT: u32 = 1;
 
 pub(crate) struct Note {
     folder: PathBuf,
@@ -23,9 +25,7 @@ impl Note {
 
     /// `None` if it is missing or damaged.
     pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
-        let bytes = fs::read(self.folder.join(self.name)).ok()?;
-        let (value, hash) = bytes.split_last_chunk()?;
-        codec::decode(value).ok().filter(|_| Hash::of_parts(&[value]) == Hash(*hash))
+        checksummed::decode(FORMAT, &fs::read(self.folder.join(self.name)).ok()?).ok()
     }
 
     /// Whether the last write has ended.
@@ -35,8 +35,7 @@ impl Note {
 
     /// Writes on another thread, since the survey's own must not wait for a disk.
     pub fn write(&mut self, value: &impl Serialize) {
-        let (folder, name, mut bytes) = (self.folder.clone(), self.name, codec::encode(value));
-        bytes.extend(Hash::of_parts(&[&bytes]).0);
+        let (folder, name, bytes) = (self.folder.clone(), self.name, checksummed::encode(FORMAT, value));
         self.writing = Some(self.runtime.spawn_blocking(move || {
             if let Err(error) =
                 fs::create_dir_all(&folder).and_then(|()| files::write_durably(&folder.join(name), &bytes))

@@ -3,6 +3,7 @@
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
 mod certificates;
+mod checksummed;
 mod directory;
 mod files;
 mod mail;
@@ -124,6 +125,9 @@ pub const TARGETS: &[Target] = &[
     Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
     Target { name: "settings", run: files::settings, seeds: samples::settings },
     Target { name: "stores", run: files::stores, seeds: samples::stores },
+    Target { name: "checksummed", run: checksummed::records, seeds: checksummed::records_seeds },
+    Target { name: "ledger", run: checksummed::ledger, seeds: checksummed::ledger_seeds },
+    Target { name: "orders", run: checksummed::orders, seeds: checksummed::orders_seeds },
     Target { name: "archive", run: archive::hostile_store, seeds: archive::seeds },
 ];
 

@@ -3,6 +3,7 @@
 //! A block is checked against the next block's CRC, and the last against the one in its [`Extent`]. So appending never
 //! changes a stored byte, any range can be checked alone, and the last CRC vouches for the whole file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -32,6 +33,9 @@ pub struct Piece {
     pub crc_after: u32,
     pub data: Bytes,
 }
+
+/// By the names of their files.
+pub(crate) type Extents = BTreeMap<String, Extent>;
 
 pub fn extend_crc(crc: u32, data: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(crc);

@@ -12,12 +12,9 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rustix::fs::{Advice, fadvise};
 
-use super::blocks::{self, Extent, Piece};
+use super::blocks::{self, Extent, Extents, Piece};
 use super::disk::Disk;
 use super::manifest::Manifest;
-
-/// By the names of their files.
-pub(crate) type Extents = BTreeMap<String, Extent>;
 
 /// Gets some blocks of a file from another replica.
 pub(crate) type Donor = Box<dyn Fn(&str, Range<u64>) -> Option<Piece> + Send + Sync>;

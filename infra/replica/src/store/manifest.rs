@@ -1,21 +1,22 @@
 //! A save: the machine's blob, and how far its files went, at one point of the log. It is also Raft's snapshot.
 
+mod released;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::{PublicKey, checksummed, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Extents;
 use super::disk::Disk;
-use super::files::Extents;
 use super::record;
 use crate::Epoch;
-use crate::backup::LEAP;
 use crate::raft::{self, LogId, Members};
 
-/// Version 1 ends with the files.
+/// Version 1 is [`released`].
 const VERSION: u32 = 2;
 /// A release raises this if it changes what any machine does with a command that an earlier one could log.
 pub const RULES: u32 = 3;
@@ -42,11 +43,7 @@ impl Manifest {
     /// `None` if the file is missing or damaged.
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
         let decode = |version, bytes: &[u8]| match version {
-            1 => codec::decode(bytes).map(|(applied, members, blob, files): (Option<LogId>, _, _, _)| {
-                // Those releases' restores show only as leaps in the term.
-                let epoch = Epoch(applied.map_or(0, raft::term_of) / LEAP);
-                Self { applied, members, blob, files, epoch, ..Self::default() }
-            }),
+            1 => released::decode(bytes),
             _ => codec::decode(bytes),
         };
         match record::read_up_to(VERSION, path, decode) {
@@ -79,9 +76,7 @@ impl Manifest {
 
     /// Replaces the last save. The files' bytes must be durable already.
     pub fn write(&self, disk: &Disk) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        record::put(&mut bytes, &VERSION);
-        record::put(&mut bytes, self);
+        let bytes = checksummed::encode(VERSION, self);
         disk.persist(|| alibi_base::files::write_durably(&disk.manifest(), &bytes))
     }
 

@@ -99,7 +99,7 @@ impl Segments {
             self.files.push((self.newest() + 1, Some(index)));
             (self.len, self.unwritten) = (0, record::header());
         }
-        record::put(&mut self.unwritten, record);
+        alibi_base::checksummed::put(&mut self.unwritten, record);
         Ok(())
     }
 

@@ -162,10 +162,9 @@ fn what_still_waits_for_its_cue_never_leaves_once_she_has_withdrawn_it() {
 }
 
 #[test]
-fn what_earlier_releases_kept_of_her_whereabouts_is_dropped() {
+fn the_choices_that_earlier_releases_kept_are_dropped_even_if_they_cannot_be_read() {
     let mut sim = Sim::new(65, |_| {});
-    let retired = [Slot::Expiry(7), Slot::DateLeads, Slot::LastDate, Slot::Sightings, Slot::ReleasedChoices];
-    sim.disk.extend(retired.map(|slot| (slot, vec![1])));
+    sim.disk.insert(Slot::ReleasedChoices, vec![1]);
     sim.restart();
-    assert!(sim.try_one().is_proved() && !retired.iter().any(|slot| sim.disk.contains_key(slot)));
+    assert!(sim.try_one().is_proved() && !sim.disk.contains_key(&Slot::ReleasedChoices));
 }

@@ -10,19 +10,19 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{Hash, PublicKey, codec, files};
+use alibi_base::{PublicKey, codec, files};
 use anyhow::Context;
 use foldhash::HashMap;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use serde_bytes::{ByteBuf, Bytes};
 
+use super::commits::{self, Values, apply};
+use super::released;
 use super::slot::Slot;
 use crate::Refusal;
 
-const HEADER: &[u8] = b"alibi client ledger 1\n";
-const EXTENSION: &str = "ledger";
-const CHECK_BYTES: usize = 8;
+/// Under [`released::EXTENSION`], an earlier release would take such a file for a damaged one of its own, and delete it.
+pub const EXTENSION: &str = "commits";
 /// A file is written anew once it is this much longer than twice its first commit.
 const SLACK_BYTES: usize = 1 << 20;
 /// The room that is set aside on the disk, for the claims of round trips that are under way when it fills.
@@ -30,7 +30,6 @@ const RESERVE_BYTES: u64 = 64 << 10;
 
 /// `None` removes the value.
 pub type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
-pub type Values = HashMap<(PublicKey, Slot), Vec<u8>>;
 
 pub struct Ledger {
     folder: PathBuf,
@@ -63,7 +62,7 @@ impl Ledger {
         for (path, mut file) in opened {
             let ended = claim(&path, &file).with_context(|| name(&path))?;
             let values =
-                replay(&mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
+                replay(&path, &mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
             ledger.merge(values, ended);
             ledger.held.extend(ended.then_some((path, file)));
         }
@@ -93,7 +92,7 @@ impl Ledger {
         if changes.is_empty() && self.room.is_some() {
             return Ok(());
         }
-        let frame = frame(changes.iter().map(|(key, value)| (key, value.as_deref())));
+        let frame = commits::encode(changes.iter().map(|(key, value)| (key, value.as_deref())));
         changes.into_iter().for_each(|(key, value)| apply(&mut self.values, key, value));
         // However long the file is: the room that was set aside is in it, and a full disk has none for another.
         match self.held.last_mut().zip(self.room.take()) {
@@ -128,9 +127,9 @@ impl Ledger {
                 break (path, file);
             }
         };
-        let frame = frame(self.values.iter().map(|(key, value)| (key, Some(&value[..]))));
+        let bytes = commits::whole(&self.values);
         let mut write = || {
-            file.write_all(&[HEADER, &frame].concat())?;
+            file.write_all(&bytes)?;
             file.sync_data()?;
             File::open(&self.folder)?.sync_all()?;
             // A file that still takes commits gives way only to one that has its room.
@@ -138,7 +137,7 @@ impl Ledger {
         };
         // A full disk must not gather a file for every attempt.
         let reserve = write().inspect_err(|_| drop(fs::remove_file(&path)))?;
-        (self.room, self.reserve) = (Some(frame.len() + SLACK_BYTES), reserve);
+        (self.room, self.reserve) = (Some(bytes.len() + SLACK_BYTES), reserve);
         let replaced = std::mem::replace(&mut self.held, vec![(path, file)]);
         replaced.into_iter().try_for_each(|(path, _)| fs::remove_file(path))
     }
@@ -179,12 +178,12 @@ pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<V
 /// What each of the home's programs has written, the latest last.
 pub fn peek_all(folder: &Path) -> io::Result<Vec<Values>> {
     let files = if folder.try_exists()? { open_all(folder, false)? } else { Vec::new() };
-    files.into_iter().filter_map(|(_, mut file)| replay(&mut file).transpose()).collect()
+    files.into_iter().filter_map(|(path, mut file)| replay(&path, &mut file).transpose()).collect()
 }
 
-pub fn names(folder: &Path) -> io::Result<Vec<OsString>> {
+pub fn names(folder: &Path, extensions: &[&str]) -> io::Result<Vec<OsString>> {
     let mut names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-    names.retain(|name| Path::new(name).extension().is_some_and(|extension| extension == EXTENSION));
+    names.retain(|name| extensions.iter().any(|extension| has_extension(name, extension)));
     Ok(names)
 }
 
@@ -194,11 +193,12 @@ pub fn open_all(folder: &Path, write: bool) -> io::Result<Vec<(PathBuf, File)>> 
         let path = folder.join(name);
         File::options().read(true).write(write).open(&path).map(|file| (path, file))
     };
+    let list = || names(folder, &[EXTENSION, released::EXTENSION]);
     loop {
-        let listed = names(folder)?;
+        let listed = list()?;
         match listed.iter().map(open).collect::<io::Result<Vec<_>>>() {
             // It was replaced by one that the list may lack.
-            Err(why) if why.kind() == io::ErrorKind::NotFound && names(folder)? != listed => {}
+            Err(why) if why.kind() == io::ErrorKind::NotFound && list()? != listed => {}
             opened => {
                 let mut opened = opened?;
                 opened.sort_by_cached_key(|(_, file)| file.metadata().and_then(|facts| facts.modified()).ok());
@@ -208,53 +208,13 @@ pub fn open_all(folder: &Path, write: bool) -> io::Result<Vec<(PathBuf, File)>> 
     }
 }
 
-fn apply(values: &mut Values, key: (PublicKey, Slot), value: Option<Vec<u8>>) {
-    match value {
-        Some(value) => values.insert(key, value),
-        None => values.remove(&key),
-    };
-}
-
-fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
-    *Hash::of_parts(&[body]).0.first_chunk().expect("a hash is longer")
-}
-
-fn frame<'a>(changes: impl Iterator<Item = (&'a (PublicKey, Slot), Option<&'a [u8]>)>) -> Vec<u8> {
-    let body = codec::encode(&changes.map(|(key, value)| (key, value.map(Bytes::new))).collect::<Vec<_>>());
-    codec::encode(&(check(&body), Bytes::new(&body)))
+fn has_extension(path: impl AsRef<Path>, extension: &str) -> bool {
+    path.as_ref().extension().is_some_and(|own| own == extension)
 }
 
 /// The values after the last whole commit, or `None` if the file has another format.
-fn replay(file: &mut File) -> io::Result<Option<Values>> {
-    let mut replay = Replay::default();
-    file.read_to_end(&mut replay.unread)?;
-    Ok(replay.advance())
-}
-
-/// Reads a file that may still be growing.
-#[derive(Default)]
-pub struct Replay {
-    pub unread: Vec<u8>,
-    is_past_header: bool,
-}
-
-impl Replay {
-    /// What the whole commits among the unread bytes have set, or `None` if the file has another format. A damaged
-    /// file reads as an old one, which is safe: a client trusts no disk to be current.
-    pub fn advance(&mut self) -> Option<Values> {
-        let (bytes, mut values) = (&self.unread[..], Values::default());
-        let Some(mut rest) = bytes.strip_prefix(if self.is_past_header { &HEADER[..0] } else { HEADER }) else {
-            return (!bytes.starts_with(&HEADER[..HEADER.len() - 2]) || bytes.len() < HEADER.len()).then_some(values);
-        };
-        while let Ok(((sum, body), after)) = codec::decode_prefix::<([u8; CHECK_BYTES], ByteBuf)>(rest)
-            && sum == check(&body)
-        {
-            for (key, value) in codec::decode::<Vec<(_, Option<ByteBuf>)>>(&body).ok()? {
-                apply(&mut values, key, value.map(ByteBuf::into_vec));
-            }
-            rest = after;
-        }
-        (self.unread, self.is_past_header) = (rest.to_vec(), true);
-        Some(values)
-    }
+fn replay(path: &Path, file: &mut File) -> io::Result<Option<Values>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(if has_extension(path, released::EXTENSION) { released::replay(&bytes) } else { commits::replay(bytes) })
 }

@@ -1,9 +1,13 @@
 //! What clients keep across restarts, written for all of a driver's clients at once by a thread of its own, so that
 //! no fsync ever hides inside a timed round trip.
 
+mod commits;
 mod ledger;
 mod others;
+mod released;
 mod slot;
+#[cfg(test)]
+mod upgrade_tests;
 
 use std::io;
 use std::path::Path;
@@ -277,8 +281,8 @@ mod tests {
     #[test]
     fn an_unknown_format_is_an_error_and_the_file_stays() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("00.ledger");
-        std::fs::write(&path, b"alibi client ledger 2\n").unwrap();
+        let path = folder.path().join("00.commits");
+        std::fs::write(&path, alibi_base::checksummed::header(2)).unwrap();
         let error = Store::open(folder.path(), || {}).err().unwrap();
         assert!(error.to_string().contains("format"), "{error}");
         assert!(path.exists());

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use super::ledger::{self, Replay, Values};
+use super::commits::{Replay, Values};
+use super::ledger;
 
 /// No file system gives two changes this far apart the same time.
 const COARSEST_TIME: Duration = Duration::from_secs(3);
@@ -60,16 +61,17 @@ impl Others {
     }
 
     fn list(&mut self) -> io::Result<()> {
+        let list = || ledger::names(&self.folder, &[ledger::EXTENSION]);
         // A file is removed only once another holds what it did, so then there is one more to find.
         'listing: loop {
-            let mut names = ledger::names(&self.folder)?;
+            let mut names = list()?;
             let listed = names.clone();
             names.retain(|name| !name.as_encoded_bytes().starts_with(self.own.as_bytes()));
             self.followed.retain(|(name, ..)| names.contains(name));
             names.retain(|name| self.followed.iter().all(|(known, ..)| known != name));
             for name in names {
                 match File::open(self.folder.join(&name)) {
-                    Err(why) if why.kind() == io::ErrorKind::NotFound && ledger::names(&self.folder)? != listed => {
+                    Err(why) if why.kind() == io::ErrorKind::NotFound && list()? != listed => {
                         continue 'listing;
                     }
                     file => self.followed.push((name, file?, Replay::default())),

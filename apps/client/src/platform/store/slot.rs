@@ -9,31 +9,18 @@ use serde::{Deserialize, Serialize};
 pub enum Slot {
     /// The number of the newest snapshot used.
     Snapshot,
+    /// A signed run that is not yet saved, with its context.
+    Run(RunId),
+    Contacts,
+    /// The bureaus that earlier contacts named, which may only be down.
+    BureauNames,
+    /// Guards and plans.
+    Choices,
+    Credential,
     /// What releases up to 0.3.0 kept in place of [`Slot::Contacts`].
     MixedContacts,
     /// What releases up to 0.6.0 kept in place of [`Slot::Choices`].
     ReleasedChoices,
-    /// Why a position had expired, in those releases.
-    Expiry(u64),
-    /// A signed run that is not yet saved, with its context.
-    Run(RunId),
-    Contacts,
-    /// This, the next and [`Slot::Sightings`] are what those releases kept of the network's clocks.
-    DateLeads,
-    LastDate,
-    /// The bureaus that earlier contacts named, which may only be down.
-    BureauNames,
-    Sightings,
-    /// Guards and plans.
-    Choices,
-    Credential,
-}
-
-impl Slot {
-    /// Whether only earlier releases wrote it, and a client removes it.
-    pub fn is_retired(self) -> bool {
-        matches!(self, Self::ReleasedChoices | Self::Expiry(_) | Self::DateLeads | Self::LastDate | Self::Sightings)
-    }
 }
 
 /// All that one client had kept.

@@ -1,0 +1,38 @@
+//! What waits for the next [round](crate::rounds) of the witnesses.
+
+use alibi_base::Peer;
+use alibi_records::witness::EntryId;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::Unavailable;
+
+type Waiter = oneshot::Sender<Result<(), Unavailable>>;
+
+pub(crate) struct Rounds {
+    pub waiting: Mutex<Vec<Waiter>>,
+    pub wanted: Notify,
+    /// With the disk's filling, it names a series of values that descend from each other.
+    pub process: u64,
+    pub proposing: Mutex<Proposing>,
+}
+
+#[derive(Default)]
+pub(crate) struct Proposing {
+    pub proposals: u64,
+    /// The voters that this replica means to change to, and the term in which it does.
+    pub intent: Option<(u64, Vec<Peer>)>,
+    /// The series and the entry of a value that has had its round.
+    pub witnessed: Option<(u64, Option<EntryId>)>,
+}
+
+impl Rounds {
+    pub fn new() -> Self {
+        Self { waiting: Mutex::default(), wanted: Notify::new(), process: rand::random(), proposing: Mutex::default() }
+    }
+
+    /// Every round that begins from now on in this term names these voters too.
+    pub fn intend(&self, intent: Option<(u64, Vec<Peer>)>) {
+        self.proposing.lock().intent = intent;
+    }
+}
