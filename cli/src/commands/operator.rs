@@ -268,7 +268,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::AddEditor { name, stories, out } => {
             session(folder)?.add_editor(&name, stories.story, &out).await?;
-            println!("Hand {} to {name}: it is her --home for `alibi audit`.", out.display());
+            println!(
+                "Hand the folder {} to {name}: it is her --home for `alibi desk` and `alibi audit`.",
+                out.display()
+            );
         }
         Action::Stories { name, stories } => session(folder)?.set_stories(&name, stories.story).await?,
         Action::SignEditors => {
@@ -327,7 +330,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             }
             for address in addresses {
                 let (group, voters) = session.remove_replica(address).await?;
-                println!("{group} now has {voters} replicas.");
+                println!("{address} is out, and {group} now has {voters} replicas.");
             }
         }
         Action::ReplaceWitness { old, new, wait } => {

@@ -11,7 +11,7 @@ pub struct Problem {
     message: String,
 }
 
-/// Scripts match on these names.
+/// Scripts match on these names, and each has an entry in docs/runbook.md.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
@@ -61,8 +61,14 @@ impl Cause {
     }
 }
 
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}", self.subject, self.message)
+        write!(f, "{}: {} [{}]", self.subject, self.message, self.cause)
     }
 }
