@@ -1,4 +1,4 @@
-//! The operator's walk through docs/operators.md.
+//! The operator's walk through docs/operators.md and docs/runbook.md.
 
 mod common;
 
