@@ -149,6 +149,7 @@ An entry describes the code as it was then, and later entries replace some earli
 
 - [The operator's tools write folders, and reach no host](operator-and-page.md)
 - [What the operator can see](what-the-operator-can-see.md)
+- [A tutorial that a test can run on a machine that stalls](the-tutorial.md)
 - [Upgrades and versions](upgrades.md)
 
 ## The lab
