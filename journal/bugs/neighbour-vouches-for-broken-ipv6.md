@@ -18,3 +18,5 @@ In `a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address` the repl
 
 **Still open.** A replica that reaches some other providers and not all leaves out the addresses that it cannot reach, since they look like a liar's:
 `known_issue_a_replica_that_reaches_only_some_other_providers_takes_no_entry_away`.
+
+**Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.

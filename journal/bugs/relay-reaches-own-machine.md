@@ -31,3 +31,5 @@ same firewall, but neither on a link nor within those prefixes, is still taken f
 | That has spoken first | An exit is never spoken to by a bureau, nor one volunteer by another. |
 | That has answered a challenge | The challenge itself passes the firewall, though the stranger chooses none of its bytes. And nearly every create would be dropped once at each of three hops, or held so that one packet causes two. |
 | That the create shows to be listed, by the directory's signature | This would do. It changes the create, which relays of 0.5.0 must still read, and plans and invitations would have to carry the signatures. |
+
+**Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.

@@ -6,7 +6,7 @@
 
 **Cause.** A relay guessed which addresses to keep out of, and nothing on its machine shows them all.
 
-It is **open**: the two expected failures of `nodes/relay/src/neighbourhood.rs` show it.
+It was **fixed** in 0.7.0: [a relay forwards only to listed addresses](../only-listed-addresses.md).
 
 **Tried, and undone.** In a public network, no byte that a client chose goes to an address until a node has answered a *hail* there. That is a forward cell of zeros with a random link id, which relays and endpoints have always rejected
 under that id. Only the receiver has seen the id. Until then the circuit sends no create, and takes no created cell, which the client could make herself and which would open the onward link. A relay remembers up to 14,000 addresses, for up to an hour.

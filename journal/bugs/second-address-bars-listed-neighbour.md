@@ -19,3 +19,5 @@ Case: `nodes/second-address-bars-listed-neighbour`.
 **Also.** Such nodes were not reached by a relay whose `--listen` names one address, which does not hear the reply, or beyond its /16 on a wider link. The directory tells a listed host of any address, until that has asked
 in vain 16 times in a minute, which is too few for a search. Tests: `listed_nodes_are_reached_all_over_a_link_that_is_wider_than_a_16`, `a_relay_that_listens_on_one_address_asks_from_it_about_a_second_link`,
 `only_a_listed_host_is_told_of_far_nodes_and_it_cannot_search_for_them`. A stranger who uses up those 16 has such nodes refused for the rest of the minute.
+
+**Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.

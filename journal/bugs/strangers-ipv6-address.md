@@ -19,3 +19,5 @@ A relay of 0.5.0 takes the check for a surveyor's, so if only its IPv6 port is o
 
 **Still open.** The manual promises that the cooperative's hosts need no IPv6. A replica without it sees the same registration from an honest relay and from a liar, who chooses where it registers.
 Listing no unchecked address would lock those reporters out of every such network: `known_issue_a_replica_without_ipv6_lists_no_strangers_address`. The same holds while no listed relay beyond the replica's /32 answers over IPv6.
+
+**Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.

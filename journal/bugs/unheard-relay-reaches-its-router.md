@@ -23,3 +23,5 @@ stranger's create came to, so the reply could replace the router's address with 
 Tests: `its_routers_new_address_is_near_within_seconds_and_no_circuit_waits_for_the_directory`, `after_a_long_stop_it_asks_for_its_routers_address_before_it_forwards`.
 
 **Still open.** The new address is far for those seconds, and while the directory is down, which must not stop the relays. [Hailing it first](relay-sends-to-any-far-address.md) was tried, and undone. The test is `known_issue_its_routers_new_address_is_near_while_the_directory_is_down`.
+
+**Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.

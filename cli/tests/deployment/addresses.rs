@@ -2,22 +2,11 @@
 
 use super::*;
 
-impl Internet {
-    /// Gives a host IPv6, as `3fff:HOST::2`, from a provider of its own.
-    fn connect_ipv6(&self, host: u8) {
-        let prefix = format!("3fff:{host}:");
-        self.shell(host, &format!("ip address add {prefix}:2/64 dev eth0 && ip route add default via {prefix}:1"));
-        let line = format!("{} ip address add {prefix}:1/64 dev to{host}", self.enter());
-        assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
-    }
-}
-
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
-fn a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address() {
+fn the_directory_sends_no_reporter_to_a_strangers_address() {
     let mut internet = Internet::start();
-    [1, 2, 3].into_iter().for_each(|host| internet.connect_ipv6(host));
-    internet.found();
+    internet.found_with_ipv6();
     internet.start_volunteer(BOTH, "0.0.0.0:7400");
     internet.on(OPERATOR).await_status("1 volunteer relay");
     // These state an address of host 2, which counts what comes to their ports from the reporter.

@@ -55,6 +55,20 @@ impl Internet {
         &mut self.network
     }
 
+    /// Gives a host IPv6, as `3fff:HOST::2`.
+    fn connect_ipv6(&self, host: u8) {
+        let prefix = format!("3fff:{host}:");
+        self.shell(host, &format!("ip address add {prefix}:2/64 dev eth0 && ip route add default via {prefix}:1"));
+        let line = format!("{} ip address add {prefix}:1/64 dev to{host}", self.enter());
+        assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+    }
+
+    /// Only a directory that has IPv6 lists the relays' second addresses.
+    fn found_with_ipv6(&mut self) {
+        [1, 2, 3].into_iter().for_each(|host| self.connect_ipv6(host));
+        self.found();
+    }
+
     fn found(&mut self) {
         let replicas = |port| [1, 2, 3].map(|host| format!("host{host}.test:{port}"));
         let (directory, log) = (replicas(7000), replicas(7100));
@@ -100,7 +114,7 @@ impl Internet {
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
     let mut internet = Internet::start();
-    internet.found();
+    internet.found_with_ipv6();
     for listen in ["0.0.0.0:7400", "0.0.0.0:7401", "198.51.100.4:7402"] {
         internet.start_volunteer(IPV4_ONLY, listen);
     }
@@ -162,17 +176,11 @@ fn known_issue_an_inbox_stores_for_no_program_of_an_allowed_host_but_its_endpoin
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn a_running_proxy_turns_to_ipv6_when_ipv4_is_gone() {
     let mut internet = Internet::start();
-    internet.found();
+    internet.found_with_ipv6();
     internet.start_volunteer(IPV4_ONLY, "0.0.0.0:7400");
     internet.start_volunteer(IPV4_ONLY, "0.0.0.0:7401");
     internet.start_volunteer(BOTH, "0.0.0.0:7400");
     internet.on(OPERATOR).await_status("3 volunteer relays");
-    internet.shell(2, "ip address add 2001:db8:2::2/64 dev eth0 && ip route add default via 2001:db8:2::1");
-    let router = format!(
-        "-t {} --user --preserve-credentials --net ip address add 2001:db8:2::1/64 dev to2",
-        internet.router.id()
-    );
-    assert!(Command::new("nsenter").args(router.split(' ')).status().unwrap().success());
     internet.join(2, "ann").ok();
     internet.on(2).spawn("proxy", &["proxy", "--home", "ann"]);
     let says =

@@ -2,12 +2,12 @@
 //!
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
+pub mod addresses;
 pub mod anchor_file;
 mod confirmation;
 pub mod credential;
 mod disowned;
 pub mod footing;
-pub mod inquiry;
 pub mod item;
 pub mod masthead;
 pub mod merkle;

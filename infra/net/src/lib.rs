@@ -4,7 +4,6 @@
 //! A datagram's encryption and retries are left to the callers.
 
 pub mod clock;
-pub mod links;
 pub mod memory;
 pub mod quic;
 pub mod seam;

@@ -250,6 +250,14 @@ impl Listing {
         Some((SocketAddr::new(*ip, descriptor.port), descriptor.circuit_key))
     }
 
+    /// Whether this run of a node is on record with the IPv6 address that it states.
+    pub(crate) fn has_second_address(&self, application: &Application) -> bool {
+        let stated = |it: &Descriptor| (it.circuit_key, it.ipv6, it.port);
+        self.records.get(&application.key).is_some_and(|record| {
+            (record.ip, stated(&record.descriptor)) == (application.ip, stated(&application.descriptor))
+        })
+    }
+
     /// Whether the next snapshot will list a node.
     pub fn lists(&self, key: &PublicKey, roster: &Roster) -> bool {
         self.records.get(key).is_some_and(|record| self.entry(key, record, roster).is_ok())
@@ -354,7 +362,7 @@ impl Record {
             Some(&Member { role: Role::Endpoint { steady, .. }, ref name, .. }) => {
                 place().map(|(surveyed, root)| Kind::Endpoint { name: name.clone(), surveyed, steady, root })?
             }
-            // The address may be unchecked, so it must not lead into a reporter's own network.
+            // A private address is not checked, and would lead into a reporter's own network.
             _ => Kind::Volunteer { claimed, ipv6: ipv6.filter(|&ipv6| Scope::of(self.ip).allows_ipv6(ipv6)) },
         };
         let address = SocketAddr::new(self.ip, port);

@@ -6,18 +6,17 @@
 //! A replica gives tickets only while it is in touch with a majority and the witnesses, and no standing that they have
 //! not confirmed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alibi_base::{Hash, Identity, codec};
-use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_onion::survey::sign;
 use alibi_protocol::signpost::bureau_sign;
-use alibi_records::inquiry::{Discretion, Inquiry, Reply};
+use alibi_records::addresses;
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
@@ -37,26 +36,20 @@ const REMIND_EVERY: Duration = Duration::from_millis(500);
 /// One that the directory has forgotten is asked this many times.
 const REMINDERS: u8 = 4;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Inquiries make it go through all the relays no more often than this.
-const INDEX_EVERY: Duration = Duration::from_millis(250);
 
-/// Where the nodes of one view are listed, and when that was worked out.
-#[derive(Default)]
+/// Where the nodes are listed, as of the snapshot that was newest when a relay last asked.
 struct Addresses {
-    made: Option<(u64, Instant)>,
-    listed: HashSet<SocketAddr>,
-    hosts: HashSet<IpAddr>,
-    discretion: Discretion,
+    snapshot: u64,
+    log: addresses::Log,
 }
 
 impl Addresses {
-    fn reply(&mut self, state: &State, inquiry: Inquiry, from: IpAddr) -> Reply {
-        if self.made.is_none_or(|(position, at)| position != state.view.position && at.elapsed() > INDEX_EVERY) {
-            self.listed = state.view.entries.values().map(|entry| entry.address).collect();
-            self.hosts = self.listed.iter().map(SocketAddr::ip).collect();
-            self.made = Some((state.view.position, Instant::now()));
+    fn answer(&mut self, state: &State, question: addresses::Question) -> Option<Vec<u8>> {
+        let newest = state.view.head?.head.number;
+        if std::mem::replace(&mut self.snapshot, newest) != newest {
+            self.log.follow(state.view.entries.values().map(|entry| entry.address));
         }
-        self.discretion.reply(clock::now(), inquiry, from, self.hosts.contains(&from), |it| self.listed.contains(&it))
+        Some(self.log.answer(question).encode())
     }
 }
 
@@ -155,23 +148,23 @@ pub fn start(
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
     let (listing, checked) = (replica.clone(), waiting.clone());
-    let seconds = |state: &State| state.view.entries.values().filter_map(|entry| entry.as_entry(true)).collect();
-    let witnesses = move || listing.local(seconds).unwrap_or_default();
-    let unchecked = second_address::start(witnesses, move |it| drop(checked.try_send(it)))?;
+    let is_listed =
+        move |it: &Application| listing.local(|state| state.listing.has_second_address(it)).unwrap_or(false);
+    let unchecked = second_address::start(is_listed, move |it| drop(checked.try_send(it)))?;
     let registry = Registry { sealer, replica, waiting, unchecked };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
-        let (mut inbox, mut outbox, mut addresses) = (Inbox::default(), Outbox::default(), Addresses::default());
+        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        let mut listed = Addresses { snapshot: 0, log: addresses::Log::new(rand::random()) };
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
             if !is_in_touch(&registry.replica) {
                 continue;
             }
             for datagram in inbox.datagrams() {
-                if let Some(inquiry) = Inquiry::decode(datagram.bytes) {
-                    let reply = |state: &State| addresses.reply(state, inquiry, datagram.peer.ip());
-                    if let Ok(reply) = registry.replica.local(reply) {
-                        outbox.push(datagram.peer, datagram.local, 0, &reply.encode());
-                    }
+                if let Some(question) = addresses::Question::decode(datagram.bytes)
+                    && let Ok(Some(answer)) = registry.replica.local(|state| listed.answer(state, question))
+                {
+                    outbox.push(datagram.peer, datagram.local, 0, &answer);
                 }
                 if let Some(question) = sign::Question::decode(datagram.bytes)
                     && let Ok(Some(sign)) = registry.replica.local(|state| point(state, question, datagram.peer.ip()))

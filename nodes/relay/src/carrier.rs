@@ -6,9 +6,9 @@ use std::time::Duration;
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Identity, Stamp};
 use alibi_net::udp::Outbox;
-use alibi_onion::relay::Limits;
+use alibi_onion::relay::{Host, Limits};
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, LinkId, NodeKeys, Relay, has_slept};
+use alibi_onion::{CELL_BYTES, Incoming, LinkId, NodeKeys, Outgoing, Purpose, Relay, has_slept};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{Network, Scope};
@@ -17,7 +17,7 @@ use rand::CryptoRng;
 use crate::guide::Guide;
 use crate::held::{Create, Held};
 use crate::hook::{Controls, Hooked};
-use crate::neighbourhood::Neighbourhood;
+use crate::next_hops::NextHops;
 use crate::uplink::{Uplink, is_caller};
 use crate::{Config, Hook};
 
@@ -55,11 +55,13 @@ impl<H: Hook> Carrier<H> {
             capacity: config.offered_per_s(),
             endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(identity, &identity.public())),
         };
+        let mut uplink = Uplink::new(config, Scope::narrowest(config.listen, network));
+        uplink.next_hops = (uplink.scope == Scope::Public).then(|| NextHops::new(random.next_u64()));
         Self {
             registrar: Registrar::new(network, identity.clone(), descriptor, random),
             relay: Relay::new(keys.clone(), Limits::default(), random),
             keys,
-            uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
+            uplink,
             has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             started: None,
             held: Held::default(),
@@ -93,8 +95,8 @@ impl<H: Hook> Carrier<H> {
             return None;
         }
         if !is_cell && self.registrar.is_registry(packet.from) {
-            if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
-                return self.release_held(now);
+            if self.uplink.next_hops.as_mut().is_some_and(|hops| hops.receive(packet.bytes)) {
+                return None;
             }
             let Some(registration) = self.registrar.handle(packet.from, packet.bytes, now) else {
                 return Some(Heard::Standing);
@@ -120,11 +122,19 @@ impl<H: Hook> Carrier<H> {
         })
     }
 
-    fn release_held(&mut self, now: Stamp) -> Option<Heard> {
-        let near = self.uplink.neighbourhood.as_mut()?;
-        let Create { from, local, mut bytes, .. } = self.held.release(now, |next| near.allows(now, next).is_some())?;
-        self.uplink.local = local;
-        self.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 })
+    /// Asks the directory what is due, and takes in again the creates that have waited for it.
+    fn follow_next_hops(&mut self, now: Stamp) -> Option<()> {
+        for (to, bytes) in &self.uplink.next_hops.as_mut()?.poll(now, self.registrar.registries()) {
+            self.uplink.send(Outgoing { to: *to, bytes, tag: 0, purpose: Purpose::Setup });
+        }
+        loop {
+            let hops = self.uplink.next_hops.as_mut()?;
+            let Create { from, local, mut bytes, .. } =
+                self.held.release(now, |it| hops.must_wait(it.came, it.next))?;
+            (self.uplink.local, self.uplink.is_released) = (local, true);
+            self.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 });
+            (self.uplink.local, self.uplink.is_released) = (None, false);
+        }
     }
 
     /// Takes word that the connection which carried a circuit has ended.
@@ -141,13 +151,8 @@ impl<H: Hook> Carrier<H> {
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
         let requests = self.registrar.poll(now);
-        for (registry, request) in &requests {
-            let inquiry = self.uplink.neighbourhood.as_ref().map(Neighbourhood::whereabouts);
-            inquiry.iter().chain([request]).for_each(|datagram| self.uplink.push(*registry, 0, datagram));
-        }
-        let renewals =
-            self.uplink.neighbourhood.as_mut().map(|near| near.locate(now).into_iter().chain(near.renew(now)));
-        renewals.into_iter().flatten().for_each(|question| self.uplink.ask(question));
+        requests.iter().for_each(|(registry, request)| self.uplink.push(*registry, 0, request));
+        self.follow_next_hops(now);
         !requests.is_empty()
     }
 
@@ -156,8 +161,8 @@ impl<H: Hook> Carrier<H> {
         if self.has_slept() {
             return self.uplink.now + Duration::from_secs(1);
         }
-        let locating = self.uplink.neighbourhood.as_ref().map(Neighbourhood::deadline);
-        self.relay.deadline().into_iter().chain(locating).fold(self.registrar.deadline(), Stamp::min)
+        let asking = self.uplink.next_hops.as_ref().map(NextHops::deadline);
+        self.relay.deadline().into_iter().chain(asking).fold(self.registrar.deadline(), Stamp::min)
     }
 
     pub fn outbox(&mut self) -> &mut Outbox {
@@ -173,10 +178,10 @@ impl<H: Hook> Carrier<H> {
 #[cfg(test)]
 pub(crate) mod tests {
     use alibi_base::Peer;
+    use alibi_onion::ClientCircuit;
     use alibi_onion::client::{Cause, Hop, Route};
-    use alibi_onion::relay::{Application, Host};
+    use alibi_onion::relay::Application;
     use alibi_onion::survey::{Challenge, Load};
-    use alibi_onion::{ClientCircuit, Outgoing};
     use alibi_records::{Confirmation, DirectoryReplica};
 
     use super::*;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use alibi_base::Stamp;
 
 const MOST: usize = 64;
-/// Its client has repeated it by then.
-const KEPT_FOR: Duration = Duration::from_secs(1);
+/// A silent directory has been given up on by then.
+const KEPT_FOR: Duration = Duration::from_secs(2);
 
 pub struct Create {
     pub came: Stamp,
@@ -30,9 +30,9 @@ impl Held {
         self.0.push_back(create);
     }
 
-    /// The oldest that need wait no more. Each has caused an inquiry of its own, so one for each reply releases them all.
-    pub fn release(&mut self, now: Stamp, mut is_known: impl FnMut(SocketAddr) -> bool) -> Option<Create> {
+    /// The oldest, if it need wait no more.
+    pub fn release(&mut self, now: Stamp, mut must_wait: impl FnMut(&Create) -> bool) -> Option<Create> {
         self.0.retain(|create| now < create.came + KEPT_FOR);
-        self.0.remove(self.0.iter().position(|create| is_known(create.next))?)
+        self.0.pop_front_if(|create| !must_wait(create))
     }
 }

@@ -14,7 +14,7 @@ mod held;
 mod hook;
 mod ipv6;
 mod month;
-mod neighbourhood;
+mod next_hops;
 mod node;
 mod pages;
 mod status;

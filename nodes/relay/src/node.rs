@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
 use alibi_net::udp::{self, Datagram, Inbox, Socket};
-use alibi_net::{clock, links, suspend};
+use alibi_net::{clock, suspend};
 use alibi_onion::relay::Host;
 use alibi_onion::{Incoming, Outgoing, Purpose};
 use alibi_protocol::signpost::Signpost;
+use alibi_records::Network;
 use alibi_records::registration::Standing;
-use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
 use crate::crew::{Arrival, Crew, Gauge};
 use crate::door::Door;
 use crate::month::Month;
-use crate::neighbourhood::Neighbourhood;
+use crate::next_hops::NextHops;
 use crate::status::{self, MonthStatus, UNHEARD_S};
 use crate::uplink::is_caller;
 use crate::{Config, Hook, Status, Survey, ipv6};
@@ -69,11 +69,6 @@ impl<H: Hook> Node<H> {
         let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         carrier.see_time(started);
-        if carrier.uplink.scope == Scope::Public {
-            let near =
-                carrier.uplink.neighbourhood.insert(Neighbourhood::new(&network, links::addresses, rand::random()));
-            near.listens_everywhere = socket.local_addr().ip().is_unspecified();
-        }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         let (hand_out, handed_out) = mpsc::channel();
         network.follow_file(home, move |network| drop(hand_out.send(network.clone())))?;
@@ -156,7 +151,6 @@ impl<H: Hook> Node<H> {
     fn take_handed_out(&mut self) {
         let Some(network) = self.handed_out.try_iter().last() else { return };
         self.carrier.registrar.turn_to(&network);
-        self.carrier.uplink.neighbourhood.iter_mut().for_each(|near| near.turn_to(&network));
     }
 
     fn is_resting(&self) -> bool {
@@ -251,7 +245,7 @@ impl<H: Hook> Node<H> {
             standing: self.carrier.registrar.standing(),
             unanswered_s: self.registering.map(seconds_since),
             challenged_s_ago: self.challenged.map(seconds_since),
-            located: self.carrier.uplink.neighbourhood.as_ref().is_none_or(Neighbourhood::is_located),
+            knows_next_hops: self.carrier.uplink.next_hops.as_ref().is_none_or(NextHops::are_known),
             circuits: self.carrier.relay.circuit_count() as u32,
             packets_per_s: self.carrier.uplink.load(now).packets_per_s,
             offered_per_s: self.carrier.uplink.offered_per_s,

@@ -34,8 +34,8 @@ pub struct Status {
     pub unanswered_s: Option<u64>,
     /// How long ago a surveyor's challenge came, which shows that strangers can reach the port.
     pub challenged_s_ago: Option<u64>,
-    /// Whether it knows its public address, or needs none. It must keep strangers' circuits from its own router.
-    pub located: bool,
+    /// Whether it knows which addresses it may forward to.
+    pub knows_next_hops: bool,
     pub circuits: u32,
     pub packets_per_s: u32,
     pub offered_per_s: u32,
@@ -98,9 +98,9 @@ impl Status {
                 )
             }
             Some(Standing::Silent) => Standing::Silent.to_string(),
-            Some(_) if !self.located => {
-                "the directory has not told it its public address, so it forwards nothing: the operator must upgrade \
-                 the directory, or you must run the operator's release"
+            Some(_) if !self.knows_next_hops => {
+                "the directory has not told it where the other nodes are, so it forwards nothing: check that its line \
+                 passes UDP packets of 1,200 bytes, and that you run the operator's release"
                     .into()
             }
             Some(_) => return None,
@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_listed_relay_that_forwards_nothing_says_why() {
-        let status = |located| Status {
+        let status = |knows_next_hops| Status {
             key: PublicKey([0; 32]),
             port: 7400,
             tcp_ports: vec![7400],
@@ -170,7 +170,7 @@ mod tests {
             standing: Some(Standing::Volunteer),
             unanswered_s: None,
             challenged_s_ago: Some(1),
-            located,
+            knows_next_hops,
             circuits: 0,
             packets_per_s: 0,
             offered_per_s: 400,
@@ -178,6 +178,6 @@ mod tests {
             totals: Totals::default(),
         };
         assert_eq!(status(true).obstacle(), None);
-        assert!(status(false).obstacle().unwrap().contains("upgrade the directory"));
+        assert!(status(false).obstacle().unwrap().contains("forwards nothing"));
     }
 }

@@ -10,13 +10,13 @@ use alibi_net::udp::Outbox;
 use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
 use alibi_onion::survey::Load;
-use alibi_onion::{CELL_BYTES, Outgoing, Pacer, Purpose};
+use alibi_onion::{CELL_BYTES, Outgoing, Pacer};
 use alibi_records::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::config::HEADER_BYTES;
-use crate::neighbourhood::{Neighbourhood, Question};
+use crate::next_hops::NextHops;
 
 /// The rate cap counts in units of this size, rounded up.
 const UNIT_BYTES: usize = 96;
@@ -70,8 +70,10 @@ pub struct Uplink {
     pub offered_per_s: u32,
     rate: Option<Pacer>,
     pub scope: Scope,
-    /// On a machine of a public network.
-    pub neighbourhood: Option<Neighbourhood>,
+    /// `None` in a private network, which no stranger reaches.
+    pub next_hops: Option<NextHops>,
+    /// Whether the create in hand has done its waiting.
+    pub is_released: bool,
     /// The next hop of the create in hand, if that must wait for the directory's word.
     pub awaited: Option<SocketAddr>,
 }
@@ -105,7 +107,8 @@ impl Uplink {
             offered_per_s,
             rate,
             scope,
-            neighbourhood: None,
+            next_hops: None,
+            is_released: false,
             awaited: None,
         }
     }
@@ -139,13 +142,6 @@ impl Uplink {
         }
     }
 
-    /// Where a stranger's create arrived has no say in where this leaves from.
-    pub fn ask(&mut self, Question { registry, from, bytes }: Question) {
-        let local = std::mem::replace(&mut self.local, from);
-        self.send(Outgoing { to: registry, bytes: &bytes, tag: 0, purpose: Purpose::Setup });
-        self.local = local;
-    }
-
     /// Queues a datagram whatever the rate.
     pub fn push(&mut self, to: SocketAddr, tag: u64, bytes: &[u8]) {
         self.totals.packets_sent += 1;
@@ -169,8 +165,8 @@ impl Host for Uplink {
     }
 
     fn must_wait(&mut self, now: Stamp, next: SocketAddr) -> bool {
-        let Some(near) = self.neighbourhood.as_mut().filter(|_| self.scope.allows(next)) else { return false };
-        self.awaited = near.inquire(now, next).map(|question| self.ask(question)).and(Some(next));
+        let hops = self.next_hops.as_mut().filter(|_| !self.is_released && self.scope.allows(next));
+        self.awaited = hops.is_some_and(|hops| hops.must_wait(now, next)).then_some(next);
         self.awaited.is_some()
     }
 
@@ -183,8 +179,8 @@ impl Host for Uplink {
         if is_unfit && !planted(Fault::UnsteadyCarries) {
             return Err(Cause::Unsteady);
         }
-        let is_safe = |near: &mut Neighbourhood| near.allows(now, application.next) == Some(true);
-        if !self.scope.allows(application.next) || !self.neighbourhood.as_mut().is_none_or(is_safe) {
+        let is_listed = self.next_hops.as_ref().is_none_or(|hops| hops.contains(application.next));
+        if !self.scope.allows(application.next) || !is_listed {
             return Err(Cause::ForbiddenAddress);
         }
         self.meter();

@@ -211,6 +211,8 @@ impl Builder {
 /// The end of the circuit that a relay's note announces, if any.
 pub fn ending(depth: usize, note: Note) -> Option<Ending> {
     match note {
+        // The directory no longer lists a node there. A relay that lies so could as well have dropped the create.
+        Note::Refused(Cause::ForbiddenAddress) => Some(Ending::Hop { hop: depth + 1, cause: Cause::Silent }),
         Note::Refused(cause) => Some(Ending::Hop { hop: depth, cause }),
         Note::Rejected(cause) => Some(Ending::Hop { hop: depth + 1, cause }),
         _ => None,

@@ -182,18 +182,6 @@ fn a_public_relay_is_listed_with_an_ipv6_address_only_if_that_is_public_too() {
     }
 }
 
-/// A replica without IPv6 passes the application on as it is, and the liar chooses where it registers.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_replica_without_ipv6_lists_no_strangers_address() {
-    let mut directory = Directory::default();
-    let mut application = directory.application(1, 1, PARIS);
-    application.descriptor.ipv6 = "2001:db8::53".parse().ok();
-    directory.listing.register(application, &directory.view.roster);
-    directory.publish();
-    assert_eq!(directory.view.entries[&node(1).public()].as_entry(true), None, "a known issue");
-}
-
 #[test]
 fn a_change_too_large_for_one_command_is_published_in_parts() {
     let mut directory = Directory::default();
