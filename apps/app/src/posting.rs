@@ -9,9 +9,10 @@ use alibi_client::{Profile, Reporter};
 use alibi_parcel::Dropped;
 use alibi_proof::Country;
 use alibi_protocol::mail::ItemId;
-use axum::body::Body;
-use futures_util::{StreamExt, TryStreamExt};
+use axum::body::{Body, Bytes};
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::forecast::avoiding;
@@ -19,6 +20,9 @@ use crate::office::Office;
 
 /// Room for the longest message and list of files.
 pub const MAX_LETTER_BYTES: usize = 48 << 20;
+/// A browser sends 16 kB at a time, which is too little to wake a thread for.
+const BATCH_BYTES: usize = 1 << 19;
+const BATCHES_QUEUED: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,21 +43,32 @@ impl Letter {
 }
 
 pub async fn post(office: Arc<Office>, body: Body) -> anyhow::Result<ItemId> {
-    let (reporter, shown, mut count) = (office.reporter()?, office.clone(), 0);
-    let chunks = body.into_data_stream().take_until(office.closing.clone().cancelled_owned());
-    let chunks = chunks.map_err(io::Error::other).inspect_ok(move |chunk| {
-        count += chunk.len() as u64;
-        shown.show(|view| view.sealed_bytes = count);
-    });
-    let mut bytes = SyncIoBridge::new(StreamReader::new(Box::pin(chunks)));
+    let (reporter, (batches, mut queue)) = (office.reporter()?, mpsc::channel(BATCHES_QUEUED));
+    let mut bytes = SyncIoBridge::new(StreamReader::new(stream::poll_fn(move |context| queue.poll_recv(context))));
     let seal = move || {
         let mut line = Vec::new();
         (&mut bytes).take(MAX_LETTER_BYTES as u64).read_until(b'\n', &mut line)?;
         let (dropped, profile) = serde_json::from_slice::<Letter>(&line)?.check(bytes, &reporter)?;
         Outbox::of(&reporter).post(dropped, &profile)
     };
-    let sealed = tokio::task::spawn_blocking(seal).await?;
+    let (sealed, _) = tokio::join!(tokio::task::spawn_blocking(seal), gather(&office, body, batches));
     office.show(|view| view.sealed_bytes = 0);
     office.posted();
-    Ok(sealed?.id)
+    Ok(sealed??.id)
+}
+
+/// The sealer knows how many bytes must come, so a body that breaks off need only end.
+async fn gather(office: &Office, body: Body, batches: mpsc::Sender<io::Result<Bytes>>) -> Option<()> {
+    let mut chunks = std::pin::pin!(body.into_data_stream().take_until(office.closing.cancelled()));
+    let (mut batch, mut count) = (Vec::new(), 0);
+    while let Some(Ok(chunk)) = chunks.next().await {
+        batch.extend_from_slice(&chunk);
+        if batch.len() >= BATCH_BYTES {
+            count += batch.len() as u64;
+            batches.send(Ok(Bytes::copy_from_slice(&batch))).await.ok()?;
+            batch.clear();
+            office.show(|view| view.sealed_bytes = count);
+        }
+    }
+    batches.send(Ok(batch.into())).await.ok()
 }

@@ -21,6 +21,7 @@ mod names;
 mod open;
 mod pack;
 mod sources;
+mod stages;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ pub use names::{FILES, MESSAGE};
 pub use open::{Parcel, Unopened};
 pub use pack::{Packable, pack};
 pub use sources::Sources;
+pub use stages::syncing_behind;
 
 pub const MAX_MESSAGE_BYTES: usize = 1_000_000;
 /// Files and folders together.

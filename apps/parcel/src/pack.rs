@@ -9,6 +9,7 @@ use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::ItemTag;
 use sha2::{Digest, Sha256};
 
+use crate::stages::writing_behind;
 use crate::{Contents, MAX_FILES_BYTES, keys};
 
 /// Seals one file, given its path in the parcel, the path to blame, and its bytes. It returns their number.
@@ -21,20 +22,19 @@ pub trait Packable {
 }
 
 /// Reads each file once, so what is listed is what was sealed, even of a file that is changing.
-pub fn pack(sources: impl Packable, story: &str, sender: &Identity, out: impl Write) -> anyhow::Result<Contents> {
-    let (body_key, mut room) = (Identity::generate(), MAX_FILES_BYTES);
-    let (mut body, mut buffer) = (keys::sealing(&[body_key.public()], out)?, vec![0; BUFFER_BYTES]);
-    let mut listed = Vec::new();
-    let message = sources.feed(&mut |path, source, file| {
-        let blame = |why| anyhow::Error::from(files::blame(source, why));
-        let mut file = file.take(room + 1);
-        let (size, sha256) = copy(|buffer| file.read(buffer).map_err(blame), &mut body, &mut buffer)?;
-        room = room.checked_sub(size).ok_or_else(too_large)?;
-        listed.push(Listed { path: path.into(), size, sha256 });
-        Ok(size)
+pub fn pack(
+    sources: impl Packable,
+    story: &str,
+    sender: &Identity,
+    mut out: impl Write + Send,
+) -> anyhow::Result<Contents> {
+    let body_key = Identity::generate();
+    let (message, listed) = writing_behind(&mut out, |sealed| {
+        let mut body = keys::sealing(&[body_key.public()], sealed)?;
+        let read = writing_behind(&mut body, |plain| read_all(sources, plain))?;
+        Ok(body.finish().map(|_| read)?)
     })?;
-    listed.insert(0, Contents::list_message(&message));
-    body.finish()?.flush()?;
+    out.flush()?;
     Ok(Contents {
         statement: Statement::new(sender, story.into(), ItemTag(rand::random()), &listed),
         listed,
@@ -42,6 +42,21 @@ pub fn pack(sources: impl Packable, story: &str, sender: &Identity, out: impl Wr
         written_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         body_key: body_key.seed(),
     })
+}
+
+/// Writes the files' bytes one after another, and returns the message and the list.
+fn read_all(sources: impl Packable, out: &mut impl Write) -> anyhow::Result<(String, Vec<Listed>)> {
+    let (mut listed, mut room, mut buffer) = (Vec::new(), MAX_FILES_BYTES, vec![0; BUFFER_BYTES]);
+    let message = sources.feed(&mut |path, source, file| {
+        let blame = |why| anyhow::Error::from(files::blame(source, why));
+        let mut file = file.take(room + 1);
+        let (size, sha256) = copy(|buffer| file.read(buffer).map_err(blame), out, &mut buffer)?;
+        room = room.checked_sub(size).ok_or_else(too_large)?;
+        listed.push(Listed { path: path.into(), size, sha256 });
+        Ok(size)
+    })?;
+    listed.insert(0, Contents::list_message(&message));
+    Ok((message, listed))
 }
 
 pub(crate) fn too_large() -> BadInput {

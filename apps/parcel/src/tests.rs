@@ -229,3 +229,13 @@ fn dropped_files_keep_their_bytes_under_safe_names_or_are_refused() {
         assert!(why.contains(cause), "{why}");
     }
 }
+
+#[test]
+fn a_disk_that_fills_at_any_point_fails_the_sealing_with_its_own_error() {
+    let folder = tempfile::tempdir().unwrap();
+    write(folder.path(), "film", &vec![7; 8 << 20]);
+    for room in [0, 1 << 20, 8 << 20] {
+        let why = pack(gather(folder.path(), &["film"]).unwrap(), "harbour", &person(1), &mut vec![0; room][..]);
+        assert_eq!(why.err().unwrap().downcast::<std::io::Error>().unwrap().kind(), std::io::ErrorKind::WriteZero);
+    }
+}
