@@ -12,7 +12,7 @@ The entry now keeps the upload's id, which covers the parcel's hash, and the out
 - `desk fetch` waited 3 s for each new item whose sender was cut off, eight at a time. Every item was stored before the bureaus listed it, so all now share one wait.
 - Under kills and wiped stores, 2 of 113 fetched items had no certificate. `desk fetch` certified only the items that a bureau still listed. It now takes those in her folder too.
 - `replies --json` printed an editor's U+009B as it was. JSON allows that, and a terminal may obey it.
-- With `own_inbox`, a reporter stays at an instance whose inbox is dead: `post` waited all of 70 s beside a working instance. With the endpoint dead too, 30 MB were stored in 3.4 s. This is open.
+- With `own_inbox`, a reporter stays at an instance whose inbox is dead: `post` waited all of 70 s beside a working instance. With the endpoint dead too, 30 MB were stored in 3.4 s. An instance now says that it is ailing once a request has failed, and `replies` tries again in a new session.
 - A home that was put back does not ask a bureau that she has used since. Asking every bureau would fail at each that her policy cannot prove, and would show her key to bureaus that she never chose. This is open.
 
 The guess that sealing would now make `post` much slower than `send-file` was wrong. For 1 GB on loopback, on four shared cores with a development build, one run each:

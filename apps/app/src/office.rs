@@ -27,9 +27,6 @@ pub struct Office {
     view: watch::Sender<View>,
     lender: Mutex<Option<Lender>>,
     pub closing: CancellationToken,
-    /// Held while the outbox is tended, which `tending` interrupts.
-    outbox: tokio::sync::Mutex<()>,
-    tending: Mutex<CancellationToken>,
     tend_now: Notify,
     ask_now: Notify,
     expect_replies: Notify,
@@ -39,9 +36,9 @@ impl Office {
     pub fn new(reporter: Reporter, view: watch::Sender<View>, closing: CancellationToken) -> Self {
         let lender = Lender::bind(reporter.clone(), closing.clone());
         let lender = lender.inspect_err(|why| tracing::warn!("commands cannot use this app's circuits: {why}"));
-        let (outbox, tending, tend_now, ask_now, expect_replies) = Default::default();
+        let (tend_now, ask_now, expect_replies) = Default::default();
         let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
-        let office = Self { home, key, view, lender, closing, outbox, tending, tend_now, ask_now, expect_replies };
+        let office = Self { home, key, view, lender, closing, tend_now, ask_now, expect_replies };
         office.look();
         office
     }
@@ -102,20 +99,17 @@ impl Office {
         self.tend_now.notify_one();
     }
 
-    /// Changes the outbox while the app holds none of its items. One that was leaving resumes afterwards.
-    pub async fn change_outbox(&self, change: impl FnOnce(Outbox) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let (_alone, ()) = tokio::join!(biased; self.outbox.lock(), async { self.tending.lock().cancel() });
-        change(Outbox::of(&self.reporter()?)).map(|()| self.posted())
+    pub async fn change_outbox(
+        &self,
+        change: impl FnOnce(Outbox) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let reporter = self.reporter()?;
+        tokio::task::spawn_blocking(move || change(Outbox::of(&reporter))).await?.map(|()| self.posted())
     }
 
     async fn tend_outbox(&self) {
         while !self.closing.is_cancelled() {
-            let host = Errand { office: self, stop: self.closing.child_token() };
-            *self.tending.lock() = host.stop.clone();
-            let watched = async {
-                let _alone = self.outbox.lock().await;
-                Outbox::of(&self.reporter()?).watch(&host).await
-            };
+            let watched = async { Outbox::of(&self.reporter()?).watch(self).await };
             let wait = match watched.await {
                 Ok(()) => LOOK_EVERY,
                 Err(why) => {
@@ -155,8 +149,7 @@ impl Office {
 
     async fn collect(&self, reporter: &Reporter) {
         self.show(|view| view.asking.is_under_way = true);
-        let host = Errand { office: self, stop: self.closing.clone() };
-        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, &host).await {
+        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, self).await {
             Ok(mut collected) => {
                 if !collected.new.is_empty() {
                     // An editor who replies has fetched the item.
@@ -178,42 +171,35 @@ impl Office {
     }
 }
 
-/// One spell of the outbox's work, or of the mailbox's.
-struct Errand<'a> {
-    office: &'a Office,
-    stop: CancellationToken,
-}
-
-impl Host for Errand<'_> {
+impl Host for Office {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
         let reached = async { Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0) }.await;
         let is_stranded = match reached.as_ref().err().and_then(anyhow::Error::downcast_ref) {
             Some(Refusal::NoRelayAnswers | Refusal::BureauSilent) => reporter.has_been_away(),
             refusal => refusal == Some(&Refusal::NoVolunteerKnown),
         };
-        self.office.show(|view| view.is_stranded = is_stranded);
+        self.show(|view| view.is_stranded = is_stranded);
         reached.inspect(|_| reporter.note_contact())
     }
 
     async fn stopped(&self) {
-        self.stop.cancelled().await;
+        self.closing.cancelled().await;
     }
 
     async fn hurried(&self) {
-        self.office.tend_now.notified().await;
+        self.tend_now.notified().await;
     }
 
     fn tell(&self, item: &Item, news: News<'_>) {
-        let office = self.office;
         match news {
             News::Leaving(masthead, bytes) => {
                 let sealed_to = masthead.editors.iter().filter(|card| item.sealed_to.contains(&card.key));
                 let editors = sealed_to.map(|card| card.name.clone()).collect();
                 let sending =
                     Sending { id: item.id, editors, bytes, held_bytes: 0, unproved_round_trips: 0, trouble: None };
-                office.show(|view| view.sending = Some(sending));
+                self.show(|view| view.sending = Some(sending));
             }
-            News::Progress(progress, line) => office.show(|view| {
+            News::Progress(progress, line) => self.show(|view| {
                 let Some(sending) = &mut view.sending else { return };
                 sending.unproved_round_trips = line.tally().borrow().unproved.trips;
                 (sending.held_bytes, sending.trouble) = match progress {
@@ -223,18 +209,18 @@ impl Host for Errand<'_> {
                 };
             }),
             News::Fetched => {
-                office.show(|view| {
+                self.show(|view| {
                     let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);
                     view.fetched.push(Posted::of(item, known.map(|it| it.opening.clone()).unwrap_or_default()));
                 });
-                office.look();
-                office.expect_replies.notify_one();
+                self.look();
+                self.expect_replies.notify_one();
             }
             News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned => {
-                office.look();
-                office.show(|view| view.sending = None);
+                self.look();
+                self.show(|view| view.sending = None);
                 if matches!(news, News::Stored(_)) {
-                    office.expect_replies.notify_one();
+                    self.expect_replies.notify_one();
                 }
             }
         }

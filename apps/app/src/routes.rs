@@ -153,7 +153,7 @@ async fn message(door: State, Path(id): Path<ItemId>) -> Answer<Json<String>> {
 }
 
 async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
-    Ok(door.office()?.change_outbox(|outbox| outbox.remove(&id.to_string()).map(drop)).await?)
+    Ok(door.office()?.change_outbox(move |outbox| outbox.remove(&id.to_string()).map(drop)).await?)
 }
 
 async fn resume(door: State) -> Answer<()> {

@@ -120,8 +120,7 @@ fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_u
 }
 
 #[test]
-#[should_panic(expected = "she stays with the dead inbox")]
-fn known_issue_a_reporter_leaves_an_instance_whose_own_inbox_is_down() {
+fn a_reporter_leaves_an_instance_whose_own_inbox_is_down() {
     let inboxes = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
     let service = |inbox: &str| format!("services.inbox = {{ address = {inbox:?}, protocol = 'own_inbox' }}");
     let mut network = Network::with_services(&service(&inboxes[0]));

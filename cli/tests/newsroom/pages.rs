@@ -85,7 +85,12 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     let lost = link.lost();
     tab.shows("#items .standing", "Delivered to paris");
     let facts = tab.text("#items .facts");
-    assert!(facts.starts_with("All content Proved") && facts.contains("Unproved round trip"), "{facts}");
+    assert!(
+        facts.starts_with("As judged at delivery")
+            && facts.contains("All content Proved")
+            && facts.contains("Unproved round trip"),
+        "{facts}"
+    );
     assert!(link.lost() >= lost + 15, "4 MB are over 3,000 packets");
 
     let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));

@@ -132,6 +132,11 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if !asked.json.wanted {
         listing.items.iter().for_each(|item| println!("{}", in_words(item)));
     }
+    if listing.items.iter().any(|item| matches!(item.state, State::Stored { .. })) {
+        eprintln!(
+            "A proof falls if the operator later disowns a machine that timed it. Only your editor's desk shows that."
+        );
+    }
     listing.damaged.iter().for_each(|why| eprintln!("alibi: {why}"));
     anyhow::ensure!(listing.damaged.is_empty(), "some items' entries cannot be read");
     if listing.items.is_empty() {
@@ -204,7 +209,7 @@ fn in_words(item: &Item) -> String {
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
         State::Stored { bureau, facts } => {
-            format!("stored at {bureau}, for an editor to fetch; {}", facts_in_words(facts))
+            format!("stored at {bureau}, for an editor to fetch; as judged at its delivery, {}", facts_in_words(facts))
         }
     };
     let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));

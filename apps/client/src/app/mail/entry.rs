@@ -3,14 +3,14 @@
 //! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
 //! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, PublicKey, files};
-use alibi_parcel::{Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, pack};
+use alibi_parcel::{Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, pack, syncing_behind};
 use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::UploadId;
@@ -25,6 +25,12 @@ use crate::{Bureaus, Profile, Reporter, Settings};
 const ENTRY: &str = "entry.toml";
 /// A cover for her own key, from which the editors' is made.
 const OWN_COVER: &str = "own.sealed";
+/// A lock on this file asks whoever is sending the item to let go of it.
+const WANTED: &str = "wanted";
+/// How often a program looks whether another wants an item, or has let go of it.
+pub const TURN_POLL: Duration = Duration::from_millis(50);
+/// A sender first closes its session.
+const LET_GO_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What the outbox shows of an item. The message and the files' names are only inside the seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +124,7 @@ impl Entry {
             profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
         let draft = Draft::begin_in(outbox)?;
         let (body, identity) = (draft.path().join("body"), &reporter.identity);
-        let contents = pack(sources, &story, identity, create(&body)?)?;
+        let contents = syncing_behind(&create(&body)?, |file| pack(sources, &story, identity, file))?;
         let item = Item {
             id: contents.id(),
             story,
@@ -147,11 +153,30 @@ impl Entry {
         Ok(item)
     }
 
-    /// `None` if another command has it, or it has left the outbox.
+    /// `None` if another command has it or wants it, or it has left the outbox.
     pub fn take(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
         let folder = outbox.join(id.to_string());
-        let Some(lock) = lock(&folder)? else { return Ok(None) };
-        Ok(Some(Self { item: Item::read(&folder)?, folder, _lock: lock }))
+        lock(&folder)?.filter(|_| !is_wanted(&folder)).map(|lock| Self::under(lock, folder)).transpose()
+    }
+
+    /// As [`seize`].
+    pub fn seize(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
+        let folder = outbox.join(id.to_string());
+        seize(&folder)?.map(|lock| Self::under(lock, folder)).transpose()
+    }
+
+    fn under(lock: File, folder: PathBuf) -> anyhow::Result<Self> {
+        Ok(Self { item: Item::read(&folder)?, folder, _lock: lock })
+    }
+
+    /// Ends once another command wants to change the item.
+    pub fn wanted(&self) -> impl Future<Output = ()> + use<> {
+        let folder = self.folder.clone();
+        async move {
+            while !is_wanted(&folder) {
+                tokio::time::sleep(TURN_POLL).await;
+            }
+        }
     }
 
     pub fn item(&self) -> &Item {
@@ -212,8 +237,28 @@ pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> 
     Ok(opened.with_context(|| own.display().to_string())?.into_cover().contents)
 }
 
+/// Has whoever is sending the item let go, and blocks until then. `None` if the folder is gone.
+pub fn seize(folder: &Path) -> anyhow::Result<Option<File>> {
+    let (until, mut asking) = (Instant::now() + LET_GO_PATIENCE, None);
+    while folder.try_exists()? {
+        if let Some(lock) = lock(folder)? {
+            return Ok(Some(lock));
+        }
+        let stuck = "your app or another command does not let go of the item; if it is stopped, resume or end it";
+        anyhow::ensure!(Instant::now() < until, stuck);
+        let open = || File::options().append(true).create(true).mode(0o600).open(folder.join(WANTED));
+        asking = asking.or_else(|| open().ok().filter(|file| file.try_lock().is_ok()));
+        std::thread::sleep(TURN_POLL);
+    }
+    Ok(None)
+}
+
+fn is_wanted(folder: &Path) -> bool {
+    File::open(folder.join(WANTED)).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 /// `None` if another command has the folder, or it is gone.
-pub fn lock(folder: &Path) -> io::Result<Option<File>> {
+fn lock(folder: &Path) -> io::Result<Option<File>> {
     let locked = File::open(folder).and_then(|file| Ok(file.try_lock().map(|()| file)?));
     match locked {
         Err(why) if matches!(why.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => Ok(None),

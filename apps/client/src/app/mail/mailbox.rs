@@ -5,18 +5,22 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use alibi_base::{BadInput, files};
 use alibi_parcel::{Draft, Parcel, Unopened, ids_in, make_folder};
 use alibi_proof::Policy;
 use alibi_protocol::mail::{Answer, Ask, Held, ItemId, SPAN_BYTES, Search, ShelfKey};
+use alibi_protocol::service::Failure;
 use alibi_records::item::Listed;
+use alibi_stream::StreamError;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
-use super::{Host, is_gone, unless_stopped};
+use super::proved::Unbrought;
+use super::{Host, is_gone, pause, unless_stopped};
 use crate::app::reporter::{read, write};
 use crate::transfer::Tally;
 use crate::{Bureaus, Profile, Reporter, Settings};
@@ -25,6 +29,7 @@ const SEALED: &str = ".sealed";
 const BUREAUS: &str = "bureaus.toml";
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
+const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
 
 pub struct Mailbox<'a> {
     reporter: &'a Reporter,
@@ -116,7 +121,7 @@ impl<'a> Mailbox<'a> {
         for profile in profiles {
             let bureau = profile.bureaus.to_string();
             collected.asked.push(bureau.clone());
-            match self.collect_by(profile, &mut collected, host).await {
+            match self.keep_collecting(profile, &mut collected, host).await {
                 Err(why) if is_gone(&why) && posted.bureaus.contains_key(&bureau) => {}
                 outcome => {
                     collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err())
@@ -162,6 +167,26 @@ impl<'a> Mailbox<'a> {
             draft.finish(&id.to_string())?;
         }
         Ok(folder)
+    }
+
+    /// An instance learns that its inbox is down from a request that fails. It then sends a new session on to another.
+    async fn keep_collecting(
+        &self,
+        profile: Profile,
+        collected: &mut Collected,
+        host: &impl Host,
+    ) -> anyhow::Result<()> {
+        for wait_ms in INBOX_WAITS_MS {
+            match self.collect_by(profile.clone(), collected, host).await {
+                Err(why)
+                    if matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unreachable))) =>
+                {
+                    pause(host, Duration::from_millis(wait_ms)).await?
+                }
+                outcome => return outcome,
+            }
+        }
+        self.collect_by(profile, collected, host).await
     }
 
     async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {

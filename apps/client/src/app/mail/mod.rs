@@ -7,6 +7,8 @@ mod outbox;
 mod proved;
 mod sending;
 
+use std::time::Duration;
+
 use alibi_records::masthead::Masthead;
 
 pub use entry::{Facts, Item, State};
@@ -59,6 +61,10 @@ async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::
         () = host.stopped() => Err(Interrupted.into()),
         done = work => done,
     }
+}
+
+async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
+    tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
 }
 
 /// Whether the network no longer has the bureau.

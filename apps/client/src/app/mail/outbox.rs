@@ -12,15 +12,13 @@ use anyhow::Context;
 use foldhash::HashMap;
 
 use super::asking::{CLOSE_PATIENCE, Counter, masthead};
-use super::entry::{self, Entry};
-use super::sending::Attempt;
-use super::{Facts, Host, Interrupted, Item, News, State, Stuck, is_gone, unless_stopped};
+use super::entry::{self, Entry, TURN_POLL};
+use super::sending::{Attempt, Wanted};
+use super::{Facts, Host, Interrupted, Item, News, State, Stuck, is_gone, pause, unless_stopped};
 use crate::transfer::Line;
 use crate::{Bureaus, Profile, Reporter, Settings};
 
 const FIRST_WAIT: Duration = Duration::from_secs(1);
-/// How often it looks whether another program has let go of an item.
-const TURN_POLL: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// While every item is stored, and waits only for an editor.
 const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
@@ -80,10 +78,12 @@ impl<'a> Outbox<'a> {
     }
 
     /// Destroys her copy of the item whose id starts so. A bureau keeps what it has.
+    ///
+    /// This and the next two block until any program that is sending the item has let go of it.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
         let id = ItemId::pick(typed, self.ids()?, "in the outbox")?;
         let folder = self.folder.join(id.to_string());
-        let _lock = entry::lock(&folder)?.context("your app or another command is sending that item; stop it first")?;
+        let _lock = entry::seize(&folder)?.context("that item has just left the outbox")?;
         Ok(entry::discard(&folder).map(|()| id)?)
     }
 
@@ -209,6 +209,7 @@ impl<'a> Outbox<'a> {
                     // Each attempt is a session in the log, so one that waits for a person is not made often.
                     Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
                 },
+                Err(why) if why.is::<Wanted>() => is_well = false,
                 Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
             }
         }
@@ -268,11 +269,16 @@ impl<'a> Outbox<'a> {
     }
 
     fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
-        self.list()?.items.iter().try_for_each(|item| {
-            Entry::take(&self.folder, item.id)?
-                .context("your app or another command is sending an item; stop it first")?
-                .change(&change)
-        })
+        for item in self.list()?.items {
+            let mut changed = item.clone();
+            change(&mut changed);
+            if changed != item
+                && let Some(mut entry) = Entry::seize(&self.folder, item.id)?
+            {
+                entry.change(&change)?;
+            }
+        }
+        Ok(())
     }
 
     /// In order.
@@ -290,8 +296,4 @@ fn delayed(host: &impl Host, item: &Item, why: anyhow::Error) -> anyhow::Result<
     }
     host.tell(item, News::Delayed(&why));
     Ok(why)
-}
-
-async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
-    tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
 }

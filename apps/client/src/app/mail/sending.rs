@@ -33,6 +33,10 @@ pub enum Stuck {
     Stopped,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("you are changing or removing it")]
+pub struct Wanted;
+
 impl Sent {
     pub fn facts(&self) -> Facts {
         let (account, is_saved) = (&self.account, self.closed.is_ok());
@@ -57,13 +61,13 @@ impl<H: Host> Attempt<'_, H> {
         let item = self.entry.item();
         let connect = async |profile| {
             let profile = Profile { story: Some(item.story.clone()), item: Some(item.tag), ..profile };
-            let line = unless_stopped(self.host, self.host.connect(self.reporter, profile.clone())).await;
-            line.map(|line| (line, profile))
+            let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
+            unless_stopped(self.host, line).await.map(|line| (line, profile))
         };
         let chosen = item.profile(self.reporter, None)?;
         let begun_at = item.begun_at.as_deref().filter(|_| !chosen.bureaus.is_one());
         let connected = match connect(item.profile(self.reporter, begun_at)?).await {
-            Err(_) if begun_at.is_some() => connect(chosen).await,
+            Err(why) if begun_at.is_some() && !why.is::<Wanted>() => connect(chosen).await,
             connected => connected,
         };
         connected.inspect_err(|why| self.note(why))
@@ -72,7 +76,7 @@ impl<H: Host> Attempt<'_, H> {
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
     pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
         let (host, stop_after) = (self.host, profile.stop_after);
-        let stored = unless_stopped(host, self.upload(&line, profile)).await;
+        let stored = unless_stopped(host, unless_wanted(self.entry.wanted(), self.upload(&line, profile))).await;
         let mut earlier = None;
         if let Ok((upload, _)) = &stored {
             line.client().note_delivery();
@@ -119,8 +123,19 @@ impl<H: Host> Attempt<'_, H> {
 
     /// The note is only for her to read, so a home that cannot be written may lose it.
     pub fn note(&mut self, why: &anyhow::Error) {
-        if !why.is::<Interrupted>() {
+        if !why.is::<Interrupted>() && !why.is::<Wanted>() {
             self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
         }
+    }
+}
+
+async fn unless_wanted<T>(
+    wanted: impl Future<Output = ()>,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        done = work => done,
+        () = wanted => Err(Wanted.into()),
     }
 }
