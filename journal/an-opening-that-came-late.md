@@ -33,3 +33,5 @@ No rule can make exit 0 answer for a record that arrives later. The check asked 
 
 With `--log-level debug` the client names a session just before its first payload leaves. That is a record which no witness, shard or home can lose.
 After exit 0, exactly those sessions must have receipts, and the command must have counted each. The audit must pass, or fail only for unclosed sessions that are not among them, at most one for each try that sent nothing.
+
+Her next command now [closes such a session](counts-that-outlive-a-kill.md).

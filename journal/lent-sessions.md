@@ -31,6 +31,7 @@ At first borrowing made `replies` slower. A closing client sends its claims at o
 Sends to 150 stories in a row left 150 clients waiting. Each follows every other's ledger, so the app had 11,930 files open, where 1,024 is the usual limit. It now keeps 16.
 Four were tried first. Four senders with six sets of terms then often found none: 2,048 sends and 138 items took 1,129 sessions.
 
-A `send` exits 0, the app is killed a second later, and the story's audit fails for good, also after the app has started again. This is still so.
+A `send` exits 0, the app is killed a second later, and the story's audit fails for good, also after the app has started again.
 The app could sign the count as it puts the client back, and leave it on disk for the next start. It would have to take that back, durably, before the next payload.
 A copy of her home from those seconds would then still hold a count that is too low, and could hide the round trips after it. A false failure is safer than that, so it was not built.
+The count now waits [in memory](counts-that-outlive-a-kill.md), and an audit waits for it.

@@ -90,10 +90,18 @@ impl Editor {
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.
     pub async fn scan(&self, filter: &Filter, mut show: impl FnMut(&Circuit, &Claim, Verdict)) -> anyhow::Result<()> {
-        let mut show = |items: &[Item]| {
+        let show = |items: &[Item]| {
             for item in items {
                 item.receipt.into_iter().for_each(|(claim, verdict)| show(&item.entry().circuit, claim, verdict));
             }
+        };
+        self.show(filter, show).await
+    }
+
+    /// The same with openings and closing counts.
+    pub(crate) async fn show(&self, filter: &Filter, mut show: impl FnMut(&[Item])) -> anyhow::Result<()> {
+        let mut show = |items: &[Item]| {
+            show(items);
             Ok(())
         };
         let Reading { pinned, scope, .. } = self.begin(filter).await?;

@@ -5,6 +5,7 @@
 
 mod batch;
 mod editor;
+mod loans;
 mod memory;
 mod pages;
 pub mod viewer;
@@ -13,4 +14,5 @@ mod witnessed;
 pub use alibi_records::receipts::Filter;
 pub use batch::{Batch, Entry};
 pub use editor::{Editor, Item, Reading, write_line};
+pub use loans::Loans;
 pub use memory::Memory;

@@ -1,9 +1,13 @@
 //! Her commands, while her app runs.
 
+use std::net::TcpListener;
+use std::process::Command;
+
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Running;
-use crate::common::{Ran, eventually};
+use crate::common::{BUREAU, LOG_PORTS, Ran, eventually, own_ip};
 use crate::link::Link;
 use crate::{Newsroom, STORY};
 
@@ -60,24 +64,115 @@ fn a_command_does_without_an_app_that_is_stopped() {
     let room = Newsroom::start();
     let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
     app.url();
-    rustix::process::kill_process(rustix::process::Pid::from_child(&app.child), rustix::process::Signal::STOP).unwrap();
+    rustix::process::kill_process(rustix::process::Pid::from_child(&app.child), Signal::STOP).unwrap();
     room.succeed("send note --home ana");
 }
 
-/// An open bug. The app signs the count only when it closes the session.
+fn start_app(room: &Newsroom) -> Running {
+    let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
+    app.url();
+    app
+}
+
+/// Starts a command, and again if a stall ends it, until it has got as far as is wanted.
+fn start_until<T>(room: &Newsroom, words: &[&str], sign: impl Fn(&Running) -> Option<T>) -> (Running, T) {
+    let mut running = Running::start(&mut room.network.command(words));
+    let seen = eventually(words[0], || {
+        if running.child.try_wait().unwrap().is_some() {
+            running = Running::start(&mut room.network.command(words));
+        }
+        sign(&running).ok_or(())
+    });
+    (running, seen)
+}
+
+fn kill(mut program: Running) {
+    program.child.kill().and_then(|()| program.child.wait()).unwrap();
+}
+
+fn is_closed(audit: &Ran) -> bool {
+    audit.out.contains("Proved") && !audit.out.contains("closing count")
+}
+
 #[test]
-#[should_panic(expected = "a send that exited 0 left its session open")]
 fn a_send_that_exited_0_has_its_count_although_the_app_is_then_killed() {
     let room = Newsroom::start();
     room.network.add_editor("chief");
-    // After a stall, the app may have closed a session in time.
-    for story in 0..10 {
-        let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
-        app.url();
-        room.succeed(&format!("send note --home ana --story s{story}"));
-        app.child.kill().and_then(|()| app.child.wait()).unwrap();
-        room.succeed("send note --home ana");
-        let audit = room.run_until(&format!("audit --home chief --story s{story}"), |ran| ran.out.contains("Proved"));
-        assert!(!audit.out.contains("no closing count"), "a send that exited 0 left its session open");
+    for story in 0..4 {
+        let app = start_app(&room);
+        let send = || room.succeed(&format!("send note --home ana --story s{story}"));
+        (0..=story / 2).for_each(|_| drop(send()));
+        kill(app);
+        // Her next command sends it, and so does her next app.
+        let _next = if story % 2 == 0 { Ok(room.succeed("send note --home ana")) } else { Err(start_app(&room)) };
+        room.run_until(&format!("audit --home chief --story s{story}"), is_closed);
     }
+}
+
+#[test]
+fn no_count_hides_a_send_that_was_in_flight_when_the_app_was_killed_even_if_her_home_is_put_back() {
+    let mute = TcpListener::bind((own_ip(), 0)).unwrap();
+    let services = format!("services.mute.address = '{}'", mute.local_addr().unwrap());
+    let room = Newsroom::with_services(&services);
+    let app = start_app(&room);
+    room.succeed(&format!("send note --home ana --story {STORY}"));
+    assert!(Command::new("cp").arg("-a").args(["ana", "copy"].map(|it| room.path(it))).status().unwrap().success());
+    mute.set_nonblocking(true).unwrap();
+    let send = ["send", "second", "--home", "ana", "--story", STORY, "--service", "mute"];
+    let (sending, _arrived) = start_until(&room, &send, |_| mute.accept().ok());
+    [app, sending].into_iter().for_each(kill);
+
+    std::fs::remove_dir_all(room.path("ana")).unwrap();
+    std::fs::rename(room.path("copy"), room.path("ana")).unwrap();
+    room.succeed("send note --home ana");
+    let audit = room.run_until(&format!("audit --home edna --story {STORY}"), |ran| ran.out.contains("Proved"));
+    audit.fails(1, "no closing count");
+}
+
+#[test]
+fn an_audit_waits_for_the_count_of_a_session_that_the_app_keeps_open() {
+    let room = Newsroom::start();
+    let _app = start_app(&room);
+    room.succeed(&format!("send note --home ana --story {STORY}"));
+    let audit = room.run_until(&format!("audit --home edna --story {STORY}"), |ran| ran.out.contains("Proved"));
+    assert!(is_closed(&audit), "{audit:?}");
+}
+
+#[test]
+fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_command() {
+    let room = Newsroom::start();
+    std::fs::write(room.path("note"), "news").unwrap();
+    let signal_log = |signal| LOG_PORTS.map(|port| room.network.signal(&format!("log-{port}"), signal));
+    signal_log(Signal::STOP);
+    let send = ["send-file", "note", "--home", "ana", "--story", STORY];
+    let (sending, _) = start_until(&room, &send, |sending| {
+        let open = std::fs::read_dir(format!("/proc/{}/fd", sending.child.id())).ok()?.flatten();
+        open.filter_map(|it| it.path().read_link().ok()).find(|file| file.parent() == Some("/dev/shm".as_ref()))
+    });
+    kill(sending);
+    signal_log(Signal::CONT);
+
+    room.succeed(&format!("send note --home ana --story {STORY}"));
+    room.until(&format!("audit --home edna --story {STORY}"), |told| told["report"]["sessions"].as_u64() > Some(1));
+    room.run_until(&format!("audit --home edna --story {STORY}"), is_closed);
+}
+
+#[test]
+fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
+    let room = Newsroom::start();
+    let [first, second] = ["-m one", "-m two"].map(|arguments| room.seal(arguments));
+    // No upload can end, so whoever begins one holds its item.
+    room.network.signal("inbox", Signal::STOP);
+    let _app = start_app(&room);
+    let await_sending = |id: &str| {
+        let folder = std::fs::File::open(room.path("ana/outbox").join(id)).unwrap();
+        eventually("the app has it", || folder.try_lock().map(|()| folder.unlock()).err().ok_or(()));
+    };
+    await_sending(&first);
+    room.run(&format!("outbox --home ana --list --resume --bureau {BUREAU}")).ok();
+    await_sending(&first);
+    room.run(&format!("outbox --home ana --remove {first}")).ok();
+    room.network.signal("inbox", Signal::CONT);
+    assert_eq!(room.tend_outbox(), [&*second]);
+    assert!(room.run("outbox --home ana --list").ok().contains("as judged at its delivery"));
 }

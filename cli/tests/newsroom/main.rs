@@ -32,8 +32,13 @@ struct Newsroom {
 
 impl Newsroom {
     fn start() -> Self {
+        Self::with_services("")
+    }
+
+    fn with_services(more: &str) -> Self {
         let inbox = format!("{}:7800", own_ip());
-        let mut room = Self { network: Network::with_services(&format!("services.inbox.address = {inbox:?}")), inbox };
+        let mut room =
+            Self { network: Network::with_services(&format!("services.inbox.address = {inbox:?}\n{more}")), inbox };
         fs::write(room.path("stores.toml"), "folders = ['site/b', 'site/c']").unwrap();
         room.start_inbox();
         room.network.join("ana");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
-use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId, Shift};
+use alibi_records::receipts::{self, ClaimId, FIRST_LENT_OPENING, OPENING_LASTS, Run, RunId, SessionId, Shift};
 
 use crate::claim::{Sealed, SignedClaim};
 use crate::course::Course;
@@ -16,6 +16,7 @@ pub struct Session {
     sent: u64,
     /// The context of the latest opening or round trip, under which the closing count is signed.
     last_context: Option<Arc<Sealed>>,
+    first_opening: u32,
     openings: u32,
     /// The opening that the log has yet to save, and when it was signed.
     opening: Option<(RunId, Moment)>,
@@ -72,12 +73,18 @@ impl Session {
             id,
             sent: 0,
             last_context: None,
+            first_opening: 0,
             openings: 0,
             opening: None,
             opened: None,
             undated: None,
             is_closed: false,
         }
+    }
+
+    /// Has its openings say whether her app lends it.
+    pub fn set_lent(&mut self, is_lent: bool) {
+        self.first_opening = if is_lent { FIRST_LENT_OPENING } else { 0 };
     }
 
     pub fn record(&self) -> &receipts::Session {
@@ -103,7 +110,8 @@ impl Session {
             return None;
         }
         let context = course.context();
-        let signed = SignedClaim::new(context.clone(), Run::open(identity, context.hash(), self.openings));
+        let signed =
+            SignedClaim::new(context.clone(), Run::open(identity, context.hash(), self.first_opening + self.openings));
         (self.openings, self.undated) = (self.openings + 1, None);
         (self.opening, self.last_context) = (Some((signed.id(), now)), Some(context.clone()));
         Some(signed)
@@ -153,7 +161,17 @@ impl Session {
     /// since the log may yet save that.
     pub fn close(&mut self, identity: &Identity) -> Option<SignedClaim> {
         self.is_closed = true;
-        let context = self.last_context.take()?;
+        self.count(identity).inspect(|_| self.last_context = None)
+    }
+
+    /// The name of its next round trip, from the signing of its opening until it is closed.
+    pub fn next(&self) -> Option<ClaimId> {
+        self.last_context.as_ref().map(|_| ClaimId { session: self.id, seq: self.sent })
+    }
+
+    /// Signs the count so far. Unless the session is closed, that must be destroyed before more payload leaves.
+    pub fn count(&self, identity: &Identity) -> Option<SignedClaim> {
+        let context = self.last_context.clone()?;
         let run = Run::close(identity, context.hash(), self.sent);
         Some(SignedClaim::new(context, run))
     }

@@ -134,7 +134,7 @@ pub(super) enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
     Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
-    AwaitReceipts,
+    AwaitReceipts(oneshot::Sender<()>),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -154,6 +154,10 @@ impl Client {
         Self::start_with(reporter, profile, |driver, id| driver.examine(id, service.to_owned()))
     }
 
+    pub(super) fn start_to_lend(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
+        Self::start_with(reporter, profile, Driver::lend)
+    }
+
     fn start_with(
         reporter: &Reporter,
         profile: Profile,
@@ -170,8 +174,7 @@ impl Client {
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let (orders, inbox) = mpsc::channel();
-        let (waker, id) = (driver.waker()?, driver.add(profile));
-        driver.tell_of_kept_claims(id);
+        let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
         set_up(&mut driver, id);
         let (client, Tellers { status: told, flow: flows, last_sent: sent_to, bells }) = Self::over(move |order| {
             orders.send(order).ok();
@@ -271,9 +274,11 @@ impl Client {
         self.order(Order::Close);
     }
 
-    /// Its claims go as after [`Self::finish`], but its session stays open.
-    pub(super) fn await_receipts(&self) {
-        self.order(Order::AwaitReceipts);
+    /// Its claims go as after [`Self::finish`], but its session stays open. Once they are saved, its count outlives a kill.
+    pub(super) async fn await_receipts(&self) {
+        let (obey, obeyed) = oneshot::channel();
+        self.order(Order::AwaitReceipts(obey));
+        obeyed.await.ok();
     }
 
     /// No round trip that has not left yet ever does, unless it closes a stream.
@@ -356,7 +361,10 @@ impl Worker {
                         self.attempts = Some(answer);
                         self.driver.seek_attempts(self.id, known);
                     }
-                    Ok(Order::AwaitReceipts) => self.driver.await_receipts(self.id),
+                    Ok(Order::AwaitReceipts(obeyed)) => {
+                        self.driver.await_receipts(self.id);
+                        obeyed.send(()).ok();
+                    }
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),

@@ -4,6 +4,7 @@ mod keeping;
 mod knocking;
 mod timers;
 mod transport;
+mod will;
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,7 +12,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{Private, PublicKey, Stamp, codec};
+use alibi_base::{Home, Private, PublicKey, Stamp, codec};
 use alibi_net::udp::{Socket, Waker};
 use alibi_net::{clock, tcp};
 use alibi_onion::LinkId;
@@ -25,10 +26,12 @@ use rand::rngs::StdRng;
 use self::keeping::{Keeping, KeptClaim};
 use self::timers::Timers;
 use self::transport::{Came, Transport};
+use self::will::Will;
 use crate::engine::{Action, Core, DriverState, Wiring};
 use crate::platform::address;
 use crate::platform::family::Stranded;
 use crate::platform::nat64::Nat64;
+use crate::platform::standing_counts::StandingCounts;
 use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 
@@ -70,6 +73,7 @@ struct Seat {
     source: Source,
     stirred: bool,
     tells_of_kept: bool,
+    will: Option<Box<Will>>,
 }
 
 enum Source {
@@ -158,15 +162,23 @@ impl Driver {
         let address = source.given().or_else(|| source.look(now, &mut self.transport.nat64, true));
         let mut core = Core::new(profile, &kept, address, now, &mut self.shared);
         core.see_nat64(self.transport.nat64.prefix.is_some());
-        self.seats.push(Seat { core, source, stirred: false, tells_of_kept: false });
+        self.seats.push(Seat { core, source, stirred: false, tells_of_kept: false, will: None });
         self.carry_out(id);
         self.timers.set(id, now.raw_ns, now.raw_ns);
         id
     }
 
-    /// Has [`Self::kept_claims`] name this client's.
-    pub(crate) fn tell_of_kept_claims(&mut self, client: ClientId) {
-        self.seats[client.0 as usize].tells_of_kept = true;
+    /// Starts a command's client. It sends the counts that killed ones left, and [`Self::kept_claims`] names its claims.
+    pub(crate) fn add_at(&mut self, home: &Home, profile: Profile) -> io::Result<ClientId> {
+        let (key, (counts, inherited)) = (profile.identity.public(), StandingCounts::inherit(&profile.identity, home)?);
+        for count in inherited {
+            self.store.write(key, Slot::Run(count.id()), Some(count.encode()), true);
+            self.kept.entry(key).or_default().insert(Slot::Run(count.id()), count.encode());
+        }
+        let client = self.add(profile);
+        let seat = &mut self.seats[client.0 as usize];
+        (seat.tells_of_kept, seat.will) = (true, Some(Will::new(counts)));
+        Ok(client)
     }
 
     /// Call it before the first [`Self::poll`]. See [`Core::examine`].
@@ -261,6 +273,11 @@ impl Driver {
         self.order(client, Core::withdraw);
     }
 
+    /// See [`Core::lend`].
+    pub(crate) fn lend(&mut self, client: ClientId) {
+        self.seats[client.0 as usize].core.lend();
+    }
+
     pub fn await_receipts(&mut self, client: ClientId) {
         self.order(client, |core, _, _| core.await_receipts());
     }
@@ -290,7 +307,8 @@ impl Driver {
     }
 
     pub(crate) fn close_store(&mut self) -> io::Result<()> {
-        self.store.close()
+        self.store.close()?;
+        self.seats.iter_mut().flat_map(|seat| &mut seat.will).try_for_each(|will| will.counts.destroy())
     }
 
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
@@ -362,12 +380,13 @@ impl Driver {
         }
         let now = self.note_stall();
         let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
-        let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
+        let Seat { core, source, stirred, will, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
         let local = source.given();
         core.see_address(source.look(now, &mut transport.nat64, core.is_cut_off()));
         core.see_nat64(transport.nat64.prefix.is_some());
         core.advance(now, &mut self.shared);
+        will.iter_mut().for_each(|will| will.revise(core));
         // The port may be serving another client.
         self.shared.wirings.retain(|wiring| is_alone || !matches!(wiring, Wiring::NewPort));
         transport.rewire(&mut self.shared);

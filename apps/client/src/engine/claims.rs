@@ -2,7 +2,8 @@
 
 use alibi_base::Stamp;
 use alibi_onion::LinkId;
-use alibi_records::receipts::Saved;
+use alibi_prover::SignedClaim;
+use alibi_records::receipts::{ClaimId, Saved};
 
 use super::outbox::Chance;
 use super::state::{Core, Phase};
@@ -43,6 +44,25 @@ impl Core {
         if let Some(word) = self.session.as_ref().and_then(|session| session.delivery(&self.profile.identity)) {
             self.outbox.close_session(word, &mut Turn::new(now, shared));
         }
+    }
+
+    /// Has its sessions say that her app lends them. Call it before its first turn.
+    pub(crate) fn lend(&mut self) {
+        self.is_lent = true;
+    }
+
+    /// Whether [`Self::transmit`] could hand out payload.
+    pub(crate) fn may_transmit_payload(&self) -> bool {
+        self.circuits.have_flights()
+    }
+
+    /// The next round trip of an open session that has sent nothing yet, or whose command has ended.
+    pub(crate) fn pause_before(&self) -> Option<ClaimId> {
+        self.session.as_ref()?.next().filter(|next| next.seq == 0 || self.offers.are_awaited)
+    }
+
+    pub(crate) fn count_so_far(&self) -> Option<SignedClaim> {
+        self.session.as_ref()?.count(&self.profile.identity)
     }
 
     pub(super) fn close_session(&mut self, turn: &mut Turn) {

@@ -5,5 +5,6 @@ pub mod connections;
 pub mod family;
 pub mod nat64;
 pub mod radio;
+pub mod standing_counts;
 pub mod steadiness;
 pub mod store;

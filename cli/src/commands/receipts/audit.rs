@@ -2,9 +2,10 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use alibi_audit::viewer::Page;
-use alibi_audit::{Editor, Item, Memory, write_line};
+use alibi_audit::{Editor, Item, Loans, Memory, write_line};
 use alibi_base::{BadInput, Home, Identity, files};
 use alibi_log::Filter;
 use alibi_log::calls::Refusal;
@@ -84,18 +85,21 @@ impl Audit {
             return Err(BadInput::new(why).into());
         }
         outputs::check_apart([&self.export, &self.bundle, &self.page].into_iter().flatten())?;
-        let mut readings = 1..READINGS;
+        let (mut readings, mut may_wait) = (1..READINGS, true);
         loop {
             let memory = Memory::of(&home)?;
-            match block_on(until_stopped(self.read(&network, &identity, &filter, policy.clone(), memory))) {
+            match block_on(until_stopped(self.read(&network, &identity, &filter, policy.clone(), memory, may_wait))) {
                 Err(why)
                     if matches!(why.downcast_ref(), Some(Refusal::OutOfRange | Refusal::Pruned(_)))
                         && readings.next().is_some() => {}
-                outcome => return outcome,
+                Err(why) => return Err(why),
+                Ok(None) => may_wait = false,
+                Ok(Some(report)) => return Ok(report),
             }
         }
     }
 
+    /// `None` if counts have come that it waited for, so that the log must be read again.
     async fn read(
         &self,
         network: &Network,
@@ -103,7 +107,8 @@ impl Audit {
         filter: &Filter,
         policy: Option<Policy>,
         memory: Memory,
-    ) -> anyhow::Result<Report> {
+        may_wait: bool,
+    ) -> anyhow::Result<Option<Report>> {
         let create = |path: &Option<PathBuf>| path.clone().map(Output::create).transpose();
         let mut page = create(&self.page)?.map(|out| (Page::new(policy.clone()), out));
         let (mut export, bundle) = (create(&self.export)?, create(&self.bundle)?);
@@ -124,7 +129,9 @@ impl Audit {
             anyhow::Ok(Bundle::begin(out, network, &question, permit)?)
         };
         let mut bundle = bundle.map(begin).transpose()?;
+        let mut loans = Loans::at(SystemTime::now());
         let write = |items: &[Item]| {
+            loans.note(items);
             let lines = if export.is_some() || bundle.is_some() { Item::lines(items)? } else { Vec::new() };
             if let Some(out) = &mut export {
                 Item::export(items, &lines, out)?;
@@ -139,6 +146,12 @@ impl Audit {
                 .try_for_each(|(item, line)| bundle.add(line, item.entry().circuit.context().borders))
         };
         let report = editor.audit(reading, question, memory, write).await?;
+        if may_wait && !loans.open().is_empty() {
+            eprintln!("Waiting for sessions that a reporter's app has yet to close.");
+            if loans.await_counts(&editor, &report.scope).await? {
+                return Ok(None);
+            }
+        }
 
         if let Some(export) = export {
             let export = export.without_outranked(&report.outranked)?;
@@ -152,6 +165,6 @@ impl Audit {
             page.write(&report, &mut out)?;
             eprintln!("Wrote the page {}. Open it in a browser.", out.finish()?.display());
         }
-        Ok(report)
+        Ok(Some(report))
     }
 }

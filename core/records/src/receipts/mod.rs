@@ -37,7 +37,9 @@ pub use judge::{Circuit, Circuits};
 pub use permit::Permit;
 pub use record::{Record, SNAPSHOT_LOST, Verdicts};
 pub use rule::{Limits, Times};
-pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT};
+pub use run::{
+    Body, Claim, ClaimId, Claims, FIRST_LENT_OPENING, LENT_FOR, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT,
+};
 pub use shift::Shift;
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
 pub use story::{check_new_story, check_story, same_story, story_key};

@@ -17,6 +17,10 @@ pub const UNKNOWN_COUNT: u64 = u64::MAX;
 /// Payload leaves only this long after a saved opening was signed. So a session that sent anything on some day has a
 /// record of that day or the one before, whatever became of its client.
 pub const OPENING_LASTS: Duration = Duration::from_secs(24 * 3600);
+/// How long a reporter's app keeps a session open for her next command.
+pub const LENT_FOR: Duration = Duration::from_secs(10);
+/// Such a session numbers its openings from here, so an audit knows that its count is worth waiting for.
+pub const FIRST_LENT_OPENING: u32 = 1 << 31;
 const PURPOSE: &str = "alibi run 1";
 
 /// Most runs have one claim, which then needs no allocation on any replica.
@@ -146,6 +150,10 @@ pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
 impl Body {
     /// The sender's word that a bureau has stored the session's sealed item. It is an opening, so the witnesses keep it.
     pub const DELIVERY: Self = Self::Open { number: u32::MAX };
+
+    pub fn opens_a_lent_session(&self) -> bool {
+        matches!(self, Self::Open { number: FIRST_LENT_OPENING.. }) && *self != Self::DELIVERY
+    }
 
     /// Empty for an opening or a closing count.
     pub fn claims(&self) -> &[Claim] {

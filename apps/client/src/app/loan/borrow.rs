@@ -111,7 +111,7 @@ impl Borrowed {
             Order::Withdraw => [Ask::Hush, Ask::Close].into_iter().for_each(ask),
             Order::Abandon => ask(Ask::Abandon),
             // No session that names an item is lent, and none is lent on.
-            Order::Attempts(..) | Order::NoteDelivery | Order::AwaitReceipts => {}
+            Order::Attempts(..) | Order::NoteDelivery | Order::AwaitReceipts(_) => {}
         }
     }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alibi_protocol::mail::read_frame;
+use alibi_records::receipts::LENT_FOR;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
@@ -17,10 +18,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::wire::{self, Ask, Call, MAX_FRAME_BYTES, Terms, Told};
+use crate::platform::standing_counts::StandingCounts;
 use crate::{Client, NoReply, Profile, Reporter, Settings, Status, Trip};
 
-/// How long a session stays open for her next command. An audit of its story fails until it has its closing count.
-const LINGER: Duration = Duration::from_secs(10);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
 /// Each client follows every other's ledger, so 40 would use up the files that a program may usually open.
 const MOST_IDLE: usize = 16;
@@ -57,6 +57,7 @@ impl Lender {
     /// Lends until it is stopped, and then closes every session.
     pub async fn serve(self) {
         let (Self { listener, stock, _home }, mut loans) = (self, JoinSet::new());
+        loans.spawn(stock.clone().close_what_was_left());
         while let Some(Ok((command, _))) = stock.stop.run_until_cancelled(listener.accept()).await {
             if wire::is_own(&command) && !stock.stop.is_cancelled() {
                 loans.spawn(stock.clone().answer(command));
@@ -69,9 +70,18 @@ impl Lender {
 }
 
 impl Stock {
+    /// Sends the counts that a killed app left, since no command may come for long.
+    async fn close_what_was_left(self: Arc<Self>) -> anyhow::Result<()> {
+        let mut left = StandingCounts::inherit(&self.reporter.identity, &self.reporter.home)?.1;
+        let Some(policy) = left.pop().map(|count| count.context().context().policy.clone()) else { return Ok(()) };
+        let profile = self.reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, None)?;
+        close(Some(Client::start(&self.reporter, profile)?)).await;
+        Ok(())
+    }
+
     /// After a failure the command starts a client of its own, and so learns the cause.
     async fn answer(self: Arc<Self>, mut command: UnixStream) -> anyhow::Result<()> {
-        let terms = match timeout(LINGER, read_frame(&mut command, MAX_FRAME_BYTES)).await?? {
+        let terms = match timeout(LENT_FOR, read_frame(&mut command, MAX_FRAME_BYTES)).await?? {
             Call::Key => return Ok(command.write_all(&self.reporter.identity.seed()).await?),
             Call::Borrow(terms) => terms,
         };
@@ -93,7 +103,7 @@ impl Stock {
         told.send(Told::Status(Status::Stopped(Ok(())))).ok();
         drop((loan, told));
         let linger = async {
-            timeout(LINGER, self.stop.cancelled()).await.ok();
+            timeout(LENT_FOR, self.stop.cancelled()).await.ok();
             close(self.take(|(its, ..)| *its == ticket)).await
         };
         tokio::join!(close(oldest), linger);
@@ -115,7 +125,7 @@ impl Stock {
 
     fn start(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<Client> {
         let profile = self.reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
-        Client::start(&self.reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile })
+        Client::start_to_lend(&self.reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile })
     }
 }
 
@@ -199,7 +209,7 @@ impl Loan {
             Ask::Hush => {}
             Ask::Close => {
                 self.is_closing = true;
-                self.client.await_receipts();
+                self.client.await_receipts().await;
             }
             Ask::Abandon => drop(self.client.close(Duration::ZERO).await),
         }
