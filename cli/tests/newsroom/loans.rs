@@ -147,7 +147,11 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_comma
     let send = ["send-file", "note", "--home", "ana", "--story", STORY];
     let (sending, _) = start_until(&room, &send, |sending| {
         let open = std::fs::read_dir(format!("/proc/{}/fd", sending.child.id())).ok()?.flatten();
-        open.filter_map(|it| it.path().read_link().ok()).find(|file| file.parent() == Some("/dev/shm".as_ref()))
+        let mut files = open.filter_map(|it| it.path().read_link().ok());
+        // The count is written in the turn in which the opening leaves.
+        files.find(|file| {
+            file.parent() == Some("/dev/shm".as_ref()) && file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+        })
     });
     kill(sending);
     signal_log(Signal::CONT);
@@ -160,7 +164,7 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_comma
 #[test]
 fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
     let room = Newsroom::start();
-    let [first, second] = ["-m one", "-m two"].map(|arguments| room.seal(arguments));
+    let first = room.seal("-m one");
     // No upload can end, so whoever begins one holds its item.
     room.network.signal("inbox", Signal::STOP);
     let _app = start_app(&room);
@@ -173,6 +177,7 @@ fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
     await_sending(&first);
     room.run(&format!("outbox --home ana --remove {first}")).ok();
     room.network.signal("inbox", Signal::CONT);
+    let second = room.seal("-m two");
     assert_eq!(room.tend_outbox(), [&*second]);
     assert!(room.run("outbox --home ana --list").ok().contains("as judged at its delivery"));
 }
