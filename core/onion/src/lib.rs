@@ -79,5 +79,3 @@ impl SendError {
         if message.len() > limit { Err(Self::TooLong { bytes: message.len(), limit }) } else { Ok(()) }
     }
 }
-
-pub fn kn(name: &str, default: f64) -> f64 { static K: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect()); K.iter().rev().find(|it| it.0 == name).map_or(default, |it| it.1) } //KN

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::ClientCircuit;
-use alibi_onion::kn; //KN
 use alibi_onion::client::{Cueing, Passage};
 
 use super::look::{Answer, Look, Trains};
@@ -59,9 +58,6 @@ pub struct Pace {
     size: Size,
     resends: Resends,
     policer: Policer,
-    pub left: usize,
-    late_run: u32,
-    stalls: u32,
 }
 
 /// How things stood before the latest cut for a queue, while answers to earlier cells may yet undo it.
@@ -137,12 +133,9 @@ impl Pace {
     pub fn cueing(&mut self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
         self.cells_apart = ticket.cells / request_cells;
         let trip_s = f64::from(ticket.cells) / self.rate;
-        if self.path.is_echoed && self.cells_apart > 1 {
-            self.pacer.owe(kn("owe", 0.0) * (trip_s / (0.75 * self.path.cue_s())).min(1.0) / self.rate);
-        }
         let times_s = [self.path.cue_s(), trip_s / f64::from(request_cells), trip_s + self.path.rtt_s];
         let [oldest, every, lasts] = times_s.map(Duration::from_secs_f64);
-        Cueing { oldest, every, weight: self.cells_apart, until: now + lasts }
+        Cueing { oldest, every, until: now + lasts }
     }
 
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
@@ -165,17 +158,12 @@ impl Pace {
             flight_s = flight_s.min(1.25 * least_rtt_s + 3.0 * self.path.cue_s());
         }
         let window_cells = (rate * (flight_s + self.path.room_s())) as u32 + 3 * piece_cells;
-        let window_cells = if self.stalls >= 2 && self.left <= kn("left", 4.0) as usize && self.size.cells() >= kn("ts", 16.0) as u32 && kn("th", 0.0) > 0.0 { window_cells.min(piece_cells * kn("th", 0.0) as u32) } else { window_cells };
         Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes }
     }
 
     /// Takes a round trip whose every cell was timed, and what it had to spare.
     pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
-        let is_stalled = f64::from(spare_us) / 1e6 < -5.0 * self.path.jitter_s;
-        self.size.late += f64::from(spare_us < 0 && !is_stalled);
-        self.late_run = if spare_us < 0 { self.late_run + 1 } else { 0 };
-        self.stalls += u32::from(is_stalled && self.late_run == 1);
         if !self.is_searching()
             && f64::from(spare_us) / 1e6 + 2.0 * self.path.jitter_s < LEAST_SPARE * self.path.slack_s
         {
@@ -241,12 +229,8 @@ impl Pace {
                 self.steps_left = CALM_STEPS;
             }
             // Until cues keep coming, a question goes between each two cells.
-            let gaps = if self.awaits_cues(1) && (self.cells_apart <= 1 || kn("two", 1.0) > 0.0) { 2.0 * gaps } else { gaps };
-            let through = 1.0 / within_s.max(through_s / gaps);
-            let mut to = self.rate + (through - self.rate) / (TRAIN_SPEED - 1.0);
-            if kn("ov", 0.0) > 0.0 && (self.steps_left > 0 || kn("ova", 0.0) > 0.0 && growth_s > self.path.jitter_s) { to = to.min((through / (1.0 + 1.0 / f64::from(self.flow().piece_cells))).max(self.rate + (through - self.rate) / kn("ov", 0.0))); }
-            if kn("tr", 0.0) > 0.0 { eprintln!("S {} {through} {to} {:?}", self.rate, self.flow()); }
-            rate = rate.max(to);
+            let gaps = if self.awaits_cues(1) { 2.0 * gaps } else { gaps };
+            rate = rate.max(self.rate + (1.0 / within_s.max(through_s / gaps) - self.rate) / (TRAIN_SPEED - 1.0));
         }
         let limit = self.policer.limit(self.rate, now_s);
         self.set(rate.min(limit));
@@ -310,7 +294,7 @@ impl Pace {
     }
 
     fn set(&mut self, rate: f64) {
-        let greatest = self.path.greatest_rate(self.size.cells()).min(self.resends.greatest_rate.unwrap_or(alibi_onion::kn("cap", f64::MAX)));
+        let greatest = self.path.greatest_rate(self.size.cells()).min(self.resends.greatest_rate.unwrap_or(f64::MAX));
         if rate >= greatest {
             self.steps_left = CALM_STEPS;
         }

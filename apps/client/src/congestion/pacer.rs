@@ -86,12 +86,6 @@ impl Pacer {
         self.is_holding = true;
     }
 
-    /// Counts time for cells that come with the latest round trip, and are not its own.
-    pub fn owe(&mut self, seconds: f64) {
-        self.due_s += seconds;
-        self.next_s += seconds * alibi_onion::kn("on", 1.0);
-    }
-
     /// Takes back what is left of a pause of so many seconds.
     pub fn resume(&mut self, seconds: f64, now_s: f64) {
         if self.train == self.place {

@@ -52,7 +52,7 @@ impl Path {
     /// How old a cue may be.
     pub fn cue_s(&self) -> f64 {
         let spare_s = (self.slack_s - 3.0 * self.jitter_s).max(self.slack_s / 2.0);
-        if self.is_echoed { (alibi_onion::kn("cue", 0.4) * spare_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
+        if self.is_echoed { (0.4 * spare_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
     }
 
     /// The slack that her own queue may use.
@@ -77,6 +77,6 @@ impl Path {
 
     /// Under `echo` each round trip costs more packets, so there are fewer.
     pub fn piece_s(&self) -> f64 {
-        if self.is_echoed { alibi_onion::kn("ps", 2.0) * PIECE_S } else { PIECE_S }
+        if self.is_echoed { 2.0 * PIECE_S } else { PIECE_S }
     }
 }

@@ -13,13 +13,12 @@ const CELLS_REMEMBERED: f64 = 8_000.0;
 pub struct Size {
     cells: f64,
     lost: f64,
-    pub late: f64,
 }
 
 impl Default for Size {
     /// Until a link has shown otherwise, it is taken for ordinary Wi-Fi.
     fn default() -> Self {
-        Self { cells: 150.0, lost: 0.5, late: 0.0 }
+        Self { cells: 150.0, lost: 0.5 }
     }
 }
 
@@ -27,15 +26,12 @@ impl Size {
     /// Takes a round trip that had its reply, with the cells of both directions, and whether one went missing.
     pub fn learn(&mut self, cells: u32, lost: bool) {
         let kept = 1.0 - f64::from(cells) / CELLS_REMEMBERED;
-        self.late *= kept;
         (self.cells, self.lost) = (self.cells * kept + f64::from(cells), self.lost * kept + f64::from(lost));
     }
 
     /// A power of two, so that it seldom changes. One more cell goes the other way.
     pub fn cells(&self) -> u32 {
-        if alibi_onion::kn("size", 0.0) > 0.0 { return alibi_onion::kn("size", 0.0) as u32; } //KN
         let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as u32;
-        let affordable = affordable.min(((alibi_onion::kn("ls", 1e9) * self.cells / self.late) as u32).max(alibi_onion::kn("lf", 4.0) as u32));
         // Single cells take a third more packets, and twice the receipts.
         let least = if self.lost < SPOILED_SHARE * self.cells { 2 } else { 1 };
         1 << affordable.clamp(least, MOST_CELLS).ilog2()

@@ -61,7 +61,7 @@ impl Core {
             purpose: self.profile.purpose,
             echo: self.profile.timing == Timing::Echo,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
-            jitter_us: self.traffic.own_link.slack.deviation_us().map(|us| if self.streams.has_had_any() { us.max(alibi_onion::kn("jit", 0.0) as u32) } else { us }),
+            jitter_us: self.traffic.own_link.slack.deviation_us(),
             ipv6_only: self.is_ipv6_only(),
         }
     }
@@ -301,7 +301,6 @@ impl Core {
             (self.progress.refusal, self.progress.has_arrived) = (None, true);
             self.progress.enter(Activity::Free);
             self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
-            self.traffic.pace.left = self.progress.chooser().map_or(0, |it| it.circuits_left());
             circuit.spend_slack();
             self.take_on(id, turn);
         }

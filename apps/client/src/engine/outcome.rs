@@ -90,7 +90,6 @@ impl Core {
     ) {
         let Some(proving) = &self.circuits[id].proving else { return };
         let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
-        if alibi_onion::kn("tr", 0.0) > 0.0 { eprintln!("T {:.4} left {:.4} cells {} {:?} {:?} {:?} {:?}", now.raw_ns as f64 / 1e9, left.first_payload.raw_ns as f64 / 1e9, ticket.cells, outcome.map(|t| (slack_us(&proving.course, &t), t.stages[0])), passage, self.traffic.pace.flow().cells_per_s, id); } //KN
         match outcome.map(|timings| slack_us(&proving.course, &timings)) {
             Ok(Some(spare_us)) => self.traffic.pace.answered(*ticket, left.first_payload, passage, spare_us, now),
             Err(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),

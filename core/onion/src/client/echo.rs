@@ -35,8 +35,6 @@ struct Open {
 struct Cue {
     left_us: u64,
     came: Stamp,
-    /// How much longer than usual it took to come.
-    late_us: i64,
     /// The request cells that may leave in the next transmission, whatever the pacer says.
     cells: usize,
 }
@@ -48,15 +46,13 @@ pub struct Cueing {
     pub oldest: Duration,
     /// About how far apart request cells leave.
     pub every: Duration,
-    /// The cells that each request cell counts for in the pace, which are many where it fetches a long reply.
-    pub weight: u32,
     pub until: Stamp,
 }
 
 impl Cueing {
     /// The longest time between questions. The rest of a cue's life is for jitter.
     fn interval(&self) -> Duration {
-        self.oldest.mul_f64(crate::kn("int", 0.75))
+        self.oldest * 3 / 4
     }
 }
 
@@ -83,10 +79,6 @@ pub struct Echo {
     /// The questions before this one were asked before the last answer or silence.
     counted: u32,
     is_measured: bool,
-    /// How far her clock usually is past an answer's reading when it comes.
-    usual_lag_us: Option<i64>,
-    bulk_until: Stamp,
-    bulk_weight: u32,
 }
 
 impl Echo {
@@ -107,25 +99,17 @@ impl Echo {
             silences: 0,
             counted: 0,
             is_measured: false,
-            usual_lag_us: None,
-            bulk_until: Stamp::default(),
-            bulk_weight: 1,
         }
     }
 
     /// It has no effect if cells are too far apart to carry the questions.
     pub fn keep_cueing(&mut self, cueing: Cueing) {
-        self.bulk_until = cueing.until; self.bulk_weight = cueing.weight;
-        self.cueing = Some(cueing).filter(|it| it.every < it.interval().mul_f64(crate::kn("dense", 1.0)));
+        self.cueing = Some(cueing).filter(|it| it.every < it.interval());
     }
 
     /// The request cells that the pacer has counted, and that wait only for their cues.
     pub fn ordered(&self) -> usize {
         if self.cueing.is_some() { 0 } else { self.ordered }
-    }
-
-    pub fn weight(&self) -> u32 {
-        self.cueing.filter(|_| crate::kn("w", 0.0) > 0.0).map_or(1, |it| it.weight)
     }
 
     /// The number of the first question that has yet to be made.
@@ -136,13 +120,12 @@ impl Echo {
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
     pub fn follow(&mut self, now: Stamp, gap: Duration, is_last: bool) {
         let by = match self.cueing {
-            Some(cueing) if crate::kn("now", 0.0) == 0.0 || !is_last => self.asked + cueing.interval(),
-            Some(_) => Stamp::default(),
+            Some(cueing) => self.asked + cueing.interval(),
             None if is_last || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
         };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
-        self.wants_answer |= is_last && (crate::kn("last", 1.0) > 0.0 || self.bulk_weight == 1 || now + self.usual_rtt >= self.bulk_until);
+        self.wants_answer |= is_last;
     }
 
     pub fn hear(&mut self, now: Stamp, answer: &Answer) {
@@ -159,15 +142,10 @@ impl Echo {
             (self.silences, self.is_measured) = (0, true);
         }
         (self.ordered, self.counted) = (self.ordered - cells, self.next_number);
-        let lag_us = crate::timing::raw_us(now).wrapping_sub(answer.left_us).cast_signed();
-        let usual_us = self.usual_lag_us.get_or_insert(lag_us);
-        let late_us = lag_us.wrapping_sub(*usual_us);
-        *usual_us = usual_us.wrapping_add(late_us / if late_us > 0 { crate::kn("lu", 16.0) } else { crate::kn("ld", 8.0) } as i64);
-        let late_us = if crate::kn("e1", 0.0) > 0.0 && now < self.bulk_until && self.bulk_weight == 1 { late_us.max(-crate::kn("early", 0.0) as i64 * 1000) } else { 0 };
-        let cue = self.cue.get_or_insert(Cue { left_us: answer.left_us, came: now, late_us, cells: 0 });
+        let cue = self.cue.get_or_insert(Cue { left_us: answer.left_us, came: now, cells: 0 });
         cue.cells += cells;
         if answer.left_us > cue.left_us {
-            (cue.left_us, cue.came, cue.late_us) = (answer.left_us, now, late_us);
+            (cue.left_us, cue.came) = (answer.left_us, now);
         }
     }
 
@@ -178,8 +156,7 @@ impl Echo {
         if self.cueing.is_some() {
             cue.cells = 0;
         }
-        let age_us = (now.at_most_since(cue.came).as_micros() as u64).saturating_add_signed(cue.late_us);
-        match (Duration::from_micros(age_us) <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
+        match (now.at_most_since(cue.came) <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
             (true, true) => self.stale_cues = 0,
             (true, false) => {}
             (false, true) if self.stale_cues == MOST_STALE => {}
@@ -189,12 +166,11 @@ impl Echo {
 
     /// If a request cell may leave now: when a backward cell that has already come left the anchor.
     pub fn take_cue(&mut self, now: Stamp, pacer: &mut Pacer) -> Option<u64> {
-        let weight = self.weight();
         let cue = self.cue.as_mut()?;
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
             // Among cells that the pacer counted a whole cue ago, one more would come too close.
-            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take_several(now, weight)).then_some(())?,
+            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take(now)).then_some(())?,
         }
         Some(cue.left_us)
     }
@@ -233,7 +209,7 @@ impl Echo {
         }
         let number = self.next_number;
         let wants_answer =
-            rides && (crate::kn("ride", 1.0) > 0.0 || self.bulk_weight == 1) || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+            rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }

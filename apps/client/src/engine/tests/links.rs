@@ -9,7 +9,7 @@ use alibi_proof::{Policy, Timing};
 use alibi_protocol::service::{Exchange, Request, Step, Token, UPLOAD_PORT};
 use rand::Rng;
 
-use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
+use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim};
 use super::{RTT, TIMINGS, ask_twice};
 use crate::turn::time as time_of;
 use crate::{Event, Flow};
@@ -91,25 +91,6 @@ impl Bulk {
         let cells = Duration::from_secs_f64(2.0 * 1228.0 * 8e-6 / case.limits.mbit.unwrap());
         let (mut sim, added) = (begin(), (rtt - RTT - cells) / 2);
         sim.detour = Box::new(move |from, to, _| Some(added * u32::from(from.max(to) == CLIENT)));
-        sim.bureau.rtt_us = rtt.as_micros() as u32;
-        Self::start(sim, case, rtt)
-    }
-
-    /// She is in Madrid, where every middle is a landmark, so her link has the first stage nearly to itself.
-    fn by_landmarks(case: Case, last_mile: Duration) -> Self {
-        const MADRID: &str = "40.42,-3.70";
-        let mut sim = Sim::new(case.seed, |profile| {
-            (profile.timing, profile.max_unproved, profile.hint) = (case.timing, None, Some(place(MADRID).into()));
-        });
-        for nodes in [&mut sim.bureau.listed, &mut sim.bureau.planned] {
-            nodes[1..RELAYS].iter_mut().step_by(3).for_each(|middle| middle.kind = landmark(MADRID));
-        }
-        (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
-        sim.detour = Box::new(move |from, to, _| match from.max(to) {
-            CLIENT => Some(last_mile / 2),
-            node => Some(LONG_HAUL * u32::from(node < RELAYS && from % 3 + to % 3 == 3)),
-        });
-        let rtt = RTT + last_mile + 2 * LONG_HAUL;
         sim.bureau.rtt_us = rtt.as_micros() as u32;
         Self::start(sim, case, rtt)
     }
@@ -321,7 +302,6 @@ fn through_an_over_claiming_relay(from_s: u64) {
         let (start, rest) = (bulk.run(Duration::from_secs(from_s)), bulk.run(Duration::from_secs(15 - from_s)));
         let used = (start.bytes + rest.bytes) as f64 / f64::from(bulk.flow.cell_bytes) / capacity / 15.0;
         let queue_ms = (rest.longest_rtt - bulk.rtt).as_secs_f64() * 1e3;
-        if alibi_onion::kn("p", 0.0) > 0.0 { println!("Q {capacity} {slack_ms} {used:.2} {queue_ms:.1}"); continue; } //KN
         assert!(used > 0.7, "{capacity} {slack_ms}: {used}");
         assert!(queue_ms < slack_ms, "a queue of {queue_ms} ms passed the slack: {capacity} {slack_ms}");
     }
@@ -432,30 +412,4 @@ fn table() {
             );
         }
     }
-}
-
-//KNSTART
-#[test]
-#[ignore]
-fn knobs() {
-    use alibi_onion::kn;
-    let (mut b, mut u, mut s, mut c, mut t) = (0, 0, 0, 0, 0.0);
-    let n = kn("n", 4.0) as u64;
-    for seed in 0..n {
-        let case = Case { timing: if kn("own", 0.0) > 0.0 { Timing::Own } else { Timing::Echo }, seed: seed + kn("seed", 0.0) as u64, loss: kn("loss", 0.0), jitter_ms: kn("j", 0.1), keeps_order: true, slack_ms: kn("slack", 15.0), bursts_per_s: kn("bursts", 0.0), is_down: kn("down", 0.0) > 0.0, never: ["CN", "SG", "NZ"][kn("never", 0.0) as usize], ..link(kn("mbit", 15.0)) }.within(|it| it.stalls_per_s = kn("stalls", 0.0));
-        let mut bulk = if kn("lm", -1.0) >= 0.0 { Bulk::by_landmarks(case, Duration::from_secs_f64(kn("lm", 0.0) / 1e3)) } else { Bulk::open(case) };
-        bulk.sim.bureau.routes.truncate(kn("routes", 64.0) as usize);
-        let (mut got, mut last) = (0, 0);
-        for tenth in 1..=(kn("s", 30.0) * 10.0) as u64 {
-            let o = bulk.run(Duration::from_millis(100));
-            got += o.sent_bytes - o.unproved_bytes;
-            (u, s) = (u + o.unproved_bytes, s + o.sent_bytes);
-            if o.sent_bytes > 0 { last = tenth; }
-            if kn("v", 0.0) > 0.0 { println!("V {tenth} {} {} {:?} {}", o.sent_bytes, o.unproved_bytes, bulk.flow, bulk.circuits.len()); }
-            if got as f64 >= kn("mb", 1e9) * 1e6 || tenth > last + 300 { break; }
-        }
-        (b, c, t) = (b + got, c + bulk.circuits.len(), t + last as f64 / 10.0);
-    }
-    let n = n as f64;
-    println!("R {:.1} MB in {:.1} s, {:.3} MB/s ({:.0}%), {:.1}% Unproved, {:.1} circuits, {} kB each", b as f64 / 1e6 / n, t / n, b as f64 / 1e6 / t, b as f64 * 8e-4 / t / TCP_SHARE / kn("mbit", 15.0), 100.0 * u as f64 / s as f64, c as f64 / n, b / c / 1000);
 }

@@ -173,12 +173,6 @@ impl Chooser {
         self.trouble.as_ref()
     }
 
-    /// How many circuits her plan has that are not stopped.
-    pub fn circuits_left(&self) -> usize {
-        let planned = BTreeSet::from_iter(self.planned().iter().map(|(relays, _)| RelayId::of_circuit(relays)));
-        planned.difference(&self.stopped).count()
-    }
-
     /// Whether the budget has room for a circuit that is not needed yet.
     pub fn affords_standby(&self, now: Stamp) -> bool {
         self.budget.has_spare(now)
