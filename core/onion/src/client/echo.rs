@@ -76,7 +76,7 @@ pub struct Echo {
     unanswered: usize,
     /// How often the wait for an answer has run out, since one last came in time.
     silences: u32,
-    /// The questions before this one were asked before the last answer or silence.
+    /// The questions before this one were asked before the last timely answer or silence.
     counted: u32,
     is_measured: bool,
 }
@@ -139,9 +139,10 @@ impl Echo {
         });
         if let Some(rtt) = newest.map(|left| now.at_most_since(left)) {
             self.usual_rtt = if self.is_measured { (self.usual_rtt * 3 + rtt) / 4 } else { rtt };
-            (self.silences, self.is_measured) = (0, true);
+            // An answer that came too late must leave the wait to double, or every later one would be too late as well.
+            (self.silences, self.counted, self.is_measured) = (0, self.next_number, true);
         }
-        (self.ordered, self.counted) = (self.ordered - cells, self.next_number);
+        self.ordered -= cells;
         let cue = self.cue.get_or_insert(Cue { left_us: answer.left_us, came: now, cells: 0 });
         cue.cells += cells;
         if answer.left_us > cue.left_us {
@@ -247,5 +248,33 @@ impl Echo {
             .into_iter()
             .flatten()
             .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::question::Arrived;
+
+    #[test]
+    fn cells_go_on_leaving_once_every_answer_takes_longer_than_she_waits() {
+        let ms = Duration::from_millis;
+        let (mut echo, mut pacer, mut answers) = (Echo::new(ms(20)), Pacer::for_cells(), VecDeque::new());
+        let mut unsent = 0;
+        for time in 1..2_000 {
+            let now = Stamp::default() + ms(time);
+            unsent += usize::from(time < 300 && time % 10 == 0);
+            while let Some((_, number)) = answers.pop_front_if(|(due, _)| *due <= time) {
+                echo.hear(now, &Answer { left_us: time, arrivals: vec![Arrived { number, at_us: 0 }] });
+            }
+            echo.tick(now, ms(15));
+            echo.freshen(now);
+            while unsent > 0 && echo.take_cue(now, &mut pacer).is_some() {
+                unsent -= 1;
+            }
+            let due = time + if time < 200 { 20 } else { 40 };
+            answers.extend(echo.ask(now, &mut pacer, unsent, None, false).map(|question| (due, question.number)));
+        }
+        assert!(unsent == 0 && answers.is_empty(), "{unsent} cells still wait");
     }
 }
