@@ -1,7 +1,8 @@
 //! Replicas and stores fail while runs keep coming, and while the oldest are dropped.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_log::archiving::{Condition, GetCondition};
 use alibi_logbench::{Process, REPLICAS};
@@ -73,10 +74,41 @@ async fn a_segment_stays_until_its_copies_have_had_time_to_reach_a_disk() {
     room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8\nsettle_s = 5")).await.unwrap();
     // By then the wait of a new leader is mostly over, and only the copy's own age holds it.
     tokio::time::sleep(Duration::from_secs(5)).await;
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
     room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
     assert!(began.elapsed() >= Duration::from_secs(5));
+}
+
+/// The test writes as a deposed leader would, or a write that was reported to have failed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_stays_while_a_copy_is_written_again_behind_the_leaders_back() {
+    const WAIT: Duration = Duration::from_secs(2);
+    let mut room = Newsroom::start().await;
+    let settings = format!("disk_gb = 1e-8\nsettle_s = {}\n", WAIT.as_secs()) + &room.folders(&["a", "b"]);
+    room.rig.set_archive(0, &settings).await.unwrap();
+    let (mut all_written_since, mut greatest_age) = (Instant::now(), Duration::ZERO);
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    let last_write = Instant::now() + 3 * WAIT;
+    let write_and_look = async || {
+        let began = Instant::now();
+        if began < last_write {
+            write_chunks_again(room.rig.path().join("b"), &room.rig.path().join("draft"));
+            greatest_age = greatest_age.max(all_written_since.elapsed());
+            all_written_since = began;
+        }
+        (room.await_archive("a leader", |_| true).await.dropped_bytes > 0).then_some(())
+    };
+    eventually("a drop", write_and_look).await.unwrap();
+    assert!(greatest_age.max(all_written_since.elapsed()) >= WAIT);
+}
+
+fn write_chunks_again(path: PathBuf, draft: &Path) {
+    if let Ok(entries) = fs::read_dir(&path) {
+        entries.flatten().for_each(|entry| write_chunks_again(entry.path(), draft));
+    } else if path.ends_with("0") {
+        fs::write(draft, fs::read(&path).unwrap()).and_then(|()| fs::rename(draft, path)).unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

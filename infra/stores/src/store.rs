@@ -1,17 +1,18 @@
 //! Whole objects in a folder or a bucket. Every call blocks, but none for ever.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use alibi_base::{BadInput, files};
+use alibi_base::{BadInput, Hash, files};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -120,11 +121,21 @@ impl Store {
 
     /// Every object at any depth under a path, with its size.
     pub fn list(&self, path: &str) -> io::Result<Vec<(String, u64)>> {
-        let key = self.key(path)?;
-        let list = async { self.objects.list(Some(&key)).try_collect::<Vec<_>>().await };
-        let found = self.caller.wait_for(self.attempt(LISTING_BYTES, list))?;
+        let found = self.under(path, LISTING_BYTES)?;
         let relative = |key: &Path| key.as_ref()[self.root.as_ref().len()..].trim_start_matches('/').to_owned();
         Ok(found.iter().map(|object| (relative(&object.location), object.size)).collect())
+    }
+
+    /// Changes whenever one of the few objects under a path is written or deleted.
+    pub fn version(&self, path: &str) -> io::Result<Hash> {
+        let describe =
+            |it: ObjectMeta| (String::from(it.location), it.size, it.last_modified.timestamp_micros(), it.e_tag);
+        Ok(Hash::of("alibi store version", &BTreeSet::from_iter(self.under(path, 0)?.into_iter().map(describe))))
+    }
+
+    fn under(&self, path: &str, bytes: u64) -> io::Result<Vec<ObjectMeta>> {
+        let key = self.key(path)?;
+        self.caller.wait_for(self.attempt(bytes, async { self.objects.list(Some(&key)).try_collect().await }))
     }
 
     /// Deletes everything under a path.
@@ -132,9 +143,8 @@ impl Store {
         let (key, folder) = (self.key(path)?, self.folder.as_ref().map(|folder| folder.join(path)));
         let remove = async {
             let Some(folder) = folder else {
-                let delete = async |found: object_store::Result<object_store::ObjectMeta>| {
-                    self.objects.delete(&found?.location).await
-                };
+                let delete =
+                    async |found: object_store::Result<ObjectMeta>| self.objects.delete(&found?.location).await;
                 return self.objects.list(Some(&key)).then(delete).try_collect().await;
             };
             // A crash can leave a draft there, which `object_store` neither lists nor deletes.

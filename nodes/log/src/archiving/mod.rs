@@ -2,7 +2,7 @@
 //!
 //! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
 //! seen that those are two, and that a majority of the replicas reach both. The witnesses must hold all of it too,
-//! and no copy may be younger than `settle_s`.
+//! and both copies must be [known to be `settle_s` old](settling).
 //!
 //! Saving never waits for any of this, and no command reads the archive.
 
@@ -13,7 +13,7 @@ pub mod fuzz;
 mod looking;
 mod moving;
 mod settings;
-mod settling;
+pub(crate) mod settling;
 pub(crate) mod sweeping;
 mod tending;
 
@@ -61,7 +61,7 @@ pub(crate) struct Keeper {
     archive: Arc<Archive>,
     /// By store, since this replica took the lead.
     found: Mutex<Vec<Found>>,
-    settling: Mutex<Settling>,
+    settling: Arc<Settling>,
     /// Held while marks are written and read.
     looking: tokio::sync::Mutex<()>,
 }
@@ -98,12 +98,15 @@ pub(crate) fn serve(
 }
 
 impl Keeper {
-    /// Works whenever this replica leads, even on a full disk, which dropping would relieve.
     pub async fn keep(self: Arc<Self>) {
+        tokio::join!(repeat(|| self.list_new_copies()), self.work_as_leader());
+    }
+
+    /// Works whenever this replica leads, even on a full disk, which dropping would relieve.
+    async fn work_as_leader(&self) {
         loop {
             sleep(PAUSE).await;
             let Some(lead) = self.lead() else { continue };
-            *self.settling.lock() = Settling::new(self.settings.settle_time());
             let work = async {
                 tokio::join!(
                     repeat(|| self.watch_stores()),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Keeper;
 use super::settings::COPIES;
@@ -38,7 +38,8 @@ impl Keeper {
         }
         let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
         let mut surplus = self.local(|log| log.surplus(most))?;
-        surplus.retain(|object| self.has_settled(object));
+        let sound = self.sound_stores();
+        surplus.retain(|object| sound.iter().filter(|&&store| self.settling.is_due(object, store)).count() >= COPIES);
         surplus.truncate(AT_ONCE);
         if !surplus.is_empty() {
             self.drop_from_replicas(surplus).await?;
@@ -56,7 +57,6 @@ impl Keeper {
                 anyhow::Ok((packer.keyed.object, mended))
             })
             .await??;
-        self.settling.lock().note_write(object.contents.id());
         mended.written.clear();
         let holders = self.note(&object, &stores, &mended);
         ensure!(holders.len() >= COPIES, "too few stores took {}", object.contents);
@@ -64,8 +64,23 @@ impl Keeper {
         Ok(self.order(Archival::Copied(object)).await?)
     }
 
-    fn has_settled(&self, object: &Object) -> bool {
-        self.settling.lock().is_over(object.contents.id())
+    /// Whether or not this replica leads.
+    pub(super) async fn list_new_copies(&self) -> anyhow::Result<()> {
+        let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
+        let (settling, rest) = (self.settling.clone(), REST_AN_OBJECT * catalogue.entries.len() as u32);
+        self.with_archive(move |archive| settling.list_new(archive, &catalogue)).await?;
+        sleep(rest).await;
+        Ok(())
+    }
+
+    /// The stores that hold an object, each with whether its copy has settled.
+    async fn read_back(&self, object: &Object) -> anyhow::Result<Vec<(usize, bool)>> {
+        let (keyed, settling, began) = (self.catalogue().await?.keyed(object), self.settling.clone(), Instant::now());
+        let holders = self.mend(object).await?;
+        self.with_archive(move |archive| {
+            archive.at_each(&holders, |store, _| (store, settling.counts(archive, &keyed, store, began)))
+        })
+        .await
     }
 
     async fn drop_from_replicas(&self, objects: Vec<Object>) -> anyhow::Result<()> {
@@ -73,17 +88,15 @@ impl Keeper {
         self.log.replica.witnessed().await?;
         let mut checked = Vec::new();
         for object in objects {
-            checked.push((self.mend(&object).await?, object));
+            checked.push((self.read_back(&object).await?, object));
         }
         // A folder that was unmounted meanwhile has taken its copies onto this host's own disk.
         let (sound, mut kept) = (self.look().await?, 0);
-        // Reading one back may have repaired it.
-        checked.retain(|(_, object)| self.has_settled(object));
-        for (holders, object) in checked {
-            if holders.iter().filter(|store| sound.contains(store)).count() >= COPIES {
+        for (mut holders, object) in checked {
+            holders.retain(|(store, _)| sound.contains(store));
+            kept += usize::from(holders.len() < COPIES);
+            if holders.iter().filter(|(_, has_settled)| *has_settled).count() >= COPIES {
                 self.order(Archival::Drop(object)).await?;
-            } else {
-                kept += 1;
             }
         }
         ensure!(kept == 0, "{kept} segments are in too few stores to be dropped");

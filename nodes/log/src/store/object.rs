@@ -185,8 +185,13 @@ impl Keyed {
         Self { object, folder: key.folder, key: LessSafeKey::new(own.expect("a hash is as long as a key")) }
     }
 
+    /// Where its chunks lie in a store.
+    pub fn path(&self) -> String {
+        self.folder.path(&self.object.path())
+    }
+
     pub fn chunk_path(&self, chunk: u64) -> String {
-        self.folder.path(&format!("{}/{chunk}", self.object.path()))
+        format!("{}/{chunk}", self.path())
     }
 
     /// `None` if it is damaged.

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use alibi_stores::Store;
+use tokio::time::{Instant, advance};
 
 use super::*;
+use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
 use crate::restoring::sparing;
 use crate::store::{Archive, Contents, Custody, Key, Object, Packer, SEALED_BYTES, Source};
@@ -352,4 +355,40 @@ fn no_name_in_a_store_causes_a_panic_or_passes_for_another() {
         path.replace_range(at..at + rng.random_range(0..2), odd.choose(&mut rng).unwrap());
         assert!(Object::of_path(&path) != Some(object.clone()) || path == object.path(), "{path}");
     }
+}
+
+#[tokio::test]
+async fn a_copy_counts_only_if_nobody_wrote_it_from_a_whole_wait_before_its_reading_until_after() {
+    const WAIT: Duration = Duration::from_secs(120);
+    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
+    let (stores, settling) = (Stores::given_to(&mut log), Settling::new(WAIT));
+    add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
+    aside(|| stores.copy(&log)).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    let (archive, catalogue) = (stores.open(), log.catalogue().unwrap());
+    let keyed = catalogue.keyed(catalogue.in_custody(Custody::Copied).next().unwrap());
+    let count = |read_from| aside(|| BOTH.map(|store| settling.counts(&archive, &keyed, store, read_from)));
+    let write_again = |store: usize| {
+        let same = fs::read(stores.chunk(store, &log, &keyed.object)).unwrap();
+        aside(|| stores.open().stores[store].write(&keyed.chunk_path(0), same)).unwrap();
+    };
+    tokio::time::pause();
+    aside(|| settling.list_new(&archive, catalogue));
+    advance(WAIT / 2).await;
+    let too_soon = Instant::now();
+    write_again(1);
+    advance(WAIT / 2).await;
+    assert_eq!([count(Instant::now()), count(too_soon)], [[true, false], [false; 2]]);
+
+    advance(WAIT).await;
+    let read_from = Instant::now();
+    write_again(0);
+    assert_eq!(count(read_from), [false, true]);
+    advance(WAIT).await;
+    assert_eq!(count(Instant::now()), [true; 2]);
+}
+
+/// Calls stores off the runtime's thread, but on its clock.
+fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::scope(|scope| scope.spawn(|| (runtime.enter(), work()).1).join().unwrap())
 }
