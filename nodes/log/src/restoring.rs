@@ -1,6 +1,6 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
@@ -8,6 +8,7 @@ use std::{fmt, io};
 use alibi_base::Peer;
 use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
+use alibi_replica::Machine;
 use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -101,6 +102,14 @@ impl Restoring<'_> {
         Ok(orders.holds.values().map(|hold| hold.version).sum::<u64>() < head.hold_changes)
     }
 
+    /// The pruned days of which it keeps a segment, since that has a held receipt which may never have been pruned.
+    pub fn unpruned_days(&self) -> io::Result<BTreeSet<Day>> {
+        if !self.orders.pruned.iter().any(|it| it.forked) {
+            return Ok(BTreeSet::new());
+        }
+        left_unpruned(alibi_replica::replay(self.source, &Limits::FORMAT_1)?, self.orders, self.shard)
+    }
+
     /// The newest has all that earlier ones do, since a restored shard passes on the spans that it lacks.
     fn last_head(&self) -> Option<Head> {
         let with_heads = self.moved.before.iter().filter(|register| !register.head.is_empty());
@@ -122,6 +131,20 @@ pub(crate) fn sparing(copy: &Log, archive: Arc<Archive>, orders: &Orders, shard:
         Some(Command::Archive(Archival::Spare(segment.leaves.start, spared.ok()?)))
     };
     pruned.filter_map(spare).collect()
+}
+
+/// Tries the orders out on a copy in memory.
+pub(crate) fn left_unpruned(mut copy: Log, orders: &Orders, shard: u16) -> io::Result<BTreeSet<Day>> {
+    carrying_out(orders, shard, Vec::new()).into_iter().try_for_each(|command| copy.apply(command).map(drop))?;
+    let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
+    Ok(pruned
+        .filter(|gone| {
+            copy.segments()
+                .iter()
+                .any(|it| it.pruned.is_none() && (it.leaves.start, it.day) == (gone.leaves.start, gone.day))
+        })
+        .map(|gone| gone.day)
+        .collect())
 }
 
 /// The commands by which a copy goes on, in the place of a shard that had these spans.

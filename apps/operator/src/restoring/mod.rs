@@ -295,6 +295,12 @@ impl Folder {
                     "{group} had a hold placed or released that neither the copy nor this folder has: repeat it before you prune."
                 ));
             }
+            for day in shard.as_ref().map(Restoring::unpruned_days).transpose()?.unwrap_or_default() {
+                tell(format!(
+                    "{group} keeps a whole segment of {day}, which was pruned, for a held receipt that may have been lost before \
+                     that. Pruned receipts may be back with it: prune again once the hold is released."
+                ));
+            }
             // Every replica must be given the same.
             let seen = &if shard.is_none() { self.seen()? } else { Seen::default() };
             for home in self.homes_of(&group)? {

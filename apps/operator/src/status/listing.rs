@@ -139,8 +139,10 @@ fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> (Vec<Problem>, Vec<String>)
     for Alarm { from, to, is_seconded } in alarms {
         let Some((from, to)) = name(from).zip(to.map_or(Some("a bureau".into()), name)) else { continue };
         if is_seconded {
-            let why =
-                format!("several reporters timed the way from there to {to} faster than light: check both places");
+            let why = format!(
+                "several reporters say that they timed the way from there to {to} faster than light. Either a place is \
+                 wrong or they lie together, and no node can tell which: check both places"
+            );
             problems.push(Cause::FasterThanLight.of(from, why));
         } else {
             notes.push(format!("a reporter says that she timed the way from {from} to {to} faster than light"));

@@ -499,13 +499,17 @@ async fn log_of(clients: &[u8]) -> Log {
     log
 }
 
-/// Restores a copy of a day that was restored once before, then pruned, and then held.
-async fn restored_after_pruning(copy: &[u8]) -> Log {
+/// Those for a day that was restored once before, then pruned, and then held.
+async fn orders_after_pruning() -> Orders {
     let (mut pruned, mut orders) = (log_of(&[1, 0, 11, 21]).await, Orders::default());
     prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
     hold(&mut pruned, "later", 1, Some(story(1)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    let mut log = log_of(copy).await;
+    orders
+}
+
+async fn restored_after_pruning(copy: &[u8]) -> Log {
+    let (mut log, orders) = (log_of(copy).await, orders_after_pruning().await);
     carrying_out(&orders, 0, Vec::new()).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
     log
 }
@@ -515,6 +519,8 @@ async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     // The last two have a held receipt that was lost, and that nobody had deleted.
     for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 2), (&[1, 0, 6], 2)] {
         assert_eq!(days_left(&restored_after_pruning(copy).await).len(), left, "{copy:?}");
+        let told = crate::restoring::left_unpruned(log_of(copy).await, &orders_after_pruning().await, 0).unwrap();
+        assert_eq!(told.first(), Some(&Day(1)).filter(|_| left > 0), "{copy:?}");
     }
 }
 
