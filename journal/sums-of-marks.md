@@ -49,3 +49,19 @@ The shortfalls, 6 and 10, are the counts of such items at the acceptances before
 `--accept` now first asks the inbox for every item that the roll lacks, and puts those on the roll and in the directory. It needs every store to be readable.
 Remembering that a gap was once accepted would have been simpler, but every later list would then say `may not be whole`, and those items would stay unwatched.
 The price is that an instance takes on the items of others that share its inbox, so `status` can count one lost item at each.
+
+## An acceptance that is cut short
+
+`--accept` wrote to the roll first and told the directory afterwards, both for the items that it adopted and for those that it gave up.
+A second run found the roll in order, and so never told the directory. Giving the marks also closed the gap, before the new sum was set.
+
+It now works out what the directory lacks from the whole roll, and only the new sum closes the gap. The roll hears of the accepted loss last.
+So whichever step fails, the next run finds a loss again. A test cuts the directory off before each of its changes.
+
+## A sound inbox with a gap
+
+A bureau that lost only its roll was alarmed after a restore of the directory. But a list that has the sum is whole wherever it came from, so the endpoint now tries the stores' own list too.
+That closes the gap if the stores hold just this endpoint's items. It can fail if they also hold another instance's, or one that was never confirmed: finding a subset with a given sum is too hard.
+
+Where the sum itself is lost, a sound inbox and one that went back look alike. Passing both would hide a loss, so `status` still fails.
+Its cause was `store_not_whole`, which claims what nobody knows. It is now `items_unknown`, and says that the endpoint cannot tell.

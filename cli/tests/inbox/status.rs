@@ -145,14 +145,14 @@ fn a_restore_of_the_directory_hides_no_loss_of_a_bureaus_disks() {
 }
 
 /// Stores items, moves the roll to `roll` and restores the directory from before them. The endpoint is left stopped.
-fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 18]) {
+fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 19]) {
     let mut bureau = Bureau::new();
     bureau.start_inbox(&[]);
     let network = &mut bureau.network;
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
     // That is more than the witnesses keep marks of.
-    let names = [(); 18].map(|()| {
+    let names = [(); 19].map(|()| {
         eventually("a message is stored", || {
             let ran = network.run(&["send", "news", "--home", "ana"]);
             let path = ran.out.split_once("Stored as ").and_then(|(_, rest)| rest.split([',', '\n']).next());
@@ -186,7 +186,11 @@ fn lost(bureau: &Bureau) -> Ran {
 
 #[test]
 fn items_that_outlast_an_accepted_gap_are_listed_when_they_are_lost_later() {
-    let (mut bureau, names) = bureau_that_cannot_name_its_items();
+    let (mut bureau, [gone, names @ ..]) = bureau_that_cannot_name_its_items();
+    // Stores that had every item would close the gap.
+    bureau.network.kill("inbox");
+    ["inbox", "inbox/kept"].iter().for_each(|it| fs::remove_file(bureau.network.path(it).join(&gone)).unwrap());
+    bureau.start_inbox(&[]);
     eventually("a gap", || bureau.lost(&[]).err.find("items may be lost").ok_or(()));
     eventually("it is accepted", || bureau.lost(&["--accept"]).code.filter(|code| *code == 0).ok_or(()));
     lose_the_store(&mut bureau);
@@ -208,7 +212,7 @@ fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_i
     let part = lost(&bureau);
     assert!(part.code == Some(1) && part.err.contains("may not be whole"), "{part:?}");
     bureau.network.start_node("endpoint-7400");
-    bureau.await_problem("that it cannot name");
+    ["that it cannot name", "items_unknown"].iter().for_each(|words| bureau.await_problem(words));
 
     bureau.network.kill("endpoint-7400");
     fs::rename(bureau.network.path("roll"), &roll).unwrap();

@@ -45,6 +45,8 @@ pub struct Checkup {
 pub struct StoresFound {
     /// How many items are in no store that can be read.
     pub missing: u64,
+    /// Whether it cannot name all that was stored, and so cannot tell whether others are.
+    pub may_be_more: bool,
     /// A sentence for each store that is not known to be whole.
     pub faults: Vec<String>,
 }

@@ -120,28 +120,29 @@ impl OffSite {
         Ok(())
     }
 
-    /// Has the directory keep the last of these marks, which are on the roll.
-    pub async fn recall(&self, marks: &[Mark]) -> io::Result<()> {
-        self.change(Change::Recall, &marks[marks.len().saturating_sub(KEPT)..]).await
-    }
-
     /// Takes what a roll call found of the marks that were `held`, and the `rest` if the roll has them all.
     pub async fn tidy(&self, held: &Account, rest: Option<&[Mark]>, missing: &BTreeSet<Mark>) -> io::Result<()> {
         match rest.filter(|_| held.has_gap) {
             Some([]) => self.keeper.change(Change::Recall(Vec::new())).await?,
-            Some(rest) => self.recall(rest).await?,
+            Some(rest) => self.change(Change::Recall, newest(rest)).await?,
             None => {}
         }
         let newest_found = held.marks.iter().rev().filter(|mark| !missing.contains(*mark));
         self.change(Change::Drop, &Vec::from_iter(newest_found.skip(KEPT).copied())).await
     }
 
-    /// Gives up the `lost` items, and any that neither the directory nor the `roll` names.
+    /// Gives up the `lost` items, and any that neither the directory nor the `roll` names. The directory gets the
+    /// roll's newest marks, and only the last step closes a gap.
     pub async fn accept(&self, lost: &[Mark], roll: &[Mark]) -> io::Result<()> {
+        self.change(Change::Add, &self.keeper.read().await?.lacks(newest(roll))).await?;
         self.change(Change::Drop, lost).await?;
         let others = self.keeper.read().await?.lacks(roll);
         self.keeper.change(Change::Accept(sum_of(&others))).await
     }
+}
+
+fn newest(marks: &[Mark]) -> &[Mark] {
+    &marks[marks.len().saturating_sub(KEPT)..]
 }
 
 #[cfg(test)]
@@ -209,6 +210,7 @@ pub mod tests {
         assert_eq!(held(), Account { marks: roll[9..].to_vec(), sum: Some(sum_of(&roll)), has_gap: false });
 
         off_site.accept(&roll[20..], &roll[5..20]).await.unwrap();
-        assert_eq!(held().rest_in(&roll[5..20]).unwrap(), roll[5..9]);
+        assert_eq!(held().marks, [&roll[9..20], &roll[5..9]].concat());
+        assert_eq!(held().sum, Some(sum_of(&roll[5..20])));
     }
 }

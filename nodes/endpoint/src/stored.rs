@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, codec};
+use alibi_directory::marks::{Account, Mark};
 use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Adopt, Attendance, Condition, Roll};
@@ -24,6 +25,7 @@ use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
@@ -53,8 +55,6 @@ pub struct Lost {
     /// Whether others may be lost that it cannot name.
     pub may_be_more: bool,
 }
-
-const UNNAMED: &str = "items may be lost that it cannot name; see `alibi inbox lost` at the bureau";
 
 #[derive(Default)]
 struct Called {
@@ -158,12 +158,15 @@ impl Stored {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
                 }
                 gauge!(LOST_ITEMS).set(missing.len() as f64);
-                let faults = unwhole.iter().map(describe).chain(may_be_more.then(|| UNNAMED.into())).collect();
-                StoresFound { missing: missing.len() as u64, faults }
+                StoresFound {
+                    missing: missing.len() as u64,
+                    may_be_more,
+                    faults: unwhole.iter().map(describe).collect(),
+                }
             }
             Err(error) => unknown(error),
         };
-        gauge!(STORE_FAULTS).set(found.faults.len() as f64);
+        gauge!(STORE_FAULTS).set((found.faults.len() + usize::from(found.may_be_more)) as f64);
         *self.last.lock() = Some((found.clone(), began.elapsed()));
         found
     }
@@ -174,29 +177,70 @@ impl Stored {
         timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await?
     }
 
+    /// The items in the stores that the roll lacks, and whether every store was read.
+    async fn unrolled(&self, roll: &[Name]) -> io::Result<(Vec<Name>, bool)> {
+        let answers = self.ask(&roll.iter().cloned().collect(), Adopt::All).await?;
+        let are_read = answers.iter().all(|answer| !answer.stores.contains(&Condition::Unread));
+        Ok((answers.into_iter().flat_map(|answer| answer.adoptions).collect(), are_read))
+    }
+
     /// Puts every item that the stores still have on the roll, since any may be one whose name was forgotten.
     ///
     /// An acceptance then gives up only what is gone, so a later list that has the new sum is whole.
     async fn adopt_all(&self) -> io::Result<()> {
         loop {
-            let answers = self.ask(&BTreeSet::from_iter(self.roll.read()?), Adopt::All).await?;
-            if answers.iter().any(|answer| answer.stores.contains(&Condition::Unread)) {
+            let (found, true) = self.unrolled(&self.roll.read()?).await? else {
                 return Err(io::Error::other("a store cannot be read"));
-            }
-            let found = Vec::from_iter(answers.into_iter().flat_map(|answer| answer.adoptions));
+            };
             self.roll.note(&found)?;
-            self.off_site.recall(&Vec::from_iter(found.iter().map(Name::mark))).await?;
             if found.len() < roll::MOST_LOST {
                 return Ok(());
             }
         }
     }
 
+    /// What the directory and the roll hold. The stores fill a gap that the roll cannot, if their items make up the sum.
+    async fn gather(&self) -> io::Result<(Account, Vec<Name>, Vec<Mark>)> {
+        let (held, mut names, mut marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
+        if held.has_gap && held.sum.is_some() && held.rest_in(&marks).is_none() {
+            let (mut found, _) = self.unrolled(&names).await?;
+            let all = Vec::from_iter(marks.iter().copied().chain(found.iter().map(Name::mark)));
+            let rest = BTreeSet::from_iter(held.rest_in(&all).unwrap_or_default());
+            found.retain(|name| rest.contains(&name.mark()));
+            marks.extend(found.iter().map(Name::mark));
+            names.extend_from_slice(&found);
+            let roll = self.roll.clone();
+            spawn_blocking(move || roll.note(&found)).await??;
+        }
+        Ok((held, names, marks))
+    }
+
+    /// The roll hears of an acceptance last. So if one is cut short, the next finds the same loss and does it all again.
+    async fn lost(self: &Arc<Self>, accept: bool) -> anyhow::Result<Lost> {
+        let Called { lost, unwhole } = self.call().await.context("cannot ask the endpoint's inbox")?;
+        for (store, condition) in unwhole {
+            ensure!(
+                lost.names.is_empty() || condition != Condition::Unread,
+                "{store} cannot be read, and may have them"
+            );
+        }
+        if accept && lost.may_be_more {
+            self.adopt_all().await.context("cannot put the items that are left on the endpoint's roll")?;
+        }
+        if accept && (lost.may_be_more || !lost.names.is_empty()) {
+            let gone = BTreeSet::from_iter(lost.names.iter().map(Name::mark));
+            let left = Vec::from_iter(self.roll.read()?.iter().map(Name::mark).filter(|mark| !gone.contains(mark)));
+            self.off_site.accept(&Vec::from_iter(gone), &left).await?;
+            self.roll.accept_loss(&lost.names).context("cannot write to the endpoint's roll")?;
+        }
+        Ok(lost)
+    }
+
     async fn call(self: &Arc<Self>) -> io::Result<Called> {
         if self.inboxes.is_empty() {
             return Ok(Called::default());
         }
-        let (held, names, marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
+        let (held, names, marks) = self.gather().await?;
         let names = BTreeSet::from_iter(names);
         let answers = self.ask(&names, Adopt::Older).await?;
         let adoptions = Vec::from_iter(answers.iter().flat_map(|answer| &answer.adoptions).cloned());
@@ -237,24 +281,15 @@ pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<Lost> {
     let config = home.config::<Config>()?;
     let node = Node::caller(&Identity::generate(), config.listen)?;
     let marker = Marker::for_command(&home.identity()?, &node, &Network::of(home)?);
-    let stored = Stored::new(&home.data(), &config.services, Arc::new(marker));
-    let Called { lost, unwhole } = stored.call().await.context("cannot ask the endpoint's inbox")?;
-    for (store, condition) in unwhole {
-        ensure!(lost.names.is_empty() || condition != Condition::Unread, "{store} cannot be read, and may have them");
-    }
-    if accept && lost.may_be_more {
-        stored.adopt_all().await.context("cannot put the items that are left on the endpoint's roll")?;
-    }
-    if accept && (lost.may_be_more || !lost.names.is_empty()) {
-        stored.roll.accept_loss(&lost.names).context("cannot write to the endpoint's roll")?;
-        let roll = Vec::from_iter(stored.roll.read()?.iter().map(Name::mark));
-        stored.off_site.accept(&Vec::from_iter(lost.names.iter().map(Name::mark)), &roll).await?;
-    }
-    Ok(lost)
+    Stored::new(&home.data(), &config.services, Arc::new(marker)).lost(accept).await
 }
 
 fn unknown(why: impl std::fmt::Display) -> StoresFound {
-    StoresFound { missing: 0, faults: vec![format!("it cannot tell whether its inbox's stores are whole: {why}")] }
+    StoresFound {
+        missing: 0,
+        may_be_more: false,
+        faults: vec![format!("it cannot tell whether its inbox's stores are whole: {why}")],
+    }
 }
 
 fn describe((store, condition): &(String, Condition)) -> String {
@@ -282,7 +317,13 @@ async fn socket_pair() -> io::Result<(TcpStream, TcpStream)> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicI32, Ordering};
+
+    use alibi_directory::marks::{Change, sum_of};
+    use alibi_inbox::{Guests, Store};
     use alibi_protocol::upload::frame;
+    use futures_util::future::BoxFuture;
+    use tempfile::TempDir;
 
     use super::*;
     use crate::off_site::tests::InMemory;
@@ -309,6 +350,86 @@ mod tests {
 
         let cut_off = Stored::new(folder.path(), &BTreeMap::new(), Arc::new(InMemory(None.into())));
         assert_eq!(cut_off.note_reply(b"Stored as messages/3.txt\n").await, Err(Failure::NoReply));
+    }
+
+    /// A directory that goes down after so many changes.
+    struct Failing(Arc<InMemory>, AtomicI32);
+
+    impl Keeper for Failing {
+        fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
+            self.0.read()
+        }
+
+        fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
+            match self.1.fetch_sub(1, Ordering::Relaxed) {
+                1.. => self.0.change(change),
+                _ => Box::pin(async { Err(ErrorKind::TimedOut.into()) }),
+            }
+        }
+    }
+
+    /// An inbox that has four items, behind an endpoint with no roll. A restored directory has the sum of those and of
+    /// the lost ones, but the marks only of the newest and of the `named` lost ones.
+    struct Gap {
+        stored: Arc<Stored>,
+        directory: Arc<Failing>,
+        kept: BTreeSet<Mark>,
+        _folder: TempDir,
+    }
+
+    impl Gap {
+        async fn new(named: &[Mark], unnamed: &[Mark]) -> Self {
+            let (folder, mut kept) = (tempfile::tempdir().unwrap(), Vec::new());
+            let (store, any) = (Store::open(&folder.path().join("inbox")).unwrap(), (Ipv4Addr::LOCALHOST, 0).into());
+            let (address, serving) = alibi_inbox::serve(store, any, Guests::default()).unwrap();
+            tokio::spawn(serving);
+            for _ in 0..4 {
+                let (mut inbox, mut reply) = (TcpStream::connect(address).await.unwrap(), String::new());
+                inbox.write_all(b"news").await.unwrap();
+                inbox.shutdown().await.unwrap();
+                inbox.read_to_string(&mut reply).await.unwrap();
+                kept.push(Name::at(reply.strip_prefix(INBOX_STORED).unwrap().trim_end()).unwrap().mark());
+            }
+            let sum = Some(sum_of(kept.iter().chain(named).chain(unnamed)));
+            let account = Account { marks: [named, &kept[3..]].concat(), sum, has_gap: true };
+            let directory = Arc::new(Failing(InMemory(Some(account).into()).into(), i32::MAX.into()));
+            let services = toml::from_str(&format!("inbox.address = '{address}'")).unwrap();
+            let stored = Stored::new(folder.path(), &services, directory.clone());
+            Self { stored, directory, kept: kept.into_iter().collect(), _folder: folder }
+        }
+
+        async fn assert_closed(&self) {
+            let lost = self.stored.lost(false).await.unwrap();
+            assert!(lost.names.is_empty() && !lost.may_be_more);
+            let Account { marks, sum, has_gap } = self.directory.read().await.unwrap();
+            assert_eq!((&BTreeSet::from_iter(marks), sum, has_gap), (&self.kept, Some(sum_of(&self.kept)), false));
+            assert_eq!(BTreeSet::from_iter(self.stored.roll.read().unwrap().iter().map(Name::mark)), self.kept);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_acceptance_that_is_cut_short_at_any_step_is_finished_by_the_next() {
+        for (named, steps) in [(&[][..], 2), (&[[1; 8]], 3)] {
+            for cut in 0..=steps {
+                let gap = Gap::new(named, &[[2; 8]]).await;
+                gap.directory.1.store(cut, Ordering::Relaxed);
+                let is_done = gap.stored.lost(true).await.is_ok();
+                gap.directory.1.store(i32::MAX, Ordering::Relaxed);
+                gap.stored.lost(true).await.unwrap();
+                gap.assert_closed().await;
+                assert_eq!(is_done, cut == steps);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn the_stores_close_a_gap_only_if_they_have_every_item() {
+        Gap::new(&[], &[]).await.assert_closed().await;
+        let gap = Gap::new(&[], &[[2; 8]]).await;
+        for _ in 0..2 {
+            assert!(gap.stored.clone().find().await.may_be_more);
+        }
+        assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
     }
 
     #[tokio::test]

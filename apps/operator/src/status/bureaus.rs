@@ -101,6 +101,11 @@ impl Instance {
             );
             problems.push(own((Cause::ItemsLost, why)));
         }
+        if checkup.stores.may_be_more {
+            let why = "it may have stored items that it cannot name, so it cannot tell whether those are lost or sound; \
+                       put its roll back, or check the stores and run `alibi inbox lost --accept` at the bureau";
+            problems.push(own((Cause::ItemsUnknown, why.into())));
+        }
         for group in groups {
             let tried = group.shard.and_then(|shard| checkup.shards.get(usize::from(shard)));
             if let (Some(Err(why)), Some(_)) = (tried, group.leader) {

@@ -52,6 +52,7 @@ pub enum Cause {
     InboxDown,
     StoreNotWhole,
     ItemsLost,
+    ItemsUnknown,
     NobodyCanSend,
 }
 
