@@ -56,6 +56,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A large log](large-log.md)
 - [The archive](archive.md)
 - [What an independent test of the archive found](archive-under-faults.md)
+- [Knowing how old a copy is](age-of-copies.md)
+- [Alarms that stay](alarms-that-stay.md)
 - [What an audit may call passed](audits.md)
 - [Outside cosigners](cosigners.md)
 
