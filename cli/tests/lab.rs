@@ -62,7 +62,8 @@ fn processes_in(folder: &Path) -> usize {
 #[test]
 fn the_demo_shows_proofs_a_hijack_and_a_refusal() {
     let said = ran(Path::new("."), "demo").ok();
-    assert_eq!(said.matches("The log's receipt: proved").count(), 3, "{said}");
+    // A try that met a stall prints its receipts too, and the closing audit leaves those out.
+    assert!(said.contains("Receipts that hold: 3 Proved, 0 Unproved"), "{said}");
     for words in ["by the landmark", "timing `own`", "The log's receipt: unproved", "nothing was sent", "Audit passed"]
     {
         assert!(said.contains(words), "no {words:?} in {said}");

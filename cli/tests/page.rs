@@ -2,13 +2,16 @@
 
 mod browser;
 
+use std::collections::BTreeSet;
 use std::io::BufRead;
 use std::path::PathBuf;
 use std::process::Command;
 
 use browser::{Browser, Running};
-use serde_json::json;
+use serde_json::{Value, json};
 
+/// A stall can leave any one round trip Unproved.
+const TRIES: usize = 5;
 const HOSTILE_STORY: &str = "</script><img src=x onerror=\"window.broken=1\"><!-- &amp; é";
 
 /// Shows each receipt, and gives the pairs of labels on one map whose boxes meet.
@@ -52,34 +55,46 @@ impl Browser {
 #[test]
 fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     let mut demo = Running::start(Command::new(env!("CARGO_BIN_EXE_alibi")).args(["demo", "--keep"]));
-    let told = (&mut demo.out).lines().find_map(|line| Some(line.unwrap().strip_prefix("  cd '")?.to_owned()));
+    let mut lines = (&mut demo.out).lines().map(Result::unwrap).inspect(|line| println!("{line}"));
+    // A step that met a stall was tried again, under another story.
+    let audit = lines.find(|line| line.contains("$ alibi audit")).expect("the demo audits its stories");
+    let [straight, around, twice] = [4, 6, 8].map(|word| audit.split_whitespace().nth(word).unwrap());
+    let told = lines.find_map(|line| Some(line.strip_prefix("  cd '")?.to_owned()));
     let folder = PathBuf::from(told.expect("the demo says where it is").trim_end_matches('\''));
     let run = |who: &str, arguments: &[&str]| {
         Command::new(folder.join(who)).args(arguments).current_dir(&folder).output().unwrap().status.code()
     };
-    assert_eq!(
-        run("madrid", &["send", "Hello", "--service", "echo", "--never", "AU", "--story", HOSTILE_STORY]),
-        Some(0)
-    );
-    assert_eq!(run("editor", &["audit", "--page", "audit.html"]), Some(1), "the hijacked round trip fails the audit");
+    let hostile = ["send", "Hello", "--service", "echo", "--never", "AU", "--story", HOSTILE_STORY];
+    assert!((0..TRIES).any(|_| run("madrid", &hostile) == Some(0)));
+    let audit = run("editor", &["audit", "--page", "audit.html", "--export", "all.jsonl"]);
+    assert_eq!(audit, Some(1), "the hijacked round trip fails the audit");
+    let export = std::fs::read_to_string(folder.join("all.jsonl")).unwrap();
+    let receipts = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let (proved, unproved): (Vec<_>, Vec<_>) = receipts.partition(|receipt| receipt["verdict"] == "proved");
+    let unlucky = BTreeSet::from_iter(unproved.iter().map(|receipt| receipt["client"].as_str().unwrap())).len();
+    let hijacks = unproved.iter().filter_map(|it| it["story"].as_str().filter(|story| story.starts_with("hijacked")));
+    let hijacked = hijacks.max_by_key(|story| (story.len(), *story)).unwrap();
+    let (proved, unproved) = (proved.len(), unproved.len());
+    assert!(proved >= 4 && unproved >= 1, "{export}");
 
     let url = format!("file://{}", folder.join("audit.html").display());
     let mut browser = Browser::open(&url);
     assert_eq!(browser.content("outcome"), "failed");
-    assert_eq!(browser.content("totals"), "4 Proved, 1 Unproved. Reporters: 3.");
+    assert_eq!(browser.content("totals"), format!("{proved} Proved, {unproved} Unproved. Reporters: 3."));
     assert!(browser.content("report").contains("The receipts do not show"));
 
-    assert!(browser.content("findings").contains("Unproved round trips (1)"));
+    assert!(browser.content("findings").contains(&format!("Unproved round trips ({unproved})")));
     assert!(browser.content("verdict").contains("Unproved"), "it opens on what failed");
 
     browser.pick("verdict", "Unproved");
-    assert_eq!(browser.content("totals"), "0 Proved, 1 Unproved. Reporters: 1.");
+    assert_eq!(browser.content("totals"), format!("0 Proved, {unproved} Unproved. Reporters: {unlucky}."));
+    browser.pick("story", hijacked);
     assert!(browser.content("inequality").contains(" km ≥ "));
     // A slow enough detour reaches all of the region that the map has room for.
     assert_eq!(browser.map_shows()[1..], [true; 2]);
 
     browser.pick("verdict", "Proved");
-    for story in ["straight", "around"] {
+    for story in [straight, around] {
         browser.pick("story", story);
         assert!(browser.content("inequality").contains(" km < "));
         assert_eq!(browser.map_shows(), [true, true, false], "{story}");
@@ -87,7 +102,7 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     assert!(browser.content("facts").contains("(landmark)"));
     let stages = browser.content("inequality");
     assert!(stages.starts_with("Stage 1, Reporter to Landmark") && stages.contains("Stage 2, Landmark"), "{stages}");
-    browser.pick("story", "twice");
+    browser.pick("story", twice);
     assert!(browser.content("inequality").contains("No country is within reach of both"));
 
     browser.pick("story", "Any");

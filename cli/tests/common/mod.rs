@@ -4,6 +4,7 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 pub mod gate;
+mod midnight;
 mod stalls;
 
 use std::collections::BTreeMap;
@@ -143,6 +144,7 @@ impl Network {
 
     /// An empty folder, in which nothing runs yet.
     pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
+        midnight::keep_clear();
         let environment = Box::new(|_: &[&str]| Vec::new());
         Self {
             ip,

@@ -9,6 +9,8 @@ mod cosigning;
 mod counting;
 mod cut_off;
 mod faults;
+#[path = "../common/midnight.rs"]
+mod midnight;
 mod operating;
 mod rewinding;
 mod sharing;
@@ -59,6 +61,7 @@ impl Newsroom {
     }
 
     async fn with_directories(count: usize) -> Self {
+        midnight::keep_clear();
         let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_alibi")), &std::env::temp_dir(), count).await.unwrap();
         let editor = rig.enrol("editor", Role::auditor(None)).await.unwrap();
         rig.home("editor", &editor).unwrap();

@@ -1,18 +1,52 @@
 //! No one machine's date files a receipt, or says which days a restore lost.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use alibi_base::{Home, Peer, codec};
 use alibi_records::receipts::Day;
+use alibi_rpc::Node;
 use serde_json::Value;
 
 use crate::common::{LOG_PORTS, Network, Ran, eventually};
-use crate::switch;
+use crate::switch::{self, Switch};
+
+fn in_days(days: i16) -> Day {
+    Day(Day::of(SystemTime::now()).0.saturating_add_signed(days))
+}
 
 impl Network {
     /// Audits one day, counted from today.
-    fn audit_day(&self, later: u16) -> Ran {
-        let day = Day(Day::of(SystemTime::now()).0 + later).to_string();
+    fn audit_day(&self, later: i16) -> Ran {
+        let day = in_days(later).to_string();
         self.run(&["audit", "--home", "eve", "--from", &day, "--to", &day])
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    async fn date_at(&self, port: u16) -> Result<Day, alibi_rpc::Error> {
+        let [operator, replica] = [self.path("alibi-network"), self.home_of(&format!("log-{port}"))]
+            .map(|home| Home::new(home).identity().unwrap());
+        let replica = Peer { key: replica.public(), address: self.address(port).parse().unwrap() };
+        let node = Node::caller(&operator, replica.address).unwrap();
+        let status = alibi_replica::status(&node, replica, Duration::from_secs(5)).await?;
+        Ok(Day::of(SystemTime::UNIX_EPOCH + status.clock))
+    }
+
+    /// Gives these replicas of the log a date, counted from today, and waits until they have it.
+    fn set_date(&self, switch: &Switch, ports: &[u16], later: i16) {
+        let wanted = in_days(later);
+        for &port in ports {
+            let before = eventually("its date", || self.date_at(port));
+            switch.step_date(port, i64::from(wanted.0) - i64::from(before.0));
+            eventually("its new date", || (self.date_at(port) == Ok(wanted)).then_some(()).ok_or(port));
+        }
+    }
+
+    /// Waits until the shard has noted the date of its restore.
+    fn await_dated_restore(&self) {
+        eventually("the restore's date", || match self.audit_day(0) {
+            ran if ran.out.contains("restored on") && !ran.out.contains("restored just now") => Ok(()),
+            other => Err(other),
+        });
     }
 }
 
@@ -25,18 +59,20 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
         let shard = status["groups"].as_array().unwrap().iter().find(|group| group["name"] == "log-0");
         shard.and_then(|it| it["leader"].as_str()?.rsplit(':').next()?.parse().ok()).ok_or(status.clone())
     });
-    switch.step_date(leader, -400);
+    network.set_date(&switch, &[leader], -400);
     network.send("ana", "harbour", "hello").ok();
     let all = network.run(&["audit", "--home", "eve", "--export", "all.jsonl"]);
     let [receipt] = network.exported("all.jsonl").try_into().unwrap();
     let filed: Day = receipt["date"].as_str().unwrap().parse().unwrap();
-    assert!(filed.0.abs_diff(Day::of(SystemTime::now()).0) <= 1, "{filed}: {all:?}");
+    assert_eq!(filed, in_days(0), "{all:?}");
 
     // The shard is idle for ten days, and its restore takes effect twenty later. The operator's date stays.
-    switch.step_date(leader, 400);
-    LOG_PORTS.iter().for_each(|&port| switch.step_date(port, 10));
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    network.run(&["admin", "backup", "backup"]).ok();
+    network.set_date(&switch, &LOG_PORTS, 10);
+    eventually("a backup in which the shard has noted that date", || {
+        network.run(&["admin", "backup", "backup"]).ok();
+        let (saved, date) = (std::fs::read(network.path("backup/log-0/manifest")), codec::encode(&Some(in_days(10))));
+        saved.unwrap().windows(date.len()).position(|bytes| bytes == date).ok_or(())
+    });
     let replicas = network.stop("log");
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
     for (name, port) in replicas.iter().zip(LOG_PORTS) {
@@ -58,9 +94,8 @@ fn a_shard_that_goes_back_fails_the_audits_of_every_lost_day_though_the_director
     network.add_editor("eve");
     network.send("ana", "harbour", "kept").ok();
     network.run(&["admin", "backup", "backup"]).ok();
-    for _ in 0..2 {
-        LOG_PORTS.iter().for_each(|&port| switch.step_date(port, 3));
-        std::thread::sleep(std::time::Duration::from_secs(2));
+    for later in [3, 6] {
+        network.set_date(&switch, &LOG_PORTS, later);
         network.send("ana", "harbour", "lost").ok();
     }
     network.kill("endpoint-7400");
@@ -71,29 +106,27 @@ fn a_shard_that_goes_back_fails_the_audits_of_every_lost_day_though_the_director
     network.own_up();
     eventually("the loss", || network.audit_day(3).out.find("may have lost receipts").ok_or(()));
     // The replicas started again with the right date, and the loss outlasts their noting it.
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    network.await_dated_restore();
     network.audit_day(3).fails(1, "may have lost receipts");
-    let sound = network.run(&["audit", "--home", "eve", "--to", &Day(Day::of(SystemTime::now()).0 - 3).to_string()]);
+    let sound = network.run(&["audit", "--home", "eve", "--to", &in_days(-3).to_string()]);
     assert!(!sound.out.contains("may have lost"), "{sound:?}");
 }
 
 /// After a backup, saves a receipt under a date that is five days ahead, and another once the date is right.
-fn save_a_misdated_receipt(network: &Network, step_date: impl Fn(u16, i8)) {
+fn save_a_misdated_receipt(network: &Network, switch: &Switch) {
     network.add_editor("eve");
     network.send("ana", "harbour", "kept").ok();
     network.run(&["admin", "backup", "backup"]).ok();
-    for days in [5, -5] {
-        LOG_PORTS.iter().for_each(|&port| step_date(port, days));
-        std::thread::sleep(std::time::Duration::from_secs(2));
+    for later in [5, 0] {
+        network.set_date(switch, &LOG_PORTS, later);
         network.send("ana", "harbour", "lost").ok();
-        std::thread::sleep(std::time::Duration::from_secs(3));
     }
 }
 
 #[test]
 fn a_loss_takes_in_a_day_that_was_filed_under_a_wrong_date() {
     let (mut network, switch) = switch::start();
-    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    save_a_misdated_receipt(&network, &switch);
     network.put_shard_on("backup/log-0");
     network.own_up();
     eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
@@ -102,14 +135,14 @@ fn a_loss_takes_in_a_day_that_was_filed_under_a_wrong_date() {
 #[test]
 fn a_loss_takes_in_a_misdated_day_though_the_directory_was_restored() {
     let (mut network, switch) = switch::start();
-    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    save_a_misdated_receipt(&network, &switch);
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
     eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
     network.put_shard_on("backup/log-0");
     network.own_up();
     eventually("the loss", || network.audit_day(0).out.find("may have lost receipts").ok_or(()));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    network.await_dated_restore();
     let audit = network.audit_day(5);
     assert!(audit.out.contains("may have lost receipts"), "{audit:?}");
 }
@@ -120,8 +153,7 @@ fn a_loss_takes_in_a_past_day_to_which_a_receipt_was_misdated_though_its_bureau_
     network.add_editor("eve");
     network.send("ana", "harbour", "kept").ok();
     network.run(&["admin", "backup", "backup"]).ok();
-    LOG_PORTS.iter().for_each(|&port| switch.step_date(port, -5));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    network.set_date(&switch, &LOG_PORTS, -5);
     network.send("ana", "harbour", "lost").ok();
     network.kill("endpoint-7400");
     network.stop("directory");
@@ -129,14 +161,14 @@ fn a_loss_takes_in_a_past_day_to_which_a_receipt_was_misdated_though_its_bureau_
     network.restore(&["backup", "--group", "directory"]);
     network.await_directory();
     network.own_up();
-    let day = Day(Day::of(SystemTime::now()).0 - 5).to_string();
+    let day = in_days(-5).to_string();
     network.run(&["audit", "--home", "eve", "--to", &day]).fails(1, "may have lost receipts");
 }
 
 #[test]
 fn a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
     let (mut network, switch) = switch::start();
-    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    save_a_misdated_receipt(&network, &switch);
     network.put_shard_on("backup/log-0");
     network.own_up();
     eventually("the restore's date", || network.audit_day(5).out.find("restored on").ok_or(()));

@@ -20,6 +20,7 @@ use crate::{REPORTER, Running};
 
 const ENDPOINT: &str = "endpoint-7400";
 const GENERAL_FAILURE: u8 = 1;
+const ESTABLISHED: &str = "01";
 
 fn with_desk() -> (Network, TcpListener) {
     let desk = listen();
@@ -34,6 +35,19 @@ fn opening(proxy: &str, bytes: &[u8]) -> TcpStream {
     connection
 }
 
+/// How many bytes wait at the other end of this connection, by the kernel's table.
+fn unread(connection: &TcpStream) -> Option<usize> {
+    let [own, other] =
+        [connection.local_addr(), connection.peer_addr()].map(|it| format!(":{:04X}", it.unwrap().port()));
+    fs::read_to_string("/proc/net/tcp").unwrap().lines().find_map(|line| {
+        let [_, local, remote, ESTABLISHED, queues, ..] = Vec::from_iter(line.split_whitespace())[..] else {
+            return None;
+        };
+        let (_, waiting) = queues.split_once(':').filter(|_| local.ends_with(&other) && remote.ends_with(&own))?;
+        usize::from_str_radix(waiting, 16).ok()
+    })
+}
+
 fn how_it_ends(mut connection: TcpStream) -> Result<usize, ErrorKind> {
     connection.read_to_end(&mut Vec::new()).map_err(|error| error.kind())
 }
@@ -46,7 +60,9 @@ fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
 
     network.signal(ENDPOINT, Signal::STOP);
     let program = opening(&address, b"half a mess");
-    thread::sleep(Duration::from_millis(50));
+    eventually("the proxy reads the request", || {
+        unread(&program).filter(|&left| left <= b"half a mess".len()).ok_or(())
+    });
     rustix::net::sockopt::set_socket_linger(&program, Some(Duration::ZERO)).unwrap();
     drop(program);
     network.signal(ENDPOINT, Signal::CONT);

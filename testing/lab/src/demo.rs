@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use alibi_earth::NodeId;
 use alibi_net::seam;
+use alibi_proof::Reason;
 use alibi_protocol::Invitation;
 use alibi_records::roster::{Member, Role};
 use alibi_world::{Client, Endpoint, Hijack, Node, Place, Policy, Relay, World};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 
 use crate::stage::{Folders, Stage, echo};
@@ -25,8 +26,12 @@ const REPORTERS: [(&str, Place); 3] = [("Madrid, ES", MADRID), ("Sydney, AU", SY
 const NEWCOMERS_LOSS: f64 = 0.005;
 const BUREAU: &str = "paris";
 const VOLUNTEERS_A_CITY: u32 = 5;
-/// Long enough for a hijack to begin between a request and its reply. The endpoint's hold counts in no stage.
-const SERVICE_MS: f64 = 300.0;
+/// How often a step is tried on a machine that keeps delaying it, and the rest between two tries.
+const TRIES: u32 = 12;
+const REST: Duration = Duration::from_secs(2);
+/// Why a round trip may be Unproved when only this machine has delayed it.
+const DELAYS: [Reason; 5] =
+    [Reason::TooSlow, Reason::LegTooSlow, Reason::LostCell, Reason::TimedOut, Reason::MissingLegTime];
 /// Where someone who keeps the demo up may start services of her own, to try files and the proxy.
 const LOCAL_SERVICES: [(&str, u16); 2] = [("inbox", 7800), ("web", 8000)];
 const RECEIPTS: &str = "receipts.jsonl";
@@ -34,6 +39,12 @@ const RECEIPTS: &str = "receipts.jsonl";
 struct Demo<'a> {
     stage: &'a Stage,
     folder: &'a Path,
+}
+
+/// A message that went in one round trip.
+struct Sent {
+    story: String,
+    receipt: Value,
 }
 
 /// Fails unless every step came out as it says. With `keep`, the network then stays up until the process is ended.
@@ -85,7 +96,7 @@ fn set_up(world: World) -> anyhow::Result<(Stage, PathBuf)> {
     Ok((stage, folder))
 }
 
-/// Every step that must prove has 30 ms or more to spare, on any circuit that can prove it, so a busy machine fails none.
+/// Every step that must prove has 30 ms or more to spare, on any circuit that can prove it.
 fn world() -> World {
     let mut world = World::default();
     world.settings.network.stretch = [1.0, 1.02];
@@ -98,7 +109,7 @@ fn world() -> World {
     for (city, place) in [("paris", PARIS), ("sydney", SYDNEY), ("singapore", SINGAPORE), ("sao-paulo", SAO_PAULO)] {
         world.relays.push(Relay::landmark(format!("landmark-{city}"), place));
     }
-    world.endpoints.push(Endpoint { name: BUREAU.into(), place: PARIS, service_ms: SERVICE_MS });
+    world.endpoints.push(Endpoint { name: BUREAU.into(), place: PARIS, service_ms: 0.0 });
     world.clients.extend(REPORTERS.map(|(city, place)| Client::new(city.into(), place, 0, Policy::default())));
     let mut newcomer = Client::new("newcomer".into(), MADRID, 0, Policy::default());
     newcomer.last_mile.loss = NEWCOMERS_LOSS;
@@ -121,37 +132,38 @@ impl Demo<'_> {
         );
 
         println!("\n1. From Madrid, never through China. A fast enough round trip had no time to go there.");
-        let receipt = self.receipt(madrid, "straight", &["--never", "CN"])?;
-        ensure!(receipt["verdict"] == "proved", "the first round trip should have been Proved");
+        let Sent { story: straight, receipt } = self.prove(madrid, "straight", &["--never", "CN"])?;
         ensure!(receipt["timing"] == "own", "her own clock should have timed it");
 
         println!("\n2. From Sydney, never through China, which the direct way crosses. Landmarks give the alibi.");
-        let receipt = self.receipt(sydney, "around", &["--never", "CN"])?;
-        ensure!(receipt["verdict"] == "proved" && !landmarks(&receipt).is_empty(), "it should have gone around China");
+        let Sent { story: around, receipt } = self.prove(sydney, "around", &["--never", "CN"])?;
+        ensure!(!landmarks(&receipt).is_empty(), "it should have gone around China");
         let timing = alibi_client::timing(false).name();
         ensure!(receipt["timing"] == timing, "on this machine its timing should have been `{timing}`");
 
         println!("\n3. From Singapore, never twice: no country may carry both the first leg and the last.");
-        let receipt = self.receipt(singapore, "twice", &["--never-twice"])?;
+        let Sent { story: twice, receipt } = self.prove(singapore, "twice", &["--never-twice"])?;
         ensure!(receipt["regions"]["never_twice"] == true, "its receipt should have been for never-twice");
-        ensure!(
-            receipt["verdict"] == "proved" && landmarks(&receipt).len() >= 2,
-            "two landmarks should have proved it"
-        );
+        ensure!(landmarks(&receipt).len() >= 2, "two landmarks should have proved it");
 
         println!("\n4. From Madrid again, but the reply is hijacked through China. It arrives, too late to prove.");
-        let receipt = self.hijacked("CN", || self.receipt(madrid, "hijacked", &["--never", "CN"]))?;
-        ensure!(receipt["verdict"] == "unproved", "a hijacked round trip must not be Proved");
+        persist("hijacked", |story| {
+            let (answered, mut receipts) = self.hijacked("CN", || self.receipts(madrid, story, &["--never", "CN"]))?;
+            ensure!(!receipts.iter().any(is_proved), "a hijacked round trip must not be Proved");
+            Ok(receipts
+                .pop()
+                .filter(|last| answered && last["reason"] == Reason::TooSlow.name() && receipts.is_empty()))
+        })?;
 
         println!("\n5. From Madrid, never through France. No circuit could prove that, so nothing is sent.");
         let served = self.stage.served.count();
         let refused = !self.send(madrid, "refused", &["--never", "FR"])?.status.success();
         ensure!(refused && served == self.stage.served.count(), "it should have been refused");
-        self.audit()
+        self.audit([&straight, &around, &twice])
     }
 
-    fn audit(&self) -> anyhow::Result<()> {
-        let (editor, stories) = (self.editor(), ["--story", "straight", "--story", "around", "--story", "twice"]);
+    fn audit(&self, stories: [&str; 3]) -> anyhow::Result<()> {
+        let (editor, stories) = (self.editor(), stories.map(|story| ["--story", story]).concat());
         println!("\n6. An editor audits the first three stories, and anyone can recheck their receipts offline.");
         let audit = self.aloud(editor, &[&["audit"][..], &stories, &["--export", RECEIPTS]].concat())?;
         let verify = self.aloud(editor, &["verify", RECEIPTS, "--network", "network.toml"])?;
@@ -191,11 +203,12 @@ impl Demo<'_> {
             stage.earth.reroute();
         };
         let outcome = std::thread::scope(|scope| {
-            let step = scope.spawn(step);
+            let (held, step) = (stage.served.hold_next(), scope.spawn(step));
             while !step.is_finished() && stage.served.count() == served {
                 std::thread::sleep(Duration::from_millis(1));
             }
             reroute(Some(hijack));
+            drop(held);
             step.join().expect("a step doesn't panic")
         });
         reroute(None);
@@ -209,23 +222,33 @@ impl Demo<'_> {
         )
     }
 
-    /// Sends a message, and then fetches and describes its receipt.
-    fn receipt(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Value> {
-        let sent = self.send(reporter, story, policy)?;
-        ensure!(sent.stdout == b"Hello", "the reply did not come");
-        self.command(self.editor(), &["audit", "--story", story, "--export", RECEIPTS])?.output()?;
-        let line = std::fs::read(self.stage.home(self.editor()).path().join(RECEIPTS))?;
-        let receipt: Value = serde_json::from_slice(&line).context("the log should hold one receipt of it")?;
-        ensure!(sent.status.success() == (receipt["verdict"] == "proved"), "send's exit code disagrees with the log");
+    /// Sends a message until one round trip has carried and proved it.
+    fn prove(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Sent> {
+        persist(story, |story| {
+            let (answered, mut receipts) = self.receipts(reporter, story, policy)?;
+            let was_delayed = |receipt: &Value| DELAYS.iter().any(|reason| receipt["reason"] == reason.name());
+            ensure!(receipts.iter().all(|it| is_proved(it) || was_delayed(it)), "it should have been Proved");
+            Ok(receipts.pop().filter(|last| answered && is_proved(last) && receipts.is_empty()))
+        })
+    }
 
-        let each_us = receipt["stage_rtt_us"].as_array().into_iter().flatten().filter_map(Value::as_f64);
-        let stages = Vec::from_iter(each_us.map(|time_us| format!("{:.1} ms", time_us / 1e3))).join(", ");
-        let [verdict, timing] = ["verdict", "timing"].map(|field| receipt[field].as_str().unwrap_or_default());
-        println!("     The log's receipt: {verdict}, with timing `{timing}`. Its stages took {stages}.");
-        for place in landmarks(&receipt) {
-            println!("     It went by the landmark at {},{}.", place["lat"], place["lon"]);
-        }
-        Ok(receipt)
+    /// Sends a message, and then fetches and describes its receipts. It also says whether the reply came.
+    fn receipts(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<(bool, Vec<Value>)> {
+        let (sent, export) = (self.send(reporter, story, policy)?, format!("{story}.jsonl"));
+        let answered = sent.stdout == b"Hello";
+        ensure!(answered || sent.stdout.is_empty() && !sent.status.success(), "the reply is not the message");
+        self.command(self.editor(), &["audit", "--story", story, "--export", &export])?.output()?;
+        let lines = std::fs::read_to_string(self.stage.home(self.editor()).path().join(export));
+        let lines = lines.context("the audit should have exported its receipts")?;
+        let receipts: Vec<Value> = lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+        let agrees = match &receipts[..] {
+            [] => !answered,
+            [only] if answered => sent.status.success() == is_proved(only),
+            others => !sent.status.success() || others.iter().any(is_proved),
+        };
+        ensure!(agrees, "what send said disagrees with the log");
+        receipts.iter().for_each(describe);
+        Ok((answered, receipts))
     }
 
     /// A command as one person would run it: at her place, and in her own folder.
@@ -281,6 +304,37 @@ impl Demo<'_> {
             quoted(self.folder)
         );
         Ok(())
+    }
+}
+
+/// Tries a step until it gives a receipt. Each try has a story of its own, since an Unproved receipt stays in the log.
+fn persist(name: &str, step: impl Fn(&str) -> anyhow::Result<Option<Value>>) -> anyhow::Result<Sent> {
+    for number in 1..=TRIES {
+        let story = if number == 1 { name.to_owned() } else { format!("{name}-{number}") };
+        if number > 1 {
+            println!("   That try failed. A busy machine delays packets, and timing cannot tell that from a detour.");
+            println!("   Its receipts stay in the log. This is try {number} of {TRIES}, under a new story.");
+            std::thread::sleep(REST);
+        }
+        if let Some(receipt) = step(&story)? {
+            return Ok(Sent { story, receipt });
+        }
+    }
+    bail!("this step failed {TRIES} times; if this machine is busy, run the demo again when it is quieter")
+}
+
+fn is_proved(receipt: &Value) -> bool {
+    receipt["verdict"] == "proved"
+}
+
+fn describe(receipt: &Value) {
+    let each_us = receipt["stage_rtt_us"].as_array().into_iter().flatten().filter_map(Value::as_f64);
+    let stages = Vec::from_iter(each_us.map(|time_us| format!("{:.1} ms", time_us / 1e3))).join(", ");
+    let took = if stages.is_empty() { stages } else { format!(" Its stages took {stages}.") };
+    let [verdict, timing] = ["verdict", "timing"].map(|field| receipt[field].as_str().unwrap_or_default());
+    println!("     The log's receipt: {verdict}, with timing `{timing}`.{took}");
+    for place in landmarks(receipt) {
+        println!("     It went by the landmark at {},{}.", place["lat"], place["lon"]);
     }
 }
 

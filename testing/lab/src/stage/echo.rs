@@ -7,6 +7,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use alibi_protocol::service::MAX_BODY_BYTES;
@@ -66,13 +67,15 @@ struct Runs {
     /// A bit for each tag, by the tag's other bits.
     tags: foldhash::HashMap<u64, u64>,
     repeated: Vec<u64>,
+    gate: Option<Receiver<()>>,
 }
 
 impl Served {
     /// Runs a request, and returns the reply.
     pub fn run(&self, request: &[u8]) -> Vec<u8> {
         let reply = reply(request);
-        let Runs { count, tags, repeated } = &mut *self.0.lock();
+        let mut runs = self.0.lock();
+        let Runs { count, tags, repeated, gate } = &mut *runs;
         *count += 1;
         if let [SIZED, _, _, rest @ ..] = request
             && let Some(tag) = rest.first_chunk().copied().map(u64::from_be_bytes)
@@ -81,7 +84,18 @@ impl Served {
             repeated.extend((*word & bit != 0).then_some(tag));
             *word |= bit;
         }
+        if let Some(gate) = gate.take() {
+            drop(runs);
+            let _opened = gate.recv();
+        }
         reply
+    }
+
+    /// The next request is counted, and then waits for as long as the result lives.
+    pub fn hold_next(&self) -> Sender<()> {
+        let (opener, gate) = mpsc::channel();
+        self.0.lock().gate = Some(gate);
+        opener
     }
 
     pub fn count(&self) -> u64 {
