@@ -9,7 +9,7 @@ fn an_editor_audits_her_story_and_anyone_verifies_its_bundle_after_the_network_i
     let mut network = Network::start();
     network.join("ada");
     for (story, message) in [("harbour", "one"), ("harbour", "two"), ("mine", "three")] {
-        network.send("ada", story, message).ok();
+        network.prove("ada", story, message);
     }
     network.run(&["admin", "add-editor", "edna", "--story", "harbour", "--out", "edna"]).ok();
     let audit = |options: &[&str]| network.run(&[&["audit", "--home", "edna"], options].concat());

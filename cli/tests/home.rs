@@ -36,7 +36,7 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
 
     network.start_volunteer(VOLUNTEERS);
     network.await_status(&format!("{} volunteer relays", VOLUNTEERS + 1));
-    network.send("ana", "beside", "hello").ok();
+    network.prove("ana", "beside", "hello");
     assert_eq!(refusal(), None);
 
     // It measures afresh when she says so, and her next message waits for that.
@@ -79,7 +79,7 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     ana(&network, &join).fails(1, "town.toml");
     fs::remove_dir(network.path("ana/town.toml")).unwrap();
     let joined = ana(&network, &join).ok();
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
 
     // The directory is restored from before she joined, and no witness remembers her. Joining needs no survey.
     DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
@@ -110,7 +110,7 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
 fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let invited = Reporter::open(Home::new(network.path("ana"))).unwrap().contacts;
     // Her invitation names an instance that has been replaced since.
     let contacts = network.path("ana/contacts.toml");
@@ -128,12 +128,12 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     let unsigned = alibi_client::find_hosts(&invited, &[]).unwrap_err();
     assert_eq!(unsigned.downcast_ref(), Some(&alibi_client::Refusal::UnknownSigner));
     reporter.find_hosts().unwrap();
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
 
     // She knows of no instance that is left.
     fs::remove_dir_all(network.path("ana/data")).unwrap();
     assert!(ana(&network, &["join", &network.invite("Ana again")]).ok().contains("keeps its key"));
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     ana(&network, &["doctor", "--bureau", "nowhere"]).fails(2, "there are: paris");
 }
 
@@ -162,7 +162,7 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
     let mut said = BufReader::new(proxy.stderr.take().unwrap()).lines();
     assert!(said.any(|line| line.unwrap().starts_with("Listening")));
     kill_process(Pid::from_child(&proxy), Signal::HUP).unwrap();
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let outlived_hangup = proxy.try_wait().unwrap().is_none();
     kill_process(Pid::from_child(&proxy), Signal::TERM).ok();
     assert!(proxy.wait().unwrap().success() && outlived_hangup);

@@ -8,9 +8,13 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
+use alibi_world::{Action, Event, Node, Which, World};
 use common::{Ran, eventually, own_ip};
 use scratch::Scratch;
 use serde_json::Value;
+
+/// What all the commands in the background have logged.
+const SAID: &str = "commands.log";
 
 fn alibi(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
@@ -27,7 +31,8 @@ struct Running(Child);
 
 impl Running {
     fn start(folder: &Path, arguments: &str) -> Self {
-        Self(alibi(folder, arguments).stdout(Stdio::inherit()).stderr(Stdio::inherit()).spawn().unwrap())
+        let log = fs::File::options().create(true).append(true).open(folder.join(SAID)).unwrap();
+        Self(alibi(folder, arguments).stdout(Stdio::inherit()).stderr(log).spawn().unwrap())
     }
 }
 
@@ -96,6 +101,22 @@ fn bad_input_is_refused_and_harms_nothing() {
     assert_eq!(fs::read_dir(folder.join("world")).unwrap().count(), 4);
 }
 
+/// The seconds of a split run at which the first replica host dies, starts again, and the second dies.
+const SPLIT_FAULTS_S: [u32; 3] = [2, 3, 9];
+
+fn report(folder: &Path) -> Value {
+    serde_json::from_slice(&fs::read(folder.join("run/report.json")).unwrap()).unwrap()
+}
+
+/// Waits until a log has these words so many times.
+#[track_caller]
+fn await_log(log: &Path, words: &str, times: usize) {
+    let count = || fs::read_to_string(log).unwrap_or_default().matches(words).count();
+    eventually(words, || (count() >= times).then_some(()).ok_or(log));
+}
+
+/// Each fault also waits for the state that it needs, so a busy machine makes it late. The next test says how soon
+/// proofs resume.
 #[test]
 fn a_split_run_outlasts_one_host_s_restart_and_another_s_loss() {
     let folder = folder_with_world(14);
@@ -103,30 +124,57 @@ fn a_split_run_outlasts_one_host_s_restart_and_another_s_loss() {
     let ip = own_ip();
     let hosts = [7000, 7100, 7200, 7300, 7400].map(|port| format!("{ip}:{port}")).join(",");
     let begin_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
-    let start = |host: usize, more: &str| {
+    let start = |host: usize, out: usize, more: &str| {
         let shared = format!("--hosts {hosts} --replica-hosts 3 --begin-at {begin_at}");
         Running::start(
             folder,
-            &format!("lab run world --out run-{host} --data data-{host} --host {host} {shared}{more}"),
+            &format!("lab run world --out run-{out} --data data-{host} --host {host} {shared}{more}"),
         )
     };
-    let wait_until = |seconds| {
-        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(begin_at + seconds);
+    let wait_until = |fault: usize| {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(begin_at + u64::from(SPLIT_FAULTS_S[fault]));
         std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
     };
-    let [first, second, _third] = [0, 1, 2].map(|host| start(host, ""));
-    let workers = [3, 4].map(|host| start(host, " --linger-s 4"));
-    wait_until(2);
+    let await_replicas = |out: usize| {
+        let logs = eventually("a host's two replicas start", || {
+            let logs = folder.join(format!("run-{out}/logs")).read_dir().into_iter().flatten().flatten();
+            <[_; 2]>::try_from(Vec::from_iter(logs.map(|log| log.path())))
+        });
+        logs.iter().for_each(|log| await_log(log, "caught up", 1));
+    };
+    let [first, second, _third] = [0, 1, 2].map(|host| start(host, host, ""));
+    let workers = [3, 4].map(|host| start(host, host, " --linger-s 4"));
+    (0..3).for_each(await_replicas);
+    await_log(&folder.join(SAID), "the network is up", 5);
+    wait_until(0);
     drop(first);
-    wait_until(3);
-    let _first = start(0, " --resume");
-    wait_until(9);
+    eventually("its replicas end", || (processes_in(&folder.join("data-0")) == 0).then_some(()).ok_or(()));
+    wait_until(1);
+    let _first = start(0, 5, " --resume");
+    await_replicas(5);
+    wait_until(2);
     drop(second);
     assert!(workers.into_iter().all(|mut worker| worker.0.wait().unwrap().success()));
 
     ran(folder, "lab merge world run-3 run-4 --out run").ok();
-    let report: Value = serde_json::from_slice(&fs::read(folder.join("run/report.json")).unwrap()).unwrap();
+    let report = report(folder);
     assert_eq!((&report["lab"]["hosts"], &report["relay_processes"]), (&2.into(), &11.into()));
-    assert!(report["proved_saved_by_second"][12].as_u64() > Some(0), "{report}");
+    assert!(report["proved_saved"].as_u64() > Some(0), "{report}");
     assert_eq!(report["receipts_checked"], report["sent_in_whole_run"]);
+}
+
+#[test]
+fn on_virtual_time_that_world_proves_three_seconds_after_the_loss() {
+    let folder = folder_with_world(14);
+    let folder = folder.path();
+    let mut world = World::read(&folder.join("world")).unwrap();
+    let faults = [(Action::Kill as fn(Node) -> Action, 0), (Action::Start, 0), (Action::Kill, 1)];
+    for (at_s, (fault, host)) in SPLIT_FAULTS_S.into_iter().zip(faults) {
+        let replicas = [Node::Directory, Node::Log].map(|group| group(Which::Number(host)));
+        world.events.extend(replicas.map(|node| Event { at_s: at_s.into(), action: fault(node) }));
+    }
+    world.write(&folder.join("faulty")).unwrap();
+    ran(folder, "lab sim faulty --out run").ok();
+    let report = report(folder);
+    assert!(report["proved_saved_by_second"][12].as_u64() > Some(0), "{report}");
 }

@@ -20,7 +20,7 @@ fn in_use() -> Network {
     let network = Network::start();
     network.join("reporter");
     network.add_editor("editor");
-    assert_eq!(network.send("reporter", "harbour", "first").ok().trim(), "first");
+    assert_eq!(network.prove("reporter", "harbour", "first").trim(), "first");
     network
 }
 
@@ -96,7 +96,7 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
 
     for number in 0..4 {
         network.join(&format!("reporter-{number}"));
-        network.send(&format!("reporter-{number}"), "harbour", "more").ok();
+        network.prove(&format!("reporter-{number}"), "harbour", "more");
     }
     network
         .run(&["send", "--home", "reporter", "--bureau", "annex", "--service", "echo", "--story", "harbour", "hi"])
@@ -163,7 +163,7 @@ fn dead_replicas_are_replaced() {
     // Each group's majority now needs its new replica.
     network.kill("log-7100");
     network.kill("directory-7002");
-    network.send("reporter", "harbour", "second").ok();
+    network.prove("reporter", "harbour", "second");
     assert_eq!(audited(&network, "harbour"), 2);
 
     // The backup is older than both replacements.
@@ -227,7 +227,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
         network.start_node(name);
         network.await_status("1 endpoints");
     }
-    network.send("reporter", "harbour", "second").ok();
+    network.prove("reporter", "harbour", "second");
     assert_eq!(audited(&network, "harbour"), 2);
     network.run(&["verify", "old.jsonl", "--network", "alibi-network/network.toml"]).ok();
 
@@ -242,7 +242,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     nodes.iter().for_each(|name| network.start_node(name));
     network.survey(&common::ANCHORS);
     network.await_status("receipts: 2 Proved");
-    network.send("reporter", "harbour", "third").ok();
+    network.prove("reporter", "harbour", "third");
     let audit = network.run(&["audit", "--home", "editor", "--story", "harbour"]);
     assert!(audit.out.contains("3 Proved") && !audit.out.contains("rewritten"), "{audit:?}");
     audit.fails(1, "may have lost receipts");
@@ -282,7 +282,7 @@ fn a_full_shard_takes_no_more_sessions_once_there_is_another() {
         network.start_node(name);
     }
     eventually("the log is full", || network.run(&["status"]).out.find("every shard is full").ok_or(()));
-    network.send("reporter", "harbour", "second").ok();
+    network.prove("reporter", "harbour", "second");
 
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7110))).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
@@ -290,7 +290,7 @@ fn a_full_shard_takes_no_more_sessions_once_there_is_another() {
     network.await_status("log-0 is full");
     for name in ["ana", "bo", "cy", "di"] {
         network.join(name);
-        network.send(name, "harbour", "more").ok();
+        network.prove(name, "harbour", "more");
     }
     network.await_status("receipts: 4 Proved");
 

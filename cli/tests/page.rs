@@ -71,7 +71,7 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     let export = std::fs::read_to_string(folder.join("all.jsonl")).unwrap();
     let receipts = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let (proved, unproved): (Vec<_>, Vec<_>) = receipts.partition(|receipt| receipt["verdict"] == "proved");
-    let unlucky = BTreeSet::from_iter(unproved.iter().map(|receipt| receipt["client"].as_str().unwrap())).len();
+    let unlucky = BTreeSet::from_iter(unproved.iter().map(|receipt| receipt["reporter"].as_str().unwrap())).len();
     let hijacks = unproved.iter().filter_map(|it| it["story"].as_str().filter(|story| story.starts_with("hijacked")));
     let hijacked = hijacks.max_by_key(|story| (story.len(), *story)).unwrap();
     let (proved, unproved) = (proved.len(), unproved.len());

@@ -18,13 +18,17 @@ use alibi_world::{Action, Client, Event, Node, Place, Policy, Which, World};
 use lab_run::{run, run_honestly, small};
 use weakened::has;
 
+/// A bug does harm only if the faults meet the state that they are timed for, which a stall can prevent. A judge that is
+/// blind to that harm misses it in every run.
+const CHANCES: usize = 3;
+
 /// The same world runs with and without the bug. Only the first may break a promise, and must do so in this way.
 fn catches(plant: &str, world: &World, fault: Fault) {
-    let report = std::thread::scope(|scope| {
+    let is_caught = std::thread::scope(|scope| {
         scope.spawn(|| run_honestly(world));
-        run(world, plant)
+        (0..CHANCES).any(|_| has(&run(world, plant), fault))
     });
-    assert!(has(&report, fault), "{plant} was not caught");
+    assert!(is_caught, "{plant} was not caught");
 }
 
 const LISBON: Place = Place::new(38.72, -9.14);

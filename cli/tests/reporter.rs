@@ -46,7 +46,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     network.send("ana", "harbour", "hello").fails(2, "no policy");
     assert!(ana(&network, &["settings", "--never", FAR]).ok().contains(FAR));
     assert!(ana(&network, &["position"]).ok().contains("not given"));
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     ana(&network, &["position", "Paris"]).fails(2, "Paris, FR");
     assert!(ana(&network, &["position", "Paris, FR"]).ok().contains("Paris"));
     assert!(ana(&network, &["doctor"]).ok().contains("ready"));
@@ -70,7 +70,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
 
     // A wrong town costs at most a refusal, and her pings belie this one.
     ana(&network, &["position", "Dakar, SN"]).ok();
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     assert!(ana(&network, &["confirm"]).ok().contains("Circuit:  ready"));
     assert!(ana(&network, &["position", "--forget"]).ok().contains("not given"));
     ana(&network, &["confirm", "--fixed"]).fails(2, "--fixed");
@@ -159,7 +159,7 @@ fn a_send_that_is_killed_in_flight_fails_its_storys_audit_and_its_bundle() {
     let mut network = Network::with_services(&services);
     network.join("ana");
     network.add_editor("editor");
-    network.send("ana", "harbour", "first").ok();
+    network.prove("ana", "harbour", "first");
 
     let weaker = ["send", "--home", "ana", "--service", "mute", "--story", "harbour", "--never", "TO", "second"];
     network.spawn("send", &weaker);
@@ -195,7 +195,7 @@ fn a_message_that_the_service_has_read_is_never_called_undelivered() {
 fn after_every_volunteer_has_gone_a_landmark_is_used_only_if_she_says_so() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let invitation = network.invite("Bo");
     for number in 0..common::VOLUNTEERS {
         network.kill(&format!("volunteer-{number}"));
@@ -237,7 +237,7 @@ fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
     for shard in [LOG_PORTS, more_ports] {
         let logs = shard.map(|port| format!("log-{port}"));
         logs.iter().for_each(|name| network.kill(name));
-        network.send("ana", "harbour", "hello").fails(0, "Proved and saved");
+        network.prove("ana", "harbour", "hello");
         logs.iter().for_each(|name| network.start_node(name));
         network.await_status("");
         ana(&network, &["doctor"]).ok();

@@ -36,7 +36,7 @@ fn nodes_serve_though_none_of_their_lines_can_be_written() {
     });
     network.await_status("volunteer relays");
     network.join("reporter");
-    network.send("reporter", "harbour", "hello").ok();
+    network.prove("reporter", "harbour", "hello");
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used
     network.await_status("3 volunteer relays");
     network.join("reporter");
     eventually("a message through the relay", || {
-        network.send("reporter", "story", "hello").ok();
+        network.prove("reporter", "story", "hello");
         let totals = status(&network, "mine")["totals"].take();
         if totals["circuits_admitted"] != 0 { Ok(()) } else { Err(totals) }
     });

@@ -145,6 +145,7 @@ impl Network {
     /// An empty folder, in which nothing runs yet.
     pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
         midnight::keep_clear();
+        stalls::watch();
         let environment = Box::new(|_: &[&str]| Vec::new());
         Self {
             ip,
@@ -328,7 +329,8 @@ impl Network {
 
     /// Makes a reporter whose home is `name`, who is in [`PLACE`] and sends to [`BUREAU`], never through [`FAR`].
     pub fn join(&self, name: &str) {
-        self.run(&["join", &self.invite(name), "--home", name, "--at", PLACE, "--bureau", BUREAU, "--never", FAR]).ok();
+        let join = ["join", &self.invite(name), "--home", name, "--at", PLACE, "--bureau", BUREAU, "--never", FAR];
+        stalls::outlast(|| self.run(&join)).0.ok();
     }
 
     /// Sends a message to `echo`.

@@ -1,15 +1,20 @@
 //! A test machine may stall for longer than any country allows, and the round trip is then rightly Unproved.
 //!
 //! So a message that was delivered, and Unproved only by its times, is sent again. Later audits of that network pass over
-//! as many such receipts as that can have left. Nothing else is repeated, and with no stall nothing here has any effect.
+//! as many such receipts as that can have left. With no stall nothing here has any effect.
+//!
+//! A long stall can rightly get a command refused too, but so can many bugs. So a refusal is repeated only if a thread of the
+//! test's own was held up around that time.
 
-use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, Once};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use alibi_proof::Reason;
 use serde_json::Value;
 
-use super::{Network, Ran};
+use super::{Network, PATIENCE, Ran};
 
 /// What a stall can cause.
 const REASONS: [Reason; 4] = [Reason::TooSlow, Reason::LostCell, Reason::TimedOut, Reason::MissingLegTime];
@@ -17,6 +22,50 @@ const REASONS: [Reason; 4] = [Reason::TooSlow, Reason::LostCell, Reason::TimedOu
 const REPEATS: usize = 2;
 /// One command's attempts at its message.
 const RECEIPTS_EACH: usize = 3;
+
+/// A thread that wakes this late shows a stall. One round trip wakes about ten.
+const LATE: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// For this long after a stall, nodes may act on the times that they measured in it.
+const AFTERMATH: Duration = Duration::from_secs(15);
+
+static LAST_STALL: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Starts the thread that notices stalls.
+pub(super) fn watch() {
+    static WATCHING: Once = Once::new();
+    WATCHING.call_once(|| {
+        thread::spawn(|| {
+            loop {
+                let before = Instant::now();
+                thread::sleep(LOOK_EVERY);
+                if before.elapsed() > LOOK_EVERY + LATE {
+                    *LAST_STALL.lock().unwrap() = Some(Instant::now());
+                }
+            }
+        });
+    });
+}
+
+fn has_stalled_around(began: Instant) -> bool {
+    LAST_STALL.lock().unwrap().is_some_and(|at| at + AFTERMATH > began)
+}
+
+/// Runs a reporter's command that must succeed, and again while it fails on a machine that is seen to stall. Returns the
+/// last try, and how many of the others may have sent something.
+pub(super) fn outlast(mut run: impl FnMut() -> Ran) -> (Ran, usize) {
+    let (first, mut sent) = (Instant::now(), 0);
+    loop {
+        let (began, ran) = (Instant::now(), run());
+        let sent_nothing = !ran.err.contains("delivered") && !ran.err.contains("may have arrived");
+        let is_excused = ran.code == Some(1) && (sent_nothing || ran.met_a_stall()) && has_stalled_around(began);
+        if !is_excused || first.elapsed() > PATIENCE {
+            return (ran, sent);
+        }
+        eprintln!("A command is run again, since this machine has stalled: {ran:?}");
+        sent += usize::from(!sent_nothing);
+    }
+}
 
 impl Ran {
     pub fn met_a_stall(&self) -> bool {
@@ -37,6 +86,15 @@ impl Network {
             self.repeats.fetch_add(repeats, Relaxed);
         }
         ran
+    }
+
+    /// Sends a message to `echo` that must be Proved and saved, and returns the reply.
+    #[track_caller]
+    pub fn prove(&self, reporter: &str, story: &str, message: &str) -> String {
+        let (ran, unproved) = outlast(|| self.send(reporter, story, message));
+        self.repeats.fetch_add(unproved * (REPEATS + 1), Relaxed);
+        assert!(ran.err.contains("Proved and saved"), "{ran:?}");
+        ran.ok()
     }
 
     /// How many messages were sent again.

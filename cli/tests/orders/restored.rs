@@ -101,7 +101,7 @@ async fn prune_hold_and_restore(names_groups: bool) {
     let mut network = Network::start();
     let invitation = network.invite("bo");
     network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.say("admin backup backup").ok();
     let key = alibi_base::Home::new(network.path(FOLDER)).identity().unwrap();
     let (keys, before) = (network.keys(), Day(Day::of(SystemTime::now()).0 + 1));

@@ -13,7 +13,7 @@ use crate::common::{LOG_PORTS, Network, eventually};
 fn a_full_shard_saves_while_no_other_can_and_one_that_never_started_is_taken_back() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "first").ok();
+    network.prove("ana", "harbour", "first");
     for name in LOG_PORTS.map(|port| format!("log-{port}")) {
         network.kill(&name);
         fs::write(network.home_of(&name).join("node.toml"), "full_gb = 1e-7").unwrap();
@@ -21,7 +21,7 @@ fn a_full_shard_saves_while_no_other_can_and_one_that_never_started_is_taken_bac
     }
     eventually("the log is full", || network.say("admin members").out.find("which is full").ok_or(()));
     [7110, 7111, 7112].iter().for_each(|port| drop(network.say(&network.shard(*port)).ok()));
-    network.send("ana", "harbour", "second").ok();
+    network.prove("ana", "harbour", "second");
 
     network.say("admin remove-shard log-0").fails(2, "may hold receipts");
     network.say("admin remove-shard log-0").fails(2, "restore BACKUP --group log-0");
@@ -40,7 +40,7 @@ fn a_full_shard_saves_while_no_other_can_and_one_that_never_started_is_taken_bac
     assert!(fs::read_to_string(network.home_of("log-7103").join("node.toml")).unwrap().contains("0.0000001"));
 
     network.kill("log-7111");
-    network.send("ana", "harbour", "third").ok();
+    network.prove("ana", "harbour", "third");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,7 +12,7 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
-    network.send("ana", "harbour", "first").ok();
+    network.prove("ana", "harbour", "first");
     let status = network.await_status("a quorum is 1 of 1");
     assert!(status.contains("shares its host with a replica") && status.contains("run four"), "{status}");
     network.say("admin found-witnesses").fails(2, "replace-witness");
@@ -29,7 +29,7 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     network.kill(WITNESS);
     fs::remove_dir_all(network.home_of(WITNESS).join("data")).unwrap();
     network.say("status --json").fails(1, "witness_down");
-    network.send("ana", "harbour", "second").ok();
+    network.prove("ana", "harbour", "second");
 
     let replace = format!("admin replace-witness {0} --new {0} --wait-s", network.address(7910));
     network.say(&format!("{replace} 0")).fails(1, "has not joined");
@@ -40,7 +40,7 @@ fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_rep
     network.await_status("a quorum is 3 of 4");
 
     network.kill("witness-7911");
-    network.send("ana", "harbour", "third").ok();
+    network.prove("ana", "harbour", "third");
     // Her network.toml names only the witness that is gone.
     assert!(network.say("audit --home eve --story harbour").ok().contains("3 Proved"));
 }
@@ -59,7 +59,7 @@ fn an_audit_ends_while_the_shards_know_of_a_witness_that_has_yet_to_start() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.say(&format!("admin add-witnesses {} --wait-s 0", network.address(7911))).fails(1, "has not joined");
     for name in LOG_PORTS.map(|port| format!("log-{port}")) {
         network.kill(&name);
@@ -76,7 +76,7 @@ fn a_lone_witness_that_runs_in_the_operators_folder_keeps_its_home_until_it_has_
     network.join("ana");
     let replace = format!("admin replace-witness {} --new {} --wait-s", network.address(7910), network.address(7911));
     network.say(&format!("{replace} 0")).fails(1, "has not joined");
-    network.send("ana", "harbour", "before").ok();
+    network.prove("ana", "harbour", "before");
     network.start_node("witness-7911");
     network.say(&format!("{replace} 60")).ok();
     assert!(!network.home_of(WITNESS).exists());

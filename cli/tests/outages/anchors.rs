@@ -36,7 +36,7 @@ fn a_newcomers_wrong_survey_stops_only_itself_until_it_is_put_right() {
     network.start_node("relay-7301");
     network.await_relays("too fast", 1);
     assert!(network.run(&["status"]).out.contains("is stopped: it is nearer to"));
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
 
     // Neither a restart nor the death of those that contradicted it frees it.
     ["relay-7301", "relay-7300", "endpoint-7400"].iter().for_each(|name| network.kill(name));

@@ -54,7 +54,7 @@ fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
         network.kill(name);
         network.boot(name);
         network.await_proved(rebooted);
-        network.send("ana", "harbour", name).fails(0, "Proved and saved");
+        network.prove("ana", "harbour", name);
     }
     // Nothing is left of the surveyed boots, and restarts within a boot need nothing.
     ANCHORS.iter().for_each(|name| network.kill(name));
@@ -84,7 +84,7 @@ fn anchors_that_all_reboot_wait_for_the_operator_even_on_disks_that_were_never_s
 
     network.run(&["admin", "resurvey", "--all"]).ok();
     network.await_proved(0);
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
 }
 
 #[test]

@@ -18,10 +18,10 @@ fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
     network.boot("endpoint-7400");
     network.await_status("has a proved disc");
     network.kill("relay-7300");
-    network.send("ana", "harbour", "by a proved disc").fails(0, "Proved and saved");
+    network.prove("ana", "harbour", "by a proved disc");
     network.run(&["admin", "resurvey", "paris"]).ok();
     eventually("its surveyed disc", || (!network.run(&["status"]).out.contains("proved disc")).then_some(()).ok_or(()));
-    network.send("ana", "quay", "by its own survey").fails(0, "Proved and saved");
+    network.prove("ana", "quay", "by its own survey");
     network.run(&["admin", "backup", "backup"]).ok();
 
     let audit = |network: &crate::common::Network, story| {

@@ -55,7 +55,7 @@ fn a_log_leader_that_the_bureau_cannot_reach_still_saves() {
         switch.heal();
         network.await_status("saves to 1 of 1 shards");
         switch.cut(&[from], &[to]);
-        network.send("ana", "harbour", "by way of a follower").ok();
+        network.prove("ana", "harbour", "by way of a follower");
         let status = await_problem(&network, &["cut_off_from_bureau"], &format!("leader {}", network.address(leader)));
         assert_eq!(status["bureaus"][0]["saves_to"][0], 0);
     }
@@ -71,12 +71,12 @@ fn a_log_leader_that_is_cut_off_from_the_directory_gives_up_the_lead_until_it_is
         let listed = status(&network)["listing"]["volunteers"].take();
         if listed == VOLUNTEERS + 1 { Ok(()) } else { Err(listed) }
     });
-    network.send("ana", "harbour", "under a new snapshot").ok();
+    network.prove("ana", "harbour", "under a new snapshot");
     await_problem(&network, &["cut_off_from_directory"], &network.address(cut_off));
 
     let heir = leader(&network, 1);
     network.kill(&format!("log-{heir}"));
-    network.send("ana", "harbour", "after an election").ok();
+    network.prove("ana", "harbour", "after an election");
     assert!(![cut_off, heir].contains(&leader(&network, 1)));
 }
 
@@ -86,7 +86,7 @@ fn a_directory_leader_that_the_bureau_cannot_reach_still_enrols_reporters() {
     let leader = leader(&network, 0);
     switch.cut(&[ENDPOINT], &[leader]);
     network.join("ben");
-    network.send("ben", "harbour", "newly enrolled").ok();
+    network.prove("ben", "harbour", "newly enrolled");
     await_problem(&network, &["cut_off_from_bureau"], &format!("directory leader {}", network.address(leader)));
 }
 
@@ -201,11 +201,11 @@ fn a_new_command_passes_over_an_instance_that_is_cut_off_from_the_directory() {
     let reporters = Vec::from_iter((0..8).map(|number| format!("reporter-{number}")));
     for reporter in &reporters {
         network.join(reporter);
-        network.send(reporter, "harbour", "before").ok();
+        network.prove(reporter, "harbour", "before");
     }
     switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
     switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
-    let send = |reporter: &String| network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
+    let send = |reporter: &String| drop(network.prove(reporter, "harbour", "after"));
     // Both before the instance has found out for itself, and after.
     std::thread::scope(|scope| {
         reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));

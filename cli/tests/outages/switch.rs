@@ -98,7 +98,7 @@ impl Switch {
         self.delays.lock().unwrap().insert(node, Duration::from_millis(ms));
     }
 
-    /// Steps a running node's wall clock.
+    /// Steps a running node's wall clock. The order waits in its socket, ahead of any packet that is sent afterwards.
     pub fn step_date(&self, node: u16, days: i64) {
         self.tell(Frame::clock(SocketAddrV4::new(*self.address.ip(), node), days * 86_400_000, 0, 0));
     }

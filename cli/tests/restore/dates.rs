@@ -1,10 +1,9 @@
 //! No one machine's date files a receipt, or says which days a restore lost.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use alibi_base::{Home, Peer, codec};
+use alibi_base::codec;
 use alibi_records::receipts::Day;
-use alibi_rpc::Node;
 use serde_json::Value;
 
 use crate::common::{LOG_PORTS, Network, Ran, eventually};
@@ -14,31 +13,17 @@ fn in_days(days: i16) -> Day {
     Day(Day::of(SystemTime::now()).0.saturating_add_signed(days))
 }
 
+impl Switch {
+    fn step_logs_date(&self, days: i64) {
+        LOG_PORTS.iter().for_each(|&port| self.step_date(port, days));
+    }
+}
+
 impl Network {
     /// Audits one day, counted from today.
     fn audit_day(&self, later: i16) -> Ran {
         let day = in_days(later).to_string();
         self.run(&["audit", "--home", "eve", "--from", &day, "--to", &day])
-    }
-
-    #[tokio::main(flavor = "current_thread")]
-    async fn date_at(&self, port: u16) -> Result<Day, alibi_rpc::Error> {
-        let [operator, replica] = [self.path("alibi-network"), self.home_of(&format!("log-{port}"))]
-            .map(|home| Home::new(home).identity().unwrap());
-        let replica = Peer { key: replica.public(), address: self.address(port).parse().unwrap() };
-        let node = Node::caller(&operator, replica.address).unwrap();
-        let status = alibi_replica::status(&node, replica, Duration::from_secs(5)).await?;
-        Ok(Day::of(SystemTime::UNIX_EPOCH + status.clock))
-    }
-
-    /// Gives these replicas of the log a date, counted from today, and waits until they have it.
-    fn set_date(&self, switch: &Switch, ports: &[u16], later: i16) {
-        let wanted = in_days(later);
-        for &port in ports {
-            let before = eventually("its date", || self.date_at(port));
-            switch.step_date(port, i64::from(wanted.0) - i64::from(before.0));
-            eventually("its new date", || (self.date_at(port) == Ok(wanted)).then_some(()).ok_or(port));
-        }
     }
 
     /// Waits until the shard has noted the date of its restore.
@@ -59,15 +44,16 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
         let shard = status["groups"].as_array().unwrap().iter().find(|group| group["name"] == "log-0");
         shard.and_then(|it| it["leader"].as_str()?.rsplit(':').next()?.parse().ok()).ok_or(status.clone())
     });
-    network.set_date(&switch, &[leader], -400);
-    network.send("ana", "harbour", "hello").ok();
+    switch.step_date(leader, -400);
+    network.prove("ana", "harbour", "hello");
     let all = network.run(&["audit", "--home", "eve", "--export", "all.jsonl"]);
     let [receipt] = network.exported("all.jsonl").try_into().unwrap();
     let filed: Day = receipt["date"].as_str().unwrap().parse().unwrap();
     assert_eq!(filed, in_days(0), "{all:?}");
 
     // The shard is idle for ten days, and its restore takes effect twenty later. The operator's date stays.
-    network.set_date(&switch, &LOG_PORTS, 10);
+    switch.step_date(leader, 400);
+    switch.step_logs_date(10);
     eventually("a backup in which the shard has noted that date", || {
         network.run(&["admin", "backup", "backup"]).ok();
         let (saved, date) = (std::fs::read(network.path("backup/log-0/manifest")), codec::encode(&Some(in_days(10))));
@@ -92,11 +78,11 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
 fn a_shard_that_goes_back_fails_the_audits_of_every_lost_day_though_the_directory_was_restored() {
     let (mut network, switch) = switch::start();
     network.add_editor("eve");
-    network.send("ana", "harbour", "kept").ok();
+    network.prove("ana", "harbour", "kept");
     network.run(&["admin", "backup", "backup"]).ok();
-    for later in [3, 6] {
-        network.set_date(&switch, &LOG_PORTS, later);
-        network.send("ana", "harbour", "lost").ok();
+    for _ in 0..2 {
+        switch.step_logs_date(3);
+        network.prove("ana", "harbour", "lost");
     }
     network.kill("endpoint-7400");
     network.stop("directory");
@@ -115,11 +101,11 @@ fn a_shard_that_goes_back_fails_the_audits_of_every_lost_day_though_the_director
 /// After a backup, saves a receipt under a date that is five days ahead, and another once the date is right.
 fn save_a_misdated_receipt(network: &Network, switch: &Switch) {
     network.add_editor("eve");
-    network.send("ana", "harbour", "kept").ok();
+    network.prove("ana", "harbour", "kept");
     network.run(&["admin", "backup", "backup"]).ok();
-    for later in [5, 0] {
-        network.set_date(switch, &LOG_PORTS, later);
-        network.send("ana", "harbour", "lost").ok();
+    for days in [5, -5] {
+        switch.step_logs_date(days);
+        network.prove("ana", "harbour", "lost");
     }
 }
 
@@ -151,10 +137,10 @@ fn a_loss_takes_in_a_misdated_day_though_the_directory_was_restored() {
 fn a_loss_takes_in_a_past_day_to_which_a_receipt_was_misdated_though_its_bureau_is_down() {
     let (mut network, switch) = switch::start();
     network.add_editor("eve");
-    network.send("ana", "harbour", "kept").ok();
+    network.prove("ana", "harbour", "kept");
     network.run(&["admin", "backup", "backup"]).ok();
-    network.set_date(&switch, &LOG_PORTS, -5);
-    network.send("ana", "harbour", "lost").ok();
+    switch.step_logs_date(-5);
+    network.prove("ana", "harbour", "lost");
     network.kill("endpoint-7400");
     network.stop("directory");
     network.put_shard_on("backup/log-0");

@@ -15,7 +15,7 @@ const LANDMARK: u16 = 7300;
 fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_have_seen() {
     let (mut network, switch) = switch::start();
     network.run(&["admin", "backup", "backup"]).ok();
-    network.send("ana", "harbour", "after the backup").ok();
+    network.prove("ana", "harbour", "after the backup");
     let orders = network.path("alibi-network/orders");
     let old_orders = fs::read(&orders).unwrap();
 
@@ -58,7 +58,7 @@ fn an_anchor_that_missed_what_old_disks_lack_returns_after_the_restore() {
     network.await_status("1 endpoint");
     switch.cut(&DIRECTORY_PORTS, &[LANDMARK]);
     network.run(&["admin", "revoke", "sacked"]).ok();
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.roll_back(&replicas);
     network.await_gone_back();
     switch.heal();
@@ -88,7 +88,7 @@ fn a_backup_waits_for_another_in_its_folder_and_a_restore_refuses_that_folder() 
 fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says_what_it_lost() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "first").ok();
+    network.prove("ana", "harbour", "first");
     network.run(&["admin", "backup", "backup"]).ok();
     for (group, name, moves) in
         [("directory", "directory", [(7002, 7012), (7004, 7014)]), ("log", "log-0", [(7101, 7111), (7102, 7112)])]
@@ -121,7 +121,7 @@ fn an_audit_passes_over_a_directory_that_was_replaced_and_came_back() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.run(&["admin", "backup", "backup"]).ok();
     let old = network.stop("directory");
     old.iter().for_each(|name| network.copy(&network.home_of(name), name));
@@ -157,7 +157,7 @@ fn a_survivor_with_a_damaged_entry_is_taken_only_at_the_operators_word() {
 fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     let (mut network, switch) = switch::start();
     network.run(&["admin", "backup", "backup"]).ok();
-    network.send("ana", "old", "lost").ok();
+    network.prove("ana", "old", "lost");
     network.add_editor("eve");
     // An audit asks any replica that it reaches.
     let [others @ .., survivor] = LOG_PORTS;
@@ -177,7 +177,7 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     names.iter().for_each(|name| network.start_node(name));
     switch.heal();
     network.await_status("receipts: 0 Proved");
-    network.send("ana", "harbour", "new").ok();
+    network.prove("ana", "harbour", "new");
     switch.cut(&[COMMANDS], &others);
     assert_eq!(network.audit("harbour").1, 1);
 }
@@ -187,7 +187,7 @@ fn an_old_disk_is_restored_after_all_of_its_shards_hosts_were_replaced() {
     let mut network = Network::start();
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
-    network.send("ana", "harbour", "after the backup").ok();
+    network.prove("ana", "harbour", "after the backup");
     assert_eq!(network.audit("harbour").1, 1);
     let replicas = network.stop("log");
     let newest = |name: &&String| alibi_replica::examine(&network.home_of(name).join("data")).unwrap().entries;

@@ -208,7 +208,7 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_anchor_has_restarted
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("sacked");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let replicas = network.keep_directory_disks();
     ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -387,7 +387,7 @@ fn volunteers_are_called_back_after_a_restore_and_status_names_those_that_have_n
     network.start_volunteer(0);
     network.survey(&ANCHORS);
     network.await_status("7 volunteer relays");
-    network.send("ana", "harbour", "through restarted relays").ok();
+    network.prove("ana", "harbour", "through restarted relays");
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn after_a_new_set_is_founded_sessions_open_again_and_audits_of_earlier_days_say
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
-    network.send("ana", "harbour", "before").ok();
+    network.prove("ana", "harbour", "before");
     network.run(&AUDIT).ok();
     network.kill(WITNESS);
     fs::remove_dir_all(network.home_of(WITNESS).join("data")).unwrap();

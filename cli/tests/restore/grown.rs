@@ -65,7 +65,7 @@ fn founders_on_old_disks_wait_for_the_others(count: usize) {
     }
     network.await_status("log-0");
     ADDED_PORTS[..count].iter().for_each(|&port| network.add_log_replica(port));
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
 
     // A power cut, after which no disk that runs but the witness's knows that the shard has grown.
     ["endpoint-7400"].iter().chain(founders).for_each(|name| network.kill(name));

@@ -9,7 +9,7 @@ use crate::common::Network;
 fn known_issue_a_backup_shows_the_operator_no_receipt() {
     let network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.run(&["admin", "backup", "backup"]).ok();
     let found = Command::new("grep").args(["-rl", "harbour"]).arg(network.path("backup")).output().unwrap();
     assert!(found.stdout.is_empty(), "a known issue: her story is in {}", String::from_utf8_lossy(&found.stdout));

@@ -32,10 +32,10 @@ impl Network {
     /// Saves a receipt, backs up, and saves another once `between` has run.
     fn save_one_to_lose(&mut self, between: impl FnOnce()) {
         self.add_editor("eve");
-        self.send("ana", "harbour", "kept").ok();
+        self.prove("ana", "harbour", "kept");
         self.run(&["admin", "backup", "backup"]).ok();
         between();
-        self.send("ana", "harbour", "lost").ok();
+        self.prove("ana", "harbour", "lost");
     }
 
     #[track_caller]
@@ -68,7 +68,7 @@ fn an_audit_fails_after_all_of_a_shards_disks_go_back() {
     network.shows_the_loss();
     network.await_status("receipts: 1 Proved");
     network.join("bo");
-    (0..2).for_each(|_| drop(network.send("bo", "harbour", "later").ok()));
+    (0..2).for_each(|_| drop(network.prove("bo", "harbour", "later")));
     network.audit("harbour").0.fails(1, LOST);
 }
 
@@ -151,7 +151,7 @@ impl Network {
 fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn_or_all_at_once() {
     let (mut network, switch) = switch::start();
     network.add_editor("eve");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.kill("endpoint-7400");
 
     // The second stops before the first has heard from it.

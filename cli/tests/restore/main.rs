@@ -125,10 +125,10 @@ fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
     let mut sent = 0;
     while !network.run(&["retention", "show"]).ok().contains("shard 1: 0.0 MB, receipts since") {
         network.join(&format!("reporter-{sent}"));
-        network.send(&format!("reporter-{sent}"), "harbour", "hello").ok();
+        network.prove(&format!("reporter-{sent}"), "harbour", "hello");
         sent += 1;
     }
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let members = network.run(&["admin", "members"]).ok();
 
     let mut newest = network.snapshot();
@@ -143,7 +143,7 @@ fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
         let (ran, receipts) = network.audit("harbour");
         assert_eq!((ran.code, receipts), (Some(0), sent + round));
         // No other node was restarted, and she has used a snapshot that the backup lacks.
-        network.send("ana", "harbour", "again").ok();
+        network.prove("ana", "harbour", "again");
     }
     network.run(&["join", &spent, "--home", "back"]).fails(1, "invitation");
     assert_ne!(network.run(&["audit", "--home", "sacked", "--story", "harbour"]).code, Some(0));
@@ -154,7 +154,7 @@ fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
 async fn a_restored_shard_keeps_holds_and_deletes_again_what_was_pruned() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "sued", "hello").ok();
+    network.prove("ana", "sued", "hello");
     network.run(&["retention", "hold", "settled", "--story", "sued"]).ok();
     network.run(&["admin", "backup", "backup"]).ok();
     network.run(&["retention", "release", "settled"]).ok();
@@ -182,7 +182,7 @@ async fn a_restored_shard_keeps_holds_and_deletes_again_what_was_pruned() {
 fn a_group_is_restored_from_its_last_survivor() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "first").ok();
+    network.prove("ana", "harbour", "first");
     for (group, survivor, folder) in [("log", "log-7101", ""), ("directory", "directory-7002", "data")] {
         network.await_status("receipts: 1 Proved");
         for lost in network.stop(group).iter().filter(|name| *name != survivor) {
@@ -192,7 +192,7 @@ fn a_group_is_restored_from_its_last_survivor() {
         network.survey(if group == "directory" { &ANCHORS } else { &[] });
         network.await_status("receipts: 1 Proved");
     }
-    network.send("ana", "harbour", "second").ok();
+    network.prove("ana", "harbour", "second");
     assert_eq!(network.audit("harbour").1, 2);
     network.run(&["admin", "restore", "ana"]).fails(2, "no sound backup");
 }
@@ -218,9 +218,9 @@ fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
 fn a_shard_that_lost_receipts_says_so_and_keeps_nothing_of_its_old_disks() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "kept").ok();
+    network.prove("ana", "harbour", "kept");
     network.run(&["admin", "backup", "older"]).ok();
-    (0..3).for_each(|_| drop(network.send("ana", "harbour", "lost").ok()));
+    (0..3).for_each(|_| drop(network.prove("ana", "harbour", "lost")));
     network.run(&["admin", "backup", "newer"]).ok();
     network.run(&["admin", "restore", "older", "--group", "log-0"]).fails(2, "is running, and has more");
 
@@ -236,7 +236,7 @@ fn a_shard_that_lost_receipts_says_so_and_keeps_nothing_of_its_old_disks() {
     }
     replicas.iter().for_each(|name| network.start_node(name));
     network.await_status("receipts: 1 Proved");
-    network.send("ana", "harbour", "later").ok();
+    network.prove("ana", "harbour", "later");
     network.run(&["admin", "backup", "newer"]).fails(1, "back up into a new folder");
     network.run(&["admin", "backup", "older"]).ok();
 

@@ -27,7 +27,7 @@ impl Network {
 fn under_a_hold_a_bureau_that_is_down_stops_no_prune_and_a_shard_that_went_back_prunes_nothing() {
     let mut network = Network::start();
     network.join("ana");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
     network.run(&["admin", "backup", "backup"]).ok();
     network.kill("endpoint-7400");

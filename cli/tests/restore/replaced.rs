@@ -18,7 +18,7 @@ impl Network {
         let network = Self::start();
         network.add_editor("eve");
         network.join("ana");
-        network.send("ana", "harbour", "hello").ok();
+        network.prove("ana", "harbour", "hello");
         network.run(&["admin", "backup", "backup"]).ok();
         // The nodes run in the first folder, so they get no file that is not handed to them.
         network.copy_folder_to("operator");

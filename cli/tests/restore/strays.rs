@@ -23,7 +23,7 @@ impl Network {
         while !self.run(&["retention", "show"]).ok().contains("shard 1: 0.0 MB, receipts since") {
             let reporter = format!("reporter-{sent}");
             self.join(&reporter);
-            self.send(&reporter, "harbour", "hello").ok();
+            self.prove(&reporter, "harbour", "hello");
             sent += 1;
         }
         self.stop("directory");

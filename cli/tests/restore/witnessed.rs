@@ -24,7 +24,7 @@ impl Network {
     fn lose_a_revocation(&mut self) {
         ["eve", "fay"].iter().for_each(|name| self.add_editor(name));
         self.join("ana");
-        self.send("ana", "harbour", "hello").ok();
+        self.prove("ana", "harbour", "hello");
         self.run(&["admin", "backup", "backup"]).ok();
         let orders = self.path("alibi-network/orders");
         let earlier = fs::read(&orders).unwrap();

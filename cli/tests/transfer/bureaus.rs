@@ -105,10 +105,10 @@ fn a_new_command_passes_over_an_instance_that_is_dead() {
     let reporters = Vec::from_iter((0..8).map(|number| format!("reporter-{number}")));
     for reporter in &reporters {
         network.join(reporter);
-        network.send(reporter, "harbour", "before").ok();
+        network.prove(reporter, "harbour", "before");
     }
     network.kill("endpoint-7400");
-    let send = |reporter: &String| network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
+    let send = |reporter: &String| drop(network.prove(reporter, "harbour", "after"));
     std::thread::scope(|scope| reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter))));
 }
 

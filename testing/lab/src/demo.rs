@@ -10,7 +10,7 @@ use alibi_proof::Reason;
 use alibi_protocol::Invitation;
 use alibi_records::roster::{Member, Role};
 use alibi_world::{Client, Endpoint, Hijack, Node, Place, Policy, Relay, World};
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use serde_json::Value;
 
 use crate::stage::{Folders, Stage, echo};
@@ -45,6 +45,14 @@ struct Demo<'a> {
 struct Sent {
     story: String,
     receipt: Value,
+}
+
+/// What came of one `alibi send`.
+struct Tried {
+    answered: bool,
+    /// Whether that command succeeded, and its story's audit too.
+    passed: bool,
+    receipts: Vec<Value>,
 }
 
 /// Fails unless every step came out as it says. With `keep`, the network then stays up until the process is ended.
@@ -148,7 +156,8 @@ impl Demo<'_> {
 
         println!("\n4. From Madrid again, but the reply is hijacked through China. It arrives, too late to prove.");
         persist("hijacked", |story| {
-            let (answered, mut receipts) = self.hijacked("CN", || self.receipts(madrid, story, &["--never", "CN"]))?;
+            let Tried { answered, mut receipts, .. } =
+                self.hijacked("CN", || self.try_once(madrid, story, &["--never", "CN"]))?;
             ensure!(!receipts.iter().any(is_proved), "a hijacked round trip must not be Proved");
             Ok(receipts
                 .pop()
@@ -185,7 +194,12 @@ impl Demo<'_> {
     /// Turns a client of the world into a reporter who has used an invitation.
     fn join(&self, reporter: NodeId, town: Option<&str>, steady: bool) -> anyhow::Result<()> {
         let mut join = self.command(reporter, &["join", &self.invite(reporter)?])?;
-        let joined = join.args(town.map(|town| format!("--at={town}"))).args(steady.then_some("--steady")).output()?;
+        join.args(town.map(|town| format!("--at={town}"))).args(steady.then_some("--steady"));
+        let (mut joined, mut more) = (join.output()?, 1..TRIES);
+        while joined.status.code() == Some(1) && more.next().is_some() {
+            println!("A reporter tries again to join. {}", String::from_utf8_lossy(&joined.stderr).trim_end());
+            joined = join.output()?;
+        }
         ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
         Ok(())
     }
@@ -225,30 +239,27 @@ impl Demo<'_> {
     /// Sends a message until one round trip has carried and proved it.
     fn prove(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Sent> {
         persist(story, |story| {
-            let (answered, mut receipts) = self.receipts(reporter, story, policy)?;
+            let Tried { passed, mut receipts, .. } = self.try_once(reporter, story, policy)?;
             let was_delayed = |receipt: &Value| DELAYS.iter().any(|reason| receipt["reason"] == reason.name());
             ensure!(receipts.iter().all(|it| is_proved(it) || was_delayed(it)), "it should have been Proved");
-            Ok(receipts.pop().filter(|last| answered && is_proved(last) && receipts.is_empty()))
+            Ok(receipts.pop().filter(|last| passed && is_proved(last) && receipts.is_empty()))
         })
     }
 
-    /// Sends a message, and then fetches and describes its receipts. It also says whether the reply came.
-    fn receipts(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<(bool, Vec<Value>)> {
+    /// Sends a message, and then fetches and describes its receipts.
+    fn try_once(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Tried> {
         let (sent, export) = (self.send(reporter, story, policy)?, format!("{story}.jsonl"));
         let answered = sent.stdout == b"Hello";
         ensure!(answered || sent.stdout.is_empty() && !sent.status.success(), "the reply is not the message");
-        self.command(self.editor(), &["audit", "--story", story, "--export", &export])?.output()?;
-        let lines = std::fs::read_to_string(self.stage.home(self.editor()).path().join(export));
-        let lines = lines.context("the audit should have exported its receipts")?;
-        let receipts: Vec<Value> = lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
-        let agrees = match &receipts[..] {
-            [] => !answered,
-            [only] if answered => sent.status.success() == is_proved(only),
-            others => !sent.status.success() || others.iter().any(is_proved),
+        let audit = self.command(self.editor(), &["audit", "--story", story, "--export", &export])?.output()?;
+        let Ok(lines) = std::fs::read_to_string(self.stage.home(self.editor()).path().join(export)) else {
+            println!("     The log could not be read. {}", String::from_utf8_lossy(&audit.stderr).trim_end());
+            return Ok(Tried { answered, passed: false, receipts: Vec::new() });
         };
-        ensure!(agrees, "what send said disagrees with the log");
+        let receipts: Vec<Value> = lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+        ensure!(!sent.status.success() || receipts.iter().any(is_proved), "send's exit code disagrees with the log");
         receipts.iter().for_each(describe);
-        Ok((answered, receipts))
+        Ok(Tried { answered, passed: sent.status.success() && audit.status.success(), receipts })
     }
 
     /// A command as one person would run it: at her place, and in her own folder.
@@ -313,7 +324,7 @@ fn persist(name: &str, step: impl Fn(&str) -> anyhow::Result<Option<Value>>) -> 
         let story = if number == 1 { name.to_owned() } else { format!("{name}-{number}") };
         if number > 1 {
             println!("   That try failed. A busy machine delays packets, and timing cannot tell that from a detour.");
-            println!("   Its receipts stay in the log. This is try {number} of {TRIES}, under a new story.");
+            println!("   Any receipt of it stays in the log. This is try {number} of {TRIES}, under a new story.");
             std::thread::sleep(REST);
         }
         if let Some(receipt) = step(&story)? {

@@ -54,11 +54,15 @@ async fn a_waiting_replica_stops_waiting_for_a_dead_peer_that_the_majority_remov
     let (mut cluster, history) = (Cluster::new(5).await, History::default());
     history.fill(&cluster.group(), 3, 1).await;
     let leader = cluster.settle(0..5).await;
-    let (dead, wiped) = ((leader + 1) % 5, (leader + 2) % 5);
-    cluster.kill(dead);
+    let [dead, wiped, one, other] = [1, 2, 3, 4].map(|next| (leader + next) % 5);
+    [dead, wiped].into_iter().for_each(|host| cluster.kill(host));
+    // Only the leader now reaches a majority, so no stall gives the lead to another.
+    cluster.cut_between(one, other);
+    history.fill(&cluster.group(), 1, 1).await;
     // So it cannot rejoin through the leader.
     cluster.cut_between(leader, wiped);
-    cluster.wipe(wiped);
+    std::fs::remove_dir_all(cluster.data(wiped)).unwrap();
+    cluster.start(wiped);
     let waits_for = |hosts: &[usize]| {
         let mut waiting_for: Vec<_> = hosts.iter().map(|&host| cluster.peers[host]).collect();
         waiting_for.sort();

@@ -98,14 +98,16 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
     let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
     let least = if outlook == Outlook::Sure { LEAST_SLACK } else { FAIR_SLACK };
     let (mut circuits, mut open) = (Vec::new(), Vec::from_iter(nodes.iter().map(|&node| vec![node])));
+    let has_anchor = |pair: &[&Node]| pair.iter().any(|node| node.entry.is_anchor());
     while let Some(hops) = open.pop() {
-        let has_anchor = |pair: &[&Node]| pair.iter().any(|node| node.entry.is_anchor());
-        if hops.len() <= 3 || hops.len() <= 6 && !hops[0].entry.is_anchor() && hops.windows(2).all(has_anchor) {
-            let is_late = scene.stages(&hops).iter().rev().skip(1).any(|stage| stage.time > stage.limit);
-            let others = nodes.iter().filter(|node| !is_late && hops.iter().all(|hop| hop.id() != node.id()));
-            open.extend(others.map(|&next| [&hops[..], &[next]].concat()));
-            circuits.extend(Some(hops).filter(|hops| hops.len() >= 3));
+        let may_be_long = hops.len() < 6 && !hops[0].entry.is_anchor() && hops.windows(2).all(has_anchor);
+        let is_late = || scene.stages(&hops).iter().rev().skip(1).any(|stage| stage.time > stage.limit);
+        if (hops.len() < 3 || may_be_long) && !is_late() {
+            let others = nodes.iter().filter(|&&node| hops.iter().all(|&hop| !std::ptr::eq(hop, node)));
+            let fitting = others.filter(|next| hops.len() < 3 || has_anchor(&[hops[hops.len() - 1], next]));
+            open.extend(fitting.map(|&next| [&hops[..], &[next]].concat()));
         }
+        circuits.extend(Some(hops).filter(|hops| hops.len() >= 3));
     }
     let has_room = |it: &Predicted| it.weighed_slack >= least.max(if it.hops.len() > 3 { LEAST_LONG_SLACK } else { 0 });
     let provable = circuits.into_iter().filter_map(|hops| scene.predict(hops)).filter(has_room);
