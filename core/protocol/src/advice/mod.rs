@@ -38,6 +38,15 @@ impl RelayId {
     pub fn of_circuit(relays: &[Self]) -> Self {
         Self(relays.iter().fold(0, |sum, relay| u64::from_le_bytes(relay.0).wrapping_add(sum)).to_le_bytes())
     }
+
+    /// The names of all the circuits that some or all of one circuit's relays would make.
+    pub fn of_circuits_among(relays: &Hops<Self>) -> impl Iterator<Item = Self> {
+        let sets = (0..1_u32 << relays.len()).filter(|set| set.count_ones() as usize >= FEWEST_HOPS);
+        sets.map(|set| {
+            let members = relays.iter().enumerate().filter(|(hop, _)| set >> hop & 1 == 1);
+            Self::of_circuit(&Hops::from_iter(members.map(|(_, relay)| *relay)))
+        })
+    }
 }
 
 /// What a plan is for. Its town and countries decide which planner answers.

@@ -20,7 +20,7 @@ const BEGINNINGS: usize = 8;
 const TRIES: usize = 4;
 /// However loose the bounds, a circuit takes at most this much longer than the fastest. Replies wait for that time, and
 /// so do offers while a circuit is replaced.
-const WANDER: i32 = 50_000 / TICK_US;
+pub(super) const WANDER: i32 = 50_000 / TICK_US;
 /// One that proves nothing is kept nearer to the shortest way.
 const UNPROVED_WANDER: i32 = 10_000 / TICK_US;
 
@@ -187,7 +187,7 @@ fn share_within(setting: &Setting, times: impl Iterator<Item = Ticks> + Clone, s
 }
 
 /// The volunteers that fit one hop, to be drawn by weight and none twice.
-struct Volunteers<'a> {
+pub(super) struct Volunteers<'a> {
     setting: &'a Setting<'a>,
     hop: usize,
     spare: i32,
@@ -204,7 +204,7 @@ struct Place {
 
 impl<'a> Volunteers<'a> {
     /// Takes the time by way of each place, and how much more than the least of those it may be.
-    fn new(setting: &'a Setting<'a>, hop: usize, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> Self {
+    pub fn new(setting: &'a Setting<'a>, hop: usize, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> Self {
         let least = i32::from(times.clone().fold(NEVER, Ticks::min));
         let (weights, most) = (&setting.supply.weights, capped(least + spare));
         let place =
@@ -214,7 +214,7 @@ impl<'a> Volunteers<'a> {
     }
 
     /// A volunteer that suits, and what it takes beyond the least.
-    fn next(&mut self, suits: &dyn Fn(&Node) -> bool, random: &mut impl Rng) -> Option<(&'a Node, i32)> {
+    pub fn next(&mut self, suits: &dyn Fn(&Node) -> bool, random: &mut impl Rng) -> Option<(&'a Node, i32)> {
         let setting = self.setting;
         // One operator may have hundreds of relays in a place, so the search is bounded.
         for _ in 0..TRIES * BEGINNINGS {

@@ -11,6 +11,7 @@ mod draw;
 mod field;
 mod forecast;
 mod graph;
+mod lengthening;
 mod scene;
 mod score;
 mod scouting;
@@ -164,7 +165,7 @@ impl Planning {
             return Ok(answer);
         }
         if !routes.is_empty() {
-            return Ok(Answer::Plan(assemble(&sure, &routes)));
+            return Ok(Answer::Plan(assemble(&sure, &lengthening::lengthen(&sure, routes, random))));
         }
         if !map.is_sparse() {
             return Err(self.cause(&search, random));

@@ -85,9 +85,10 @@ impl<'a> Scene<'a> {
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
     pub fn predict(&self, hops: Vec<&'a Node>) -> Option<Predicted<'a>> {
-        let (setting, id) = (self.setting, RelayId::of_circuit(&Hops::from_iter(hops.iter().map(|hop| hop.id()))));
+        let (setting, ids) = (self.setting, Hops::from_iter(hops.iter().map(|hop| hop.id())));
+        let is_stopped = || RelayId::of_circuits_among(&ids).any(|circuit| setting.request.shunned.contains(&circuit));
         let are_apart = (1..hops.len()).all(|hop| hops[..hop].iter().all(|other| apart(hops[hop], other)));
-        if !are_apart || setting.request.shunned.contains(&id) || !setting.may_enter(hops[0]) {
+        if !are_apart || !setting.request.shunned.is_empty() && is_stopped() || !setting.may_enter(hops[0]) {
             return None;
         }
         let mut stages = self.stages(&hops);
@@ -98,7 +99,7 @@ impl<'a> Scene<'a> {
             stages.extend(setting.ways(first, landmark.to, last).max_by_key(|way| tightest(way))?);
         }
         let slack = stages.iter().map(|stage| stage.limit - stage.time).min()?;
-        Some(Predicted { hops, id, rtt, slack, weighed_slack: tightest(&stages)? })
+        Some(Predicted { hops, id: RelayId::of_circuit(&ids), rtt, slack, weighed_slack: tightest(&stages)? })
     }
 
     /// A circuit's stages, with their limits under never-once.

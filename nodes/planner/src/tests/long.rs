@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use alibi_protocol::advice::Hops;
 use rand::Rng;
 
 use super::*;
@@ -122,4 +123,43 @@ fn the_borders_are_searched_again_only_for_a_landmark_that_has_moved() {
     map.list(&landmark(301, (0.3, 0.3)));
     survey_chain(&mut map);
     assert!((1..=from_cold / 3).contains(&searches(&map, &from(1))), "of {from_cold}");
+}
+
+/// Stops every circuit that she is offered, as a session does, and returns them in order.
+fn stopped_in_a_small_network(jitter_us: u32) -> Vec<Hops<RelayId>> {
+    let mut map = map_of([&endpoint(ENDPOINT, "paris", PARIS), &landmark(100, MADRID)]);
+    (0..12).for_each(|number| map.list(&volunteer(number, if number < 5 { MADRID } else { PARIS })));
+    survey_all(&mut map, |_, _| 1.5);
+    let pings = (0..5).map(|number| Ping { relay: id(number), rtt_us: 48_000 }).collect();
+    let mut request = Request { pings, jitter_us, ..Request::new(goal(MADRID, &["CN"], false)) };
+    let (planning, random, mut stopped) =
+        (Planning::new(Settings::default()), &mut StdRng::seed_from_u64(1), Vec::new());
+    let mut names = BTreeSet::new();
+    for _ in 0..200 {
+        let mut tries = 3;
+        for circuit in circuits(&planning, &map, &request, random) {
+            let relays = Hops::from_iter(circuit.iter().map(|hop| RelayId::from(&hop.key)));
+            let among = RelayId::of_circuits_among(&relays).find(|name| names.contains(name));
+            match among {
+                Some(name) if !request.shunned.contains(&name) => request.shunned.insert(0, name),
+                None if tries > 0 => {
+                    tries -= 1;
+                    names.insert(RelayId::of_circuit(&relays));
+                    stopped.push(relays);
+                }
+                _ => {}
+            }
+        }
+        request.shunned.truncate(Request::MOST_STOPPED);
+    }
+    stopped
+}
+
+/// That network has 45 circuits of three relays by way of its landmark.
+#[test]
+fn a_client_whose_own_link_stops_circuit_after_circuit_is_offered_longer_ones() {
+    let mobile = stopped_in_a_small_network(5_000);
+    assert!(mobile[0].len() == 3 && mobile.len() > 250, "{}", mobile.len());
+    let steady = stopped_in_a_small_network(0);
+    assert!(steady.len() >= 45 && steady.iter().all(|relays| relays.len() == 3), "{}", steady.len());
 }

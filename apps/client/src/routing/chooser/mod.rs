@@ -5,6 +5,7 @@ mod guards;
 mod memory;
 mod pings;
 mod step;
+mod stopped;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use self::budget::Budget;
 pub use self::memory::{Destination, Memory};
 use self::pings::{MOVED_US, Pings, Recheck};
 pub use self::step::{Choice, Ending, Standpoint, Step};
+use self::stopped::Stopped;
 pub use self::suspects::Suspects;
 
 /// Circuits tried from one plan before a new one is asked for.
@@ -83,10 +85,7 @@ pub struct Chooser {
     /// Circuits drawn from the present plan.
     tried: Vec<Relays>,
     tries_left: u32,
-    /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
-    stopped: BTreeSet<RelayId>,
-    /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
-    reoffered: Vec<RelayId>,
+    stopped: Stopped,
     /// Relays that are not drawn, and until when.
     avoided: Vec<(RelayId, Stamp, Found)>,
     pub suspects: Suspects,
@@ -113,8 +112,7 @@ impl Chooser {
             pending: None,
             tried: Vec::new(),
             tries_left: 1,
-            stopped: BTreeSet::new(),
-            reoffered: Vec::new(),
+            stopped: Stopped::default(),
             avoided: Vec::new(),
             suspects: Suspects::default(),
             scouts: Vec::new(),
@@ -216,11 +214,13 @@ impl Chooser {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
-                if self.note_reoffered() && self.usable(standpoint).is_empty() {
+                let planned = self.planned();
+                if self.stopped.note_reoffered(planned.iter().map(|(relays, _)| *relays))
+                    && self.usable(standpoint).is_empty()
+                {
                     return self.tries_left = 0;
                 }
-                let planned = self.planned();
-                let is_stopped = |(relays, _): &(Relays, Route)| self.stopped.contains(&RelayId::of_circuit(relays));
+                let is_stopped = |(relays, _): &(Relays, Route)| self.stopped.among(relays).is_some();
                 if !planned.is_empty() && planned.iter().all(is_stopped) {
                     Cause::AllStopped
                 } else {
@@ -282,7 +282,7 @@ impl Chooser {
 
     /// Takes word that a drawn circuit was stopped before this chooser began. Nothing was tried, so it costs no wait.
     pub fn was_stopped(&mut self, choice: &Choice) {
-        self.stopped.insert(RelayId::of_circuit(&choice.relays));
+        self.stopped.add(&choice.relays);
         self.tries_left += 1;
     }
 
@@ -331,7 +331,7 @@ impl Chooser {
                 (if far && ample { 2.5 } else { 1.0 }, blame(ample && far), self.why_late(by_us))
             }
             Ending::Stopped { explained } => {
-                self.stopped.insert(RelayId::of_circuit(&relays));
+                self.stopped.add(&relays);
                 (1.0 + f32::from(!explained), blame(ample && !explained), Cause::ProbesFail)
             }
             Ending::Closed => return self.tried.retain(|tried| *tried != relays),
@@ -396,7 +396,7 @@ impl Chooser {
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
-            shunned: relays.chain(self.reoffered.iter().copied()).collect(),
+            shunned: relays.chain(self.stopped.reoffered.iter().copied()).collect(),
             pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
             any_bureau: standpoint.any_bureau,
@@ -427,7 +427,7 @@ impl Chooser {
             let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, ..)| !relays.contains(id));
             let circuit = RelayId::of_circuit(&relays);
             fresh
-                && !self.stopped.contains(&circuit)
+                && self.stopped.among(&relays).is_none()
                 && standpoint.holds.is_none_or(|held| RelayId::of_circuit(&held) != circuit)
         };
         // The plan may have been made on another network.
@@ -438,17 +438,10 @@ impl Chooser {
         self.planned().into_iter().filter(allowed).filter(in_reach).collect()
     }
 
-    /// Returns whether the next request rules out more circuits than the last.
-    fn note_reoffered(&mut self) -> bool {
-        let known = self.reoffered.len();
-        for (relays, _) in self.planned() {
-            let circuit = RelayId::of_circuit(&relays);
-            if self.stopped.contains(&circuit) && !self.reoffered.contains(&circuit) {
-                self.reoffered.insert(0, circuit);
-            }
-        }
-        self.reoffered.truncate(Request::MOST_STOPPED);
-        self.reoffered.len() > known
+    /// How many circuits she has stopped, and how many others her plan has.
+    pub fn stock(&self) -> (usize, usize) {
+        let left = self.planned().into_iter().filter(|(relays, _)| self.stopped.among(relays).is_none());
+        (self.stopped.count(), BTreeSet::from_iter(left.map(|(relays, _)| RelayId::of_circuit(&relays))).len())
     }
 
     fn draw(&mut self, standpoint: Standpoint) -> Option<Step> {
