@@ -83,7 +83,7 @@ pub struct Outlook {
     pub timing: Timing,
     /// How long a request waits before it leaves, under [`Timing::Echo`].
     pub cue: Duration,
-    /// The rate at which bulk would start, and the most that its relays allow her.
+    /// The rate of bulk on a link of 0.5 Mbit/s, and the most that its relays allow her.
     pub bytes_per_s: [u64; 2],
 }
 

@@ -24,6 +24,7 @@ use super::path::{Path, SLOW_LINK};
 use super::policer::{Policer, RANDOM_SHARE};
 use super::resends::Resends;
 use super::size::Size;
+use super::slack::REACH;
 use crate::Flow;
 use crate::turn::Turn;
 
@@ -35,6 +36,8 @@ const CALM_STEPS: u32 = 8;
 const VAIN_CUTS: u32 = 3;
 /// No step is taken while round trips have less than this share of the slack left.
 const LEAST_SPARE: f64 = 0.3;
+/// She spares her circuits once only so many are left, if her round trips have at least so many cells.
+const SPARING: (usize, u32) = (4, 8);
 
 #[derive(Debug, Default)]
 pub struct Pace {
@@ -58,6 +61,11 @@ pub struct Pace {
     size: Size,
     resends: Resends,
     policer: Policer,
+    /// Whether bulk has ever waited for its turn.
+    has_had_bulk: bool,
+    /// Whether a round trip of bulk was ever later than jitter explains.
+    has_stalled: bool,
+    is_short_of_circuits: bool,
 }
 
 /// How things stood before the latest cut for a queue, while answers to earlier cells may yet undo it.
@@ -94,6 +102,17 @@ impl Pace {
         *self = Self { cut: self.pacer.place(), pacer: std::mem::take(&mut self.pacer), ..Self::default() };
     }
 
+    /// Takes how many circuits she has stopped, and how many others she knows of. Until two are stopped, no count fades, so
+    /// no care would make a circuit last.
+    pub fn take_stock(&mut self, (stopped, left): (usize, usize)) {
+        self.is_short_of_circuits = stopped >= 2 && left <= SPARING.0;
+    }
+
+    /// How much her own queue makes her times vary. Plans then leave room for that, as they do for her link's jitter.
+    pub fn deviation_us(&self) -> Option<u32> {
+        self.has_had_bulk.then_some((self.path.deviation_s() * 1e6) as u32)
+    }
+
     fn is_searching(&self) -> bool {
         self.steps_left == 0
     }
@@ -126,7 +145,9 @@ impl Pace {
         let spacing = self.spacing();
         // Cells go a little faster than round trips start, so that none gather at either end.
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
-        self.pacer.take(cells, is_bulk, &spacing, seconds(now))
+        let ticket = self.pacer.take(cells, is_bulk, &spacing, seconds(now));
+        self.has_had_bulk |= is_bulk && ticket.was_held;
+        ticket
     }
 
     /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
@@ -135,7 +156,7 @@ impl Pace {
         let trip_s = f64::from(ticket.cells) / self.rate;
         let times_s = [self.path.cue_s(), trip_s / f64::from(request_cells), trip_s + self.path.rtt_s];
         let [oldest, every, lasts] = times_s.map(Duration::from_secs_f64);
-        Cueing { oldest, every, until: now + lasts }
+        Cueing { oldest, every, weight: self.cells_apart, until: now + lasts }
     }
 
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
@@ -158,15 +179,22 @@ impl Pace {
             flight_s = flight_s.min(1.25 * least_rtt_s + 3.0 * self.path.cue_s());
         }
         let window_cells = (rate * (flight_s + self.path.room_s())) as u32 + 3 * piece_cells;
+        // Four round trips in one stall stop a circuit for good, so her last circuits carry one at a time.
+        let is_sparing = self.is_short_of_circuits && self.has_stalled && piece_cells >= SPARING.1;
+        let window_cells = if is_sparing { 1 } else { window_cells };
         Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes }
     }
 
     /// Takes a round trip whose every cell was timed, and what it had to spare.
     pub fn answered(&mut self, ticket: Ticket, left: Stamp, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
-        if !self.is_searching()
-            && f64::from(spare_us) / 1e6 + 2.0 * self.path.jitter_s < LEAST_SPARE * self.path.slack_s
-        {
+        let spare_s = f64::from(spare_us) / 1e6;
+        if spare_s < -f64::from(REACH) * self.path.jitter_s {
+            self.has_stalled |= ticket.is_bulk;
+        } else if spare_s < 0.0 {
+            self.size.was_late();
+        }
+        if !self.is_searching() && spare_s + 2.0 * self.path.jitter_s < LEAST_SPARE * self.path.slack_s {
             self.changed = self.pacer.place();
         }
         if ticket.place >= self.cut {
@@ -199,7 +227,10 @@ impl Pace {
                 self.uncut.take_if(|_| queue_s > uncut.queue_s + least_queue_s);
                 return;
             }
-            (self.rate, self.changed, self.cut) = (uncut.rate, uncut.changed, uncut.cut);
+            // The gaps between long replies also drain a queue, so those vouch for no more than the rate at which they came.
+            let through = look.gaps() / (look.span_s() + look.growth_s() - least_queue_s).max(0.0);
+            let rate = if self.cells_apart > 1 { uncut.rate.min(through).max(self.rate) } else { uncut.rate };
+            (self.rate, self.changed, self.cut) = (rate, uncut.changed, uncut.cut);
             (self.steps_left, self.queued_rate, self.uncut) = (uncut.steps_left, uncut.queued_rate, None);
             self.pacer.resume(uncut.pause_s, now_s);
         }
@@ -228,8 +259,8 @@ impl Pace {
             if 3.0 * (growth_s - self.path.jitter_s) > gaps * (1.0 / self.rate - within_s) {
                 self.steps_left = CALM_STEPS;
             }
-            // Until cues keep coming, a question goes between each two cells.
-            let gaps = if self.awaits_cues(1) { 2.0 * gaps } else { gaps };
+            // Until cues keep coming, a question goes between each two cells of a request.
+            let gaps = if self.cells_apart <= 1 && self.awaits_cues(1) { 2.0 * gaps } else { gaps };
             rate = rate.max(self.rate + (1.0 / within_s.max(through_s / gaps) - self.rate) / (TRAIN_SPEED - 1.0));
         }
         let limit = self.policer.limit(self.rate, now_s);

@@ -60,6 +60,16 @@ impl Path {
         (self.slack_s - 0.6 * self.cue_s()).clamp(SLACKS_S[0], SLACKS_S[1] + 6.0 * self.jitter_s)
     }
 
+    /// The deviation that her own queue adds. A plan that reckons with it must still find a circuit as tight as this one.
+    pub fn deviation_s(&self) -> f64 {
+        (SLACKS_S[0] / 2.0).min(self.slack_s / 3.0)
+    }
+
+    /// The slowest rate that a forecast reckons with. A ping says little of her link, since a shaper lets one cell through at once.
+    pub fn slow_rate(&self) -> f64 {
+        self.first_rate().min(SLOW_LINK)
+    }
+
     /// How far a train may run ahead of the rate.
     pub fn lead_s(&self) -> f64 {
         self.room_s() / 2.0

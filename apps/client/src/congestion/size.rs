@@ -1,10 +1,13 @@
 //! How many cells one bulk round trip holds.
 //!
-//! One lost cell leaves its whole round trip Unproved, and each round trip costs a receipt. So they are as large as the
-//! measured loss allows.
+//! One lost or late cell leaves its whole round trip Unproved, and each round trip costs a receipt. So they are as large as
+//! the measured loss and jitter allow.
 
 /// The share of round trips that loss may spoil, unless even the smallest fare worse.
 const SPOILED_SHARE: f64 = 0.01;
+/// The same for jitter. It delays neighbouring cells together, so round trips of fewer cells than the second would only
+/// stop circuits sooner.
+const LATE_SHARE: (f64, u32) = (0.1, 8);
 const MOST_CELLS: u32 = 32;
 /// The loss is an average over about this many cells.
 const CELLS_REMEMBERED: f64 = 8_000.0;
@@ -13,12 +16,13 @@ const CELLS_REMEMBERED: f64 = 8_000.0;
 pub struct Size {
     cells: f64,
     lost: f64,
+    late: f64,
 }
 
 impl Default for Size {
     /// Until a link has shown otherwise, it is taken for ordinary Wi-Fi.
     fn default() -> Self {
-        Self { cells: 150.0, lost: 0.5 }
+        Self { cells: 150.0, lost: 0.5, late: 0.0 }
     }
 }
 
@@ -27,11 +31,18 @@ impl Size {
     pub fn learn(&mut self, cells: u32, lost: bool) {
         let kept = 1.0 - f64::from(cells) / CELLS_REMEMBERED;
         (self.cells, self.lost) = (self.cells * kept + f64::from(cells), self.lost * kept + f64::from(lost));
+        self.late *= kept;
+    }
+
+    /// Takes word that jitter made a round trip late.
+    pub fn was_late(&mut self) {
+        self.late += 1.0;
     }
 
     /// A power of two, so that it seldom changes. One more cell goes the other way.
     pub fn cells(&self) -> u32 {
         let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as u32;
+        let affordable = affordable.min(((LATE_SHARE.0 * self.cells / self.late) as u32).max(LATE_SHARE.1));
         // Single cells take a third more packets, and twice the receipts.
         let least = if self.lost < SPOILED_SHARE * self.cells { 2 } else { 1 };
         1 << affordable.clamp(least, MOST_CELLS).ilog2()

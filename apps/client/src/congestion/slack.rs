@@ -13,7 +13,7 @@ const MOST_JITTER_US: f32 = 7_000.0;
 /// The standard deviation of a last mile's RTT, in jitters.
 const DEVIATION: f32 = 0.92;
 /// A last mile is this many jitters later than usual in about one round trip of two thousand.
-const REACH: f32 = 5.0;
+pub(super) const REACH: f32 = 5.0;
 /// Three steps in four are of at most this many jitters.
 const USUAL_STEP: f32 = 1.5;
 /// However steady her own link, a route's time varies by this much.

@@ -61,7 +61,7 @@ impl Core {
             purpose: self.profile.purpose,
             echo: self.profile.timing == Timing::Echo,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
-            jitter_us: self.traffic.own_link.slack.deviation_us(),
+            jitter_us: self.traffic.own_link.slack.deviation_us().max(self.traffic.pace.deviation_us()),
             ipv6_only: self.is_ipv6_only(),
         }
     }
@@ -302,6 +302,7 @@ impl Core {
             self.progress.enter(Activity::Free);
             self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
             circuit.spend_slack();
+            self.progress.chooser().into_iter().for_each(|chooser| self.traffic.pace.take_stock(chooser.stock()));
             self.take_on(id, turn);
         }
     }

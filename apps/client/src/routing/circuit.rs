@@ -153,7 +153,7 @@ impl Proving {
             landmarks: sealed.context().landmarks().count(),
             cue,
             timing: self.course.timing(),
-            bytes_per_s: [path.first_rate(), path.greatest_rate(u32::MAX)]
+            bytes_per_s: [path.slow_rate(), path.greatest_rate(u32::MAX)]
                 .map(|rate| (rate * f64::from(path.cell_bytes)) as u64),
         }
     }

@@ -11,6 +11,7 @@ use alibi_base::Stamp;
 
 use crate::pace::Pacer;
 use crate::question::{Answer, MOST_ARRIVALS, Question};
+use crate::timing::raw_us;
 
 /// How old a cue may be, and how long a cell in mid-reply may wait to share a question, unless the client says otherwise.
 const USUAL_WAIT: Duration = Duration::from_millis(1);
@@ -22,6 +23,8 @@ const MOST_UNANSWERED: usize = MOST_ARRIVALS / 3;
 const RIDING_LEAD: u32 = 6;
 /// Each silence doubles the wait for an answer, this many times.
 const MAX_DOUBLINGS: u32 = 5;
+/// A cue's usual time on its way is a mean over about so many.
+const USUAL_CUES: i64 = 16;
 
 /// A question whose answer is awaited.
 struct Open {
@@ -35,6 +38,8 @@ struct Open {
 struct Cue {
     left_us: u64,
     came: Stamp,
+    /// How much longer than usual it took to come.
+    late_us: i64,
     /// The request cells that may leave in the next transmission, whatever the pacer says.
     cells: usize,
 }
@@ -46,6 +51,8 @@ pub struct Cueing {
     pub oldest: Duration,
     /// About how far apart request cells leave.
     pub every: Duration,
+    /// The cells that each request cell counts for in the pace, which are several where it fetches a long reply.
+    pub weight: u32,
     pub until: Stamp,
 }
 
@@ -65,13 +72,18 @@ pub struct Echo {
     /// The sum of the open questions' cells.
     ordered: usize,
     cue: Option<Cue>,
+    /// How far her clock is usually past an answer's reading when that comes.
+    usual_lag_us: Option<i64>,
+    /// What bulk has asked for, and the same if its cells are close enough together to carry the questions.
+    bulk: Option<Cueing>,
     cueing: Option<Cueing>,
     /// When the latest question left.
     asked: Stamp,
     stale_cues: u8,
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
-    wants_answer: bool,
+    /// From when a question is to want an answer, for the replies that are whole.
+    answer_by: Option<Stamp>,
     /// The questions that have left since one wanted an answer.
     unanswered: usize,
     /// How often the wait for an answer has run out, since one last came in time.
@@ -90,11 +102,13 @@ impl Echo {
             open: VecDeque::new(),
             ordered: 0,
             cue: None,
+            usual_lag_us: None,
+            bulk: None,
             cueing: None,
             asked: Stamp::default(),
             stale_cues: 0,
             due: None,
-            wants_answer: false,
+            answer_by: None,
             unanswered: 0,
             silences: 0,
             counted: 0,
@@ -102,9 +116,14 @@ impl Echo {
         }
     }
 
-    /// It has no effect if cells are too far apart to carry the questions.
     pub fn keep_cueing(&mut self, cueing: Cueing) {
-        self.cueing = Some(cueing).filter(|it| it.every < it.interval());
+        self.bulk = Some(cueing);
+        self.cueing = self.bulk.filter(|it| it.every < it.interval());
+    }
+
+    /// How many gaps of the pace a request cell takes. Requests that left together would fetch their replies in one burst.
+    pub fn weight(&self) -> u32 {
+        self.cueing.map_or(1, |it| it.weight)
     }
 
     /// The request cells that the pacer has counted, and that wait only for their cues.
@@ -118,14 +137,19 @@ impl Echo {
     }
 
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
-    pub fn follow(&mut self, now: Stamp, gap: Duration, is_last: bool) {
+    pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, is_last: bool) {
         let by = match self.cueing {
             Some(cueing) => self.asked + cueing.interval(),
             None if is_last || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
         };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
-        self.wants_answer |= is_last;
+        if is_last {
+            // An answer would take a cell's place in a download, and the next request's cue will list this arrival too.
+            let download = self.bulk.filter(|it| it.weight > 1 && reply_cells > 1);
+            let by = download.map_or(Stamp::default(), |it| now + it.every + self.wait);
+            self.answer_by = Some(self.answer_by.map_or(by, |earlier| earlier.min(by)));
+        }
     }
 
     pub fn hear(&mut self, now: Stamp, answer: &Answer) {
@@ -143,21 +167,34 @@ impl Echo {
             (self.silences, self.counted, self.is_measured) = (0, self.next_number, true);
         }
         self.ordered -= cells;
-        let cue = self.cue.get_or_insert(Cue { left_us: answer.left_us, came: now, cells: 0 });
+        let lag_us = raw_us(now).wrapping_sub(answer.left_us).cast_signed();
+        let usual_us = self.usual_lag_us.get_or_insert(lag_us);
+        let late_us = lag_us.wrapping_sub(*usual_us);
+        // The many cues that a stall held must not come to pass for usual.
+        let most_us = self.wait.as_micros() as i64;
+        *usual_us = usual_us.wrapping_add(late_us.min(most_us) / USUAL_CUES);
+        let late_us = late_us.max(-most_us);
+        let cue = self.cue.get_or_insert(Cue { left_us: answer.left_us, came: now, late_us, cells: 0 });
         cue.cells += cells;
         if answer.left_us > cue.left_us {
-            (cue.left_us, cue.came) = (answer.left_us, now);
+            (cue.left_us, cue.came, cue.late_us) = (answer.left_us, now, late_us);
         }
     }
 
     /// Begins a transmission, by dropping a cue that is too old.
     pub fn freshen(&mut self, now: Stamp) {
-        self.cueing.take_if(|cueing| cueing.until <= now);
+        if self.bulk.is_none_or(|bulk| bulk.until <= now) {
+            (self.bulk, self.cueing, self.usual_lag_us) = (None, None, None);
+        }
         let Some(cue) = &mut self.cue else { return };
         if self.cueing.is_some() {
             cue.cells = 0;
         }
-        match (now.at_most_since(cue.came) <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
+        // A cue is timed from its leaving, so one that came late has aged already. A download's are late by its own queue.
+        let late_us = if self.bulk.is_some_and(|it| it.weight == 1) { cue.late_us } else { 0 };
+        let age =
+            Duration::from_micros((now.at_most_since(cue.came).as_micros() as u64).saturating_add_signed(late_us));
+        match (age <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
             (true, true) => self.stale_cues = 0,
             (true, false) => {}
             (false, true) if self.stale_cues == MOST_STALE => {}
@@ -167,11 +204,11 @@ impl Echo {
 
     /// If a request cell may leave now: when a backward cell that has already come left the anchor.
     pub fn take_cue(&mut self, now: Stamp, pacer: &mut Pacer) -> Option<u64> {
-        let cue = self.cue.as_mut()?;
+        let (weight, cue) = (self.weight(), self.cue.as_mut()?);
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
             // Among cells that the pacer counted a whole cue ago, one more would come too close.
-            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take(now)).then_some(())?,
+            None => ((self.ordered == 0 || self.cueing.is_some()) && pacer.take_several(now, weight)).then_some(())?,
         }
         Some(cue.left_us)
     }
@@ -202,21 +239,25 @@ impl Echo {
             pacer.owe(now, pacer.gap);
         }
         if needed.is_none() {
-            (self.due, self.wants_answer) = (None, false);
+            (self.due, self.answer_by) = (None, None);
         }
         let is_cue_due = self.cueing.is_some_and(|it| self.asked + it.interval() <= now + it.every * u32::from(rides));
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
         }
         let number = self.next_number;
-        let wants_answer =
-            rides || cells > 0 || self.cueing.is_some() || self.wants_answer || self.unanswered == MOST_UNANSWERED;
+        let wants_answer = rides
+            || cells > 0
+            || self.cueing.is_some()
+            || self.answer_by.is_some_and(|by| by <= now)
+            || self.unanswered == MOST_UNANSWERED;
         if wants_answer {
             self.open.push_back(Open { number, left: now, cells });
         }
         self.unanswered = if wants_answer { 0 } else { self.unanswered + 1 };
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
-        (self.due, self.wants_answer, self.asked) = (None, false, now);
+        self.answer_by.take_if(|_| wants_answer);
+        (self.due, self.asked) = (self.answer_by, now);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
     }
@@ -232,7 +273,7 @@ impl Echo {
         while self.overdue_at(lateness).is_some_and(|overdue| overdue <= now)
             && let Some(open) = self.open.pop_front()
         {
-            (self.ordered, self.due, self.wants_answer) = (self.ordered - open.cells, Some(now), true);
+            (self.ordered, self.due, self.answer_by) = (self.ordered - open.cells, Some(now), Some(now));
             if open.number >= self.counted {
                 (self.silences, self.counted) = (self.silences + 1, self.next_number);
             }

@@ -288,7 +288,7 @@ impl Flight {
     fn await_echo(&mut self, cell: Arrival, gap: Duration, shared: &mut CircuitState) {
         if let Some(echo) = shared.echo.as_mut().filter(|_| self.flaw.is_none()) {
             self.pairs.await_echo(cell, echo.next_number());
-            echo.follow(cell.now, gap, self.reply.is_whole());
+            echo.follow(cell.now, gap, self.reply.received().len(), self.reply.is_whole());
         }
     }
 

@@ -326,8 +326,8 @@ impl ClientCircuit {
     pub fn is_behind(&self, time: Duration) -> bool {
         let earlier = self.flights.iter().rev().filter(|flight| !flight.is_probe()).skip(1);
         let cells: usize = earlier.map(Flight::unsent_cells).take_while(|&cells| cells > 0).sum();
-        let ordered = self.shared.echo.as_ref().map_or(0, |echo| echo.ordered());
-        self.pacer.gap * cells.saturating_sub(ordered) as u32 > time
+        let (ordered, weight) = self.shared.echo.as_ref().map_or((0, 1), |echo| (echo.ordered(), echo.weight()));
+        self.pacer.gap * weight * cells.saturating_sub(ordered) as u32 > time
     }
 
     pub fn close(&mut self) {

@@ -9,7 +9,7 @@ use alibi_proof::{Policy, Timing};
 use alibi_protocol::service::{Exchange, Request, Step, Token, UPLOAD_PORT};
 use rand::Rng;
 
-use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim};
+use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
 use super::{RTT, TIMINGS, ask_twice};
 use crate::turn::time as time_of;
 use crate::{Event, Flow};
@@ -91,6 +91,25 @@ impl Bulk {
         let cells = Duration::from_secs_f64(2.0 * 1228.0 * 8e-6 / case.limits.mbit.unwrap());
         let (mut sim, added) = (begin(), (rtt - RTT - cells) / 2);
         sim.detour = Box::new(move |from, to, _| Some(added * u32::from(from.max(to) == CLIENT)));
+        sim.bureau.rtt_us = rtt.as_micros() as u32;
+        Self::start(sim, case, rtt)
+    }
+
+    /// She is in Madrid, where every middle is a landmark, so her link has the first stage nearly to itself.
+    fn by_landmarks(case: Case, last_mile: Duration) -> Self {
+        const MADRID: &str = "40.42,-3.70";
+        let mut sim = Sim::new(case.seed, |profile| {
+            (profile.timing, profile.max_unproved, profile.hint) = (case.timing, None, Some(place(MADRID).into()));
+        });
+        for nodes in [&mut sim.bureau.listed, &mut sim.bureau.planned] {
+            nodes[1..RELAYS].iter_mut().step_by(3).for_each(|middle| middle.kind = landmark(MADRID));
+        }
+        (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
+        sim.detour = Box::new(move |from, to, _| match from.max(to) {
+            CLIENT => Some(last_mile / 2),
+            node => Some(LONG_HAUL * u32::from(node < RELAYS && from % 3 + to % 3 == 3)),
+        });
+        let rtt = RTT + last_mile + 2 * LONG_HAUL;
         sim.bureau.rtt_us = rtt.as_micros() as u32;
         Self::start(sim, case, rtt)
     }
@@ -213,6 +232,14 @@ fn under_echo_bulk_fills_most_of_a_link() {
 }
 
 #[test]
+fn under_echo_cues_take_little_of_a_narrow_downlink() {
+    let download = |seed| Bulk::open(Case { timing: Timing::Echo, is_down: true, seed, ..link(6.0) }).measure(12);
+    let (goodput, unproved) =
+        (0..4).map(download).fold((0.0, 0.0), |sums, it| (sums.0 + it.0 / 4.0, sums.1 + it.1 / 4.0));
+    assert!(goodput > 0.62 && unproved < 0.015, "{goodput} {unproved}");
+}
+
+#[test]
 fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
     for (loss, least_goodput) in [(0.005, 0.7), (0.02, 0.55)] {
         Case { loss, ..link(30.0) }.gives(30, least_goodput, 3.3 * loss);
@@ -245,12 +272,11 @@ fn stalls_do_not_drag_the_pace_down() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_stalls_do_not_use_up_a_small_networks_relays() {
+fn stalls_do_not_use_up_a_small_networks_relays() {
     let mut bulk = Bulk::open(link(20.0).within(|limits| limits.stalls_per_s = 1.0));
     bulk.sim.bureau.routes.truncate(4);
     bulk.run(Duration::from_secs(40));
-    assert!(bulk.run(Duration::from_secs(10)).bytes > 0, "a known issue: each stall stops a circuit for good");
+    assert!(bulk.run(Duration::from_secs(10)).bytes > 0);
 }
 
 #[test]
@@ -282,6 +308,17 @@ fn a_file_crosses_a_mobile_link_whose_jitter_fits_the_slack() {
             bytes - unproved_bytes > 30_000_000 && unproved_bytes < bytes / 5,
             "{bytes} {unproved_bytes}: {case:?}"
         );
+    }
+}
+
+/// Her link takes 25 ms, and leaves about five of its jitters to spare.
+#[test]
+fn jitter_that_nearly_fills_the_slack_spoils_a_small_share_of_a_file() {
+    for loss in [0.0, 0.01] {
+        let mobile = Case { timing: Timing::Echo, loss, jitter_ms: 4.0, keeps_order: true, ..link(15.0) };
+        let mut bulk = Bulk::by_landmarks(mobile.within(|it| it.stalls_per_s = 0.5), Duration::from_millis(18));
+        let Outcome { sent_bytes, unproved_bytes, .. } = bulk.run(Duration::from_secs(90));
+        assert!(sent_bytes > 12_000_000 && unproved_bytes < sent_bytes / 6, "{loss}: {sent_bytes} {unproved_bytes}");
     }
 }
 
@@ -320,8 +357,7 @@ fn known_issue_the_first_search_stays_within_the_slack_at_a_relay_that_claims_fa
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_is_always_late() {
+fn the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_is_always_late() {
     let mut sim = Sim::new(1, |profile| ask_twice(profile, true));
     (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
     let mut bulk = Bulk::start(sim, link(1_000.0), RTT + 2 * LONG_HAUL);
@@ -336,8 +372,7 @@ fn known_issue_the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_
         bytes += bulk.run(bulk.rtt).bytes;
     }
     let share = bytes as f64 / (least_per_s as f64 * 100.0 * bulk.rtt.as_secs_f64());
-    assert!(share >= 0.5, "{share}");
-    assert!(share >= 1.0, "a known issue: the pace can fall below the forecast's slowest, which is its start");
+    assert!(share >= 1.0, "{share}");
 }
 
 /// Bulk that has found the rate of its link.
