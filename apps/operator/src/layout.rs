@@ -9,7 +9,7 @@ use alibi_endpoint::Service;
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::witnesses::Hosts;
+use crate::placing::Hosts;
 
 /// A whole new network, or nodes to add to one.
 #[derive(Debug, Serialize, Deserialize)]

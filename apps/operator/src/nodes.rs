@@ -5,13 +5,14 @@ use std::path::Path;
 
 use alibi_base::{BadInput, Hash, Home, Identity, Peer};
 use alibi_directory::View;
+use alibi_records::Network;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_records::{DirectoryReplica, Network};
 use anyhow::ensure;
 
 use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
-use crate::layout::{check_family, registry_of};
+use crate::layout::check_family;
+use crate::peers::{directory_replica, log_member, new_keys};
 use crate::session::Change;
 use crate::strays::{Started, started, strays, taken_back};
 use crate::unfinished::Unfinished;
@@ -62,23 +63,6 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     }
     unfinished.finish()?;
     Ok(homes)
-}
-
-pub(crate) fn directory_replica(Peer { key, address }: Peer) -> DirectoryReplica {
-    DirectoryReplica { key, address, registry: registry_of(address) }
-}
-
-pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer, full: bool, started: bool) -> Member {
-    Member { key, name: address.to_string(), role: Role::Log { shard, address, full, started } }
-}
-
-pub(crate) fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
-    let new = |&address| {
-        let identity = Identity::generate();
-        let key = identity.public();
-        (identity, Peer { key, address })
-    };
-    addresses.iter().map(new).collect()
 }
 
 /// Writes the homes of all of a layout's nodes but the directory's.

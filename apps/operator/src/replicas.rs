@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::homes::{Homes, Program};
 use crate::layout::{check_address, registry_of};
-use crate::nodes::{directory_replica, log_member};
+use crate::peers::{directory_replica, log_member};
 use crate::session::Change;
 use crate::{Folder, Session};
 

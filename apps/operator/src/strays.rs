@@ -8,7 +8,7 @@ use alibi_records::roster::{Member, Roster};
 use alibi_records::witness::{GroupName, Reading};
 
 use crate::Layout;
-use crate::nodes::log_member;
+use crate::peers::log_member;
 
 /// The replicas of shards that have started, by their numbers.
 pub(crate) type Started = BTreeMap<u16, Vec<Peer>>;

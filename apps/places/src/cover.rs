@@ -5,7 +5,8 @@
 
 use alibi_proof::{Disc, Point};
 
-use crate::outline::{Edge, Polygon, Position, edges_of, holds, side, wrap};
+use crate::outline::{Polygon, holds, wrap};
+use crate::plane::{Edge, Position, edges_of, side};
 
 /// Over every radius of curvature of WGS84, so that angles times this are upper bounds.
 const LARGEST_RADIUS_M: f64 = 6_400_000.0;

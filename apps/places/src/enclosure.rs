@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use alibi_base::BadInput;
 
-use crate::outline::{NOISE, Position, edges_of, extent, side, turn};
+use crate::plane::{NOISE, Position, edges_of, extent, side, turn};
 
 /// A second or two of comparing a position with a box or an edge.
 const MOST_COMPARISONS: usize = 300_000_000;

@@ -8,7 +8,8 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::enclosure::Effort;
-use crate::outline::{self, Polygon, Position};
+use crate::outline::{self, Polygon};
+use crate::plane::Position;
 
 const LARGEST_FILE: u64 = 16 << 20;
 

@@ -12,6 +12,7 @@ mod lists;
 mod location;
 mod namesakes;
 mod outline;
+mod plane;
 mod policy;
 mod surroundings;
 

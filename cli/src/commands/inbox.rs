@@ -1,15 +1,14 @@
 //! `alibi inbox`.
 
 use std::io::{Write, stdout};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_inbox::{Guests, Store, backup};
 
+use super::listening::{GuestArgs, LISTEN};
 use super::service::own_home;
-
-pub const LISTEN: &str = "127.0.0.1:7800";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,25 +68,6 @@ pub struct Whereabouts {
     /// The file that lists its other stores
     #[arg(long, value_name = "FILE")]
     stores: Option<PathBuf>,
-}
-
-/// Who may store in an inbox, besides the programs of its own user on its own host.
-#[derive(clap::Args)]
-pub struct GuestArgs {
-    /// Let the inbox take connections from this other host, on which an endpoint runs
-    #[arg(long, value_name = "IP")]
-    allow: Vec<IpAddr>,
-    /// Let it take them from this other user of its own host, by the number that `id -u NAME` gives
-    #[arg(long, value_name = "UID")]
-    allow_user: Vec<u32>,
-}
-
-impl GuestArgs {
-    /// The same options, each after a space.
-    pub fn typed(&self) -> String {
-        let hosts = self.allow.iter().map(|host| format!(" --allow {host}"));
-        hosts.chain(self.allow_user.iter().map(|user| format!(" --allow-user {user}"))).collect()
-    }
 }
 
 pub fn run(Command::Inbox { task, folder, stores, listen, guests }: Command) -> anyhow::Result<ExitCode> {

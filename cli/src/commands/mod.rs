@@ -7,6 +7,7 @@ pub mod explain;
 pub mod inbox;
 pub mod lab;
 mod letters;
+mod listening;
 pub mod nodes;
 pub mod operator;
 pub mod planner;

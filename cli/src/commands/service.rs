@@ -37,7 +37,7 @@ pub struct Service {
     #[arg(long, value_name = "IP:PORT", requires = "inbox")]
     listen: Option<SocketAddr>,
     #[command(flatten)]
-    guests: super::inbox::GuestArgs,
+    guests: super::listening::GuestArgs,
     /// Where systemd finds units at boot
     #[arg(long, value_name = "FOLDER", default_value = "/etc/systemd/system")]
     units: PathBuf,
@@ -86,7 +86,7 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
 fn check_ports(units: &[Unit], asked: &Service) -> Result<(), BadInput> {
     let endpoints = asked.homes.iter().filter_map(|home| Home::new(home).config::<alibi_endpoint::Config>().ok());
     let services = endpoints.flat_map(|endpoint| endpoint.services).map(|(name, service)| (name, service.address));
-    let inbox = asked.inbox.as_ref().map(|_| asked.listen.map_or(super::inbox::LISTEN.into(), |it| it.to_string()));
+    let inbox = asked.inbox.as_ref().map(|_| asked.listen.map_or(super::listening::LISTEN.into(), |it| it.to_string()));
     for (name, address) in services.chain(inbox.map(|address| ("inbox".into(), address))) {
         let is_there = |metrics: SocketAddr| {
             let is_it = |found: SocketAddr| found == metrics || found.ip().is_unspecified();

@@ -8,49 +8,22 @@ use alibi_records::witness::{Held, Register};
 use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
-use crate::key_changes;
 use crate::marks::Newest;
-use crate::state::State;
 use crate::trail::Footprint;
 
 /// How far the directory had come.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
-    position: u64,
+    pub position: u64,
     /// The newest snapshot's number and hash.
-    snapshot: Option<(u64, Hash)>,
-    trail: Footprint,
-    last_order: Option<u64>,
+    pub snapshot: Option<(u64, Hash)>,
+    pub trail: Footprint,
+    pub last_order: Option<u64>,
     /// The ids of all [changes of keys](key_changes).
-    key_changes: BTreeSet<u64>,
-    joinings: Joinings,
-    marks: Newest,
-    is_closed: bool,
-}
-
-impl Head {
-    pub fn of(state: &State) -> Self {
-        Self {
-            position: state.view.position,
-            snapshot: state.view.head.map(|signed| (signed.head.number, signed.head.hash())),
-            trail: state.trail.end(),
-            last_order: state.last_order,
-            key_changes: key_changes::among(&state.ledger.done),
-            joinings: state.joinings.clone(),
-            marks: state.marks.newest(&state.view.roster),
-            is_closed: state.is_closed,
-        }
-    }
-
-    /// Snapshots and the trail are hash chains, so a state that has the end of each has all that came before.
-    pub fn is_ancestor_of(&self, state: &State) -> io::Result<bool> {
-        let has_snapshot = match self.snapshot {
-            None => true,
-            Some((number, hash)) if number >= state.view.number() => hash == state.view.head_hash(),
-            Some((number, hash)) => state.history.head(number)?.is_some_and(|signed| signed.head.hash() == hash),
-        };
-        Ok(has_snapshot && state.trail.has(self.trail))
-    }
+    pub key_changes: BTreeSet<u64>,
+    pub joinings: Joinings,
+    pub marks: Newest,
+    pub is_closed: bool,
 }
 
 /// What any later epoch of the directory must go on from, by its register.
@@ -95,8 +68,8 @@ mod tests {
     use super::*;
     use crate::Order;
     use crate::marks::{Change, Marks};
-    use crate::state::Command;
     use crate::state::tests::blank;
+    use crate::state::{Command, State};
 
     #[derive(Clone, Copy)]
     enum Step {

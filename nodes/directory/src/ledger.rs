@@ -7,7 +7,7 @@ use alibi_records::roster::{Member, Role, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::reporters::Table;
-use crate::restoring::RosterPart;
+use crate::succession::RosterPart;
 
 /// A change to the members.
 #[derive(Debug, Clone, Serialize, Deserialize)]

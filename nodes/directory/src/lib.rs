@@ -29,6 +29,7 @@ mod restoring;
 mod second_address;
 mod sites;
 mod state;
+mod succession;
 pub mod surveys;
 mod trail;
 mod view;

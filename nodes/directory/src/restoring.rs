@@ -10,14 +10,11 @@ use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::joinings::Joinings;
 use crate::listing::anchors_of;
-use crate::marks::Newest;
 use crate::state::{Command, State};
+use crate::succession::{PARTS, RosterPart, Succession};
 use crate::{Ledger, Legacy, Table, View};
 
-/// A roster is sent in this many parts, so that each fits in a command.
-const PARTS: u8 = 32;
 const IDS_A_COMMAND: usize = 100_000;
 
 /// The directory as the operator last saw it.
@@ -54,35 +51,6 @@ impl Seen {
         self.members.sort_unstable_by_key(|member| member.key);
         self.joinings.sort_unstable();
         self
-    }
-}
-
-/// Some of the members of a [`Seen`].
-#[derive(Serialize, Deserialize)]
-pub struct RosterPart {
-    pub position: u64,
-    part: u8,
-    pub members: Vec<Member>,
-    /// Only releases up to 0.6 filled it.
-    unlisted: Vec<PublicKey>,
-}
-
-/// What a restore takes from the register.
-#[derive(Serialize, Deserialize)]
-pub struct Succession {
-    /// Positions and snapshots count on from here.
-    pub start: u64,
-    pub reached: Option<u64>,
-    pub last_order: Option<u64>,
-    pub key_changes: BTreeSet<u64>,
-    pub joinings: Joinings,
-    pub marks: Newest,
-    pub closes: bool,
-}
-
-impl RosterPart {
-    pub fn covers(&self, key: &PublicKey) -> bool {
-        key.0[0] % PARTS == self.part
     }
 }
 
@@ -145,6 +113,7 @@ impl Restoring<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::joinings::Joinings;
 
     #[test]
     fn a_joining_that_no_longer_fits_in_the_head_is_owed_as_an_order_is() {

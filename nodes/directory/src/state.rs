@@ -23,7 +23,7 @@ use crate::joinings::Joinings;
 use crate::listing::Listing;
 use crate::marks::Marks;
 use crate::reporters::Reporters;
-use crate::restoring::{RosterPart, Succession};
+use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Surveys};
 use crate::trail::Trail;
 use crate::view::Event;
@@ -213,6 +213,31 @@ impl Machine for State {
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
         codec::decode::<Head>(head).map_err(io::Error::other)?.is_ancestor_of(self)
+    }
+}
+
+impl Head {
+    pub fn of(state: &State) -> Self {
+        Self {
+            position: state.view.position,
+            snapshot: state.view.head.map(|signed| (signed.head.number, signed.head.hash())),
+            trail: state.trail.end(),
+            last_order: state.last_order,
+            key_changes: key_changes::among(&state.ledger.done),
+            joinings: state.joinings.clone(),
+            marks: state.marks.newest(&state.view.roster),
+            is_closed: state.is_closed,
+        }
+    }
+
+    /// Snapshots and the trail are hash chains, so a state that has the end of each has all that came before.
+    pub fn is_ancestor_of(&self, state: &State) -> io::Result<bool> {
+        let has_snapshot = match self.snapshot {
+            None => true,
+            Some((number, hash)) if number >= state.view.number() => hash == state.view.head_hash(),
+            Some((number, hash)) => state.history.head(number)?.is_some_and(|signed| signed.head.hash() == hash),
+        };
+        Ok(has_snapshot && state.trail.has(self.trail))
     }
 }
 

@@ -14,9 +14,9 @@ use std::time::Duration;
 use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
+use crate::disk::{Folders, make_folder, refusal, set_aside, sync};
 use crate::item::Name;
 use crate::partial::{self, MANIFEST, unless_gone};
-use crate::store::{Folders, make_folder, refusal, set_aside, sync};
 use crate::stores::Stores;
 use alibi_protocol::upload::{Answer, FILE_PREFIX, Manifest, UploadId, file_name, measure};
 

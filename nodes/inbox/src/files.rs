@@ -11,15 +11,13 @@ use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::check::{self, Check};
+use crate::disk::{Folders, RESERVED_BYTES, free_bytes};
 use crate::partial::{self, unless_gone};
 use crate::released;
-use crate::store::Folders;
 use crate::stores::Stores;
 use alibi_protocol::upload::{Answer, Counted, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
 
 const MAX_RANGES: usize = 128;
-/// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
-pub const RESERVED_BYTES: u64 = 100_000_000;
 /// Room is kept for all that an upload lacks, until it has been idle for this long. No connection lasts through that.
 const BOOKED_FOR: Duration = Duration::from_secs(600);
 const NO_ROOM: &str = "its disk has no room for the file";
@@ -152,11 +150,6 @@ impl Files {
         }
         Ok(unless_gone(partial::write_piece(&self.folders.upload(id), index, bytes))?.unwrap_or(Answer::Unknown))
     }
-}
-
-pub fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(folder)?;
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// A folder's id, unless it is being checked or is something of an editor's.

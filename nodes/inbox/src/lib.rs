@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod check;
+mod disk;
 mod files;
 mod item;
 pub mod mail;

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use alibi_base::files;
 use serde::Deserialize;
 
-use crate::store::make_folder;
+use crate::disk::make_folder;
 use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES, file_name};
 
 /// It is written last, so a folder without one holds nothing.

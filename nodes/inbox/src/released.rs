@@ -5,9 +5,9 @@ use std::io;
 use alibi_base::{Hash, files};
 use alibi_protocol::upload::{Counted, Manifest, Recalled};
 
+use crate::disk::Folders;
 use crate::item::Name;
 use crate::partial::{self, unless_gone};
-use crate::store::Folders;
 use crate::stores::KEPT;
 
 /// It leaves out the uploads of which it has nothing to tell.

@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use crate::disk::{make_folder, sync};
 use crate::item::{ADOPTED, Name};
 use crate::partial::unless_gone;
-use crate::store::{make_folder, sync};
 use crate::stores::Stores;
 
 /// Starts a call, which has a name on each line and ends with an empty one. It starts the answer too.

@@ -1,8 +1,7 @@
 //! The inbox's own folder, which takes uploads and is the first of its stores.
 
-use std::fs::{DirBuilder, File};
-use std::io::{self};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use alibi_base::files;
@@ -10,44 +9,11 @@ use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
 use crate::files::{Files, Visit};
-use crate::item::{FILES, Name};
+use crate::item::Name;
 use crate::stores::{Parcels, Stores};
-use alibi_protocol::upload::{Answer, Ask, UploadId};
+use alibi_protocol::upload::{Answer, Ask};
 
-pub const FORMAT: &str = "1";
-/// Only an inbox's own folder has this.
-pub const FORMAT_FILE: &str = "format";
-const FAILURES: &str = "alibi_inbox_failures_total";
-
-/// Where an inbox keeps a file, at each of its stages.
-#[derive(Clone)]
-pub struct Folders(pub PathBuf);
-
-impl Folders {
-    pub fn uploads(&self) -> PathBuf {
-        self.0.join("partial")
-    }
-
-    pub fn all_checked(&self) -> PathBuf {
-        self.0.join("checked")
-    }
-
-    pub fn files(&self) -> PathBuf {
-        self.0.join(FILES)
-    }
-
-    pub fn upload(&self, id: UploadId) -> PathBuf {
-        self.uploads().join(id.to_string())
-    }
-
-    pub fn checked(&self, id: UploadId) -> PathBuf {
-        self.all_checked().join(id.to_string())
-    }
-
-    pub fn stored(&self, id: UploadId) -> PathBuf {
-        self.files().join(id.to_string())
-    }
-}
+use crate::disk::{FAILURES, FORMAT, FORMAT_FILE, Folders, make_folder, refusal};
 
 pub struct Store {
     pub(crate) stores: Stores,
@@ -123,30 +89,4 @@ impl Store {
     pub(crate) fn try_disk(&self) -> io::Result<String> {
         self.stores.try_writing().map(|()| INBOX_IS_WELL.into())
     }
-}
-
-/// Tells the sender only the kind of failure, since the whole error may show the bureau's paths.
-pub fn refusal(error: io::Error) -> Answer {
-    tracing::warn!(%error, "cannot store a file");
-    metrics::counter!(FAILURES).increment(1);
-    Answer::Refused(format!("its disk failed ({})", error.kind()))
-}
-
-/// Makes a private folder, and any above it, so that it survives a power loss. Editors may remove one at any time.
-pub fn make_folder(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent() else { return Ok(()) };
-    if !parent.exists() {
-        make_folder(parent)?;
-    }
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    sync(parent)
-}
-
-/// Renames what has taken an item's place, since it may be an editor's work.
-pub fn set_aside(path: &Path) -> io::Result<()> {
-    std::fs::rename(path, path.with_added_extension(format!("changed-{:08x}", rand::random::<u32>())))
-}
-
-pub fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }

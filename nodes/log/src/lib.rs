@@ -20,6 +20,7 @@ mod intake;
 mod keeping;
 mod machine;
 mod node;
+mod obeying;
 mod orders;
 mod reading;
 mod released_mark;

@@ -28,7 +28,7 @@ use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::seat::Seat;
 use crate::store::Limits;
-use crate::{Status, keeping, upkeep};
+use crate::{Status, obeying, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
@@ -203,13 +203,13 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     serve_readers(node, &log, crate::deliveries::read);
     serve_readers(node, &log, crate::activity::read);
     let it = log.clone();
-    node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
+    node.serve(operator.clone(), move |caller, order: Retain| obeying::retain(it.clone(), caller, order));
     let it = log.clone();
-    node.serve(operator.clone(), move |_, call: FindPrunable| keeping::find_prunable(it.clone(), call));
+    node.serve(operator.clone(), move |_, call: FindPrunable| obeying::find_prunable(it.clone(), call));
     let it = log.clone();
-    node.serve(operator.clone(), move |_, call: HeldSessions| keeping::held_sessions(it.clone(), call));
+    node.serve(operator.clone(), move |_, call: HeldSessions| obeying::held_sessions(it.clone(), call));
     let it = log.clone();
-    node.serve(operator.clone(), move |_, call: Spare| keeping::spare(it.clone(), call));
+    node.serve(operator.clone(), move |_, call: Spare| obeying::spare(it.clone(), call));
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 

@@ -69,3 +69,31 @@ fn record(body: &[u8]) -> Vec<u8> {
     let len = (body.len() as u32).to_le_bytes();
     [&len, &crc32fast::hash(&[&len, body].concat()).to_le_bytes(), body].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// Mutates inputs that were read, and returns how many more were.
+    fn mutate(run: fn(&[u8]) -> bool, mut inputs: Vec<Vec<u8>>, times: usize) -> usize {
+        let (mut random, seeds) = (StdRng::seed_from_u64(1), inputs.len());
+        for _ in 0..times {
+            let mut input = inputs.choose(&mut random).unwrap().clone();
+            for _ in 0..random.random_range(1..4) {
+                let (place, byte) =
+                    (random.random_range(0..input.len()), random.random::<u8>() >> random.random_range(0..8));
+                input.splice(place..=place, vec![byte; random.random_range(0..3)]);
+            }
+            inputs.extend(run(&input).then_some(input));
+        }
+        inputs.len() - seeds
+    }
+
+    #[test]
+    fn no_mutated_input_breaks_a_rule_and_none_passes_an_unchanged_checksum() {
+        assert!(mutate(ledger, ledger_seeds(), 1_000) > 0 && mutate(orders, orders_seeds(), 50_000) > 0);
+        assert_eq!(mutate(|input| records(input) && input != records_seeds()[0], records_seeds(), 50_000), 0);
+    }
+}

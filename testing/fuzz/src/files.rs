@@ -13,20 +13,8 @@ use alibi_stream::keyed::{Opener, Piece};
 use alibi_verify::{Trust, verify_file};
 use serde_json::Value;
 
-use crate::samples::{self, NETWORK};
+use crate::samples::{self, NETWORK, SETTINGS};
 use crate::values;
-
-/// The files of homes, each with a home that has it. An input's first byte picks one.
-pub const SETTINGS: [(&str, &str); 8] = [
-    (".", "layout.toml"),
-    ("bo", "network.toml"),
-    ("bo", "node.toml"),
-    ("bo", "contacts.toml"),
-    ("bo", "position.toml"),
-    ("bo", "identity.key"),
-    ("volunteer-0", "node.toml"),
-    ("alibi-network/hosts/127.0.77.1/endpoint-7400", "node.toml"),
-];
 
 /// Nothing is said to be stored unless it is there, with the hash that was offered.
 pub fn inbox(input: &[u8]) -> bool {

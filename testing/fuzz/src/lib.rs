@@ -2,6 +2,7 @@
 //!
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
+mod call;
 mod certificates;
 mod checksummed;
 mod directory;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Stamp, codec};
 use alibi_client::chooser::{Chooser, Memory};
 use alibi_directory::View;
-use alibi_log::calls::{Page, Read, Retain, Retained, Submit};
+use alibi_log::calls::Read;
 use alibi_planner::Planning;
 use alibi_protocol::Vouched;
 use alibi_protocol::advice;
@@ -15,10 +15,9 @@ use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
 use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, Shift, check_signatures};
 use alibi_records::registration::{self, Answer};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
-use serde::{Deserialize, Serialize};
 
+use crate::call::Call;
 use crate::samples::{self, ENTRIES, NETWORK};
 use crate::values;
 
@@ -95,21 +94,6 @@ pub fn to_client(input: &[u8]) -> bool {
         }
     }
     true
-}
-
-/// What calls carry among the cooperative's nodes, the operator and editors.
-#[derive(Serialize, Deserialize)]
-pub enum Call {
-    Submit(Submit),
-    Checkpoint(String),
-    Read(Read),
-    Page(Page),
-    Retain(Retain),
-    Retained(Retained),
-    LogStatus(alibi_log::Status),
-    ReplicaStatus(alibi_replica::Status),
-    Survey(Vec<alibi_protocol::advice::Timing>),
-    Registers(Box<alibi_records::witness::Reading>),
 }
 
 pub fn calls(input: &[u8]) -> bool {

@@ -22,12 +22,23 @@ use rand::rngs::StdRng;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::files::SETTINGS;
-use crate::messages::Call;
+use crate::call::Call;
 
 const ARCHIVE: &[u8] = include_bytes!("../../../cli/tests/upgrade/stored/alibi-0.1.0.tar.gz");
 const PARIS: (f64, f64) = (48.86, 2.35);
 const MADRID: (f64, f64) = (40.42, -3.7);
+
+/// The files of homes, each with a home that has it. An input's first byte picks one.
+pub const SETTINGS: [(&str, &str); 8] = [
+    (".", "layout.toml"),
+    ("bo", "network.toml"),
+    ("bo", "node.toml"),
+    ("bo", "contacts.toml"),
+    ("bo", "position.toml"),
+    ("bo", "identity.key"),
+    ("volunteer-0", "node.toml"),
+    ("alibi-network/hosts/127.0.77.1/endpoint-7400", "node.toml"),
+];
 
 pub fn stored(path: &str) -> Vec<u8> {
     static FILES: LazyLock<HashMap<String, Vec<u8>>> = LazyLock::new(|| {

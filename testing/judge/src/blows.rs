@@ -5,8 +5,8 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Sent;
+use crate::measures::{Durations, Tally};
 use crate::offer::Offer;
-use crate::summary::{Durations, Tally};
 
 /// A fault answers for the offers of this long after it, or until the next fault.
 const AFTERMATH_US: i64 = 10_000_000;

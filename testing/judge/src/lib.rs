@@ -12,6 +12,7 @@ mod faults;
 mod freshness;
 mod inequality;
 mod judge;
+mod measures;
 mod offer;
 mod records;
 mod report;

@@ -30,7 +30,7 @@ pub mod parts {
     pub use crate::run::recorder::Recorder;
     pub use crate::stage::addresses::NODE_PORT;
     pub use crate::stage::cast::{Member, Part};
-    pub use crate::stage::homes::{LOG_KEY, SNAPSHOT_KEY};
+    pub use crate::stage::network::{LOG_KEY, SNAPSHOT_KEY};
     pub use crate::stage::physics::degrees;
     pub use crate::stage::scenery::{Cue, Scenery};
     pub use crate::stage::{echo, point};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::released;
 use crate::listing::Application;
-use crate::restoring::{RosterPart, Succession};
+use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch};
 use crate::{Finding, Order, marks};
 

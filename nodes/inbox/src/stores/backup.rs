@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 
 use super::member::KEPT;
 use super::{Stores, Survey, in_folder};
-use crate::store::FORMAT_FILE;
+use crate::disk::FORMAT_FILE;
 
 /// Marks a folder as a backup.
 const MARK: &str = "backup";

@@ -16,9 +16,9 @@ use tokio::time::sleep;
 
 use super::member::{KEPT, Stock};
 use super::{OWN, Stores};
+use crate::disk::{FORMAT, FORMAT_FILE, make_folder, sync};
 use crate::item::KINDS;
 use crate::partial::unless_gone;
-use crate::store::{FORMAT, FORMAT_FILE, make_folder, sync};
 
 /// A deletion has ended once nothing has vanished for this long.
 const QUIET: Duration = Duration::from_secs(10);

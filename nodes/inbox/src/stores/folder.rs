@@ -14,10 +14,9 @@ use alibi_base::files;
 use super::medium::{Finish, Medium};
 use super::member::{BUFFER_BYTES, verify};
 use crate::abandoned::{self, SAFE};
-use crate::files::{RESERVED_BYTES, free_bytes};
+use crate::disk::{RESERVED_BYTES, free_bytes, make_folder, set_aside, sync};
 use crate::item::{FILES, MESSAGES, Name};
 use crate::partial::{MANIFEST, unless_gone};
-use crate::store::{make_folder, set_aside, sync};
 use alibi_protocol::upload::{Manifest, file_name};
 
 /// Holds copies of files while they are being made.

@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::medium::{Finish, Medium};
+use crate::disk::FORMAT_FILE;
 use crate::item::{KINDS, Name, Verified};
 use crate::partial::unless_gone;
-use crate::store::FORMAT_FILE;
 use alibi_protocol::upload::Manifest;
 
 /// Has each item's record: its manifest, written once the item is in this store.

@@ -5,9 +5,9 @@ use std::cmp::Ordering;
 use alibi_proof::Point;
 
 use super::pairs::Pairs;
-use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use super::spread::Spread;
+use super::tick::{Ticks, ticks};
 
 /// There and back over one Earth radius, at 2/3 c.
 const RADIAN_US: f32 = 63_755.0;

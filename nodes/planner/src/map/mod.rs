@@ -11,6 +11,7 @@ mod sites;
 mod spread;
 mod supply;
 mod tables;
+mod tick;
 
 use std::collections::BTreeSet;
 
@@ -25,12 +26,12 @@ pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
 pub(crate) use self::node::{Node, Traffic};
 use self::places::Places;
-pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 pub(crate) use self::sites::{SiteTable, Sites};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
 pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward, end_time};
+pub(crate) use self::tick::{NEVER, TICK_US, Ticks, ticks};
 use alibi_protocol::advice::{Heard, Hops, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.

@@ -5,9 +5,9 @@ use alibi_records::snapshot::Entry;
 
 use super::blame::Blame;
 use super::links::Spot;
-use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use super::supply::Counted;
+use super::tick::{Ticks, ticks};
 use alibi_protocol::advice::RelayId;
 use alibi_protocol::advice::queue::{full_load, wait_us};
 

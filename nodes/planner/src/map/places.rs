@@ -7,15 +7,7 @@ use alibi_proof::Point;
 use foldhash::HashMap;
 
 use super::links::{Area, Links, Outlook, Spot};
-
-/// A time in units of [`TICK_US`]. Sums saturate at [`NEVER`], eight to a vector instruction.
-pub(crate) type Ticks = i16;
-pub(crate) const TICK_US: i32 = 25;
-pub(crate) const NEVER: Ticks = Ticks::MAX;
-
-pub(crate) fn ticks(time_us: f32) -> Ticks {
-    (time_us / TICK_US as f32 + 0.5) as Ticks
-}
+use super::tick::{Ticks, ticks};
 
 /// A place is this many to a degree, so no relay is more than 5 km from the middle of its own.
 const CELLS_PER_DEGREE: f64 = 16.0;

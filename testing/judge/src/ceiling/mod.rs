@@ -16,7 +16,7 @@ use indexmap::IndexMap;
 use rayon::prelude::*;
 
 use crate::Summary;
-use crate::summary::ratio;
+use crate::measures::ratio;
 use crate::timeline::Timeline;
 use search::{Case, End, Search};
 use sites::Sites;

@@ -14,7 +14,8 @@ use alibi_world::{World, WorldError};
 use serde::Serialize;
 
 use crate::ceiling::{Ceiling, Provable};
-use crate::summary::{Progress, Reasons, Tally, kind, ratio};
+use crate::measures::{Progress, Tally, ratio};
+use crate::summary::{Reasons, kind};
 use crate::{Fault, Summary, WholeRun};
 pub use story::Story;
 pub use waits::Waits;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Report;
 use super::chart::{bars, escape, lines};
 use super::text::percent;
-use crate::summary::ratio;
+use crate::measures::ratio;
 
 const HEAD: &str = "<!doctype html>
 <html lang='en'><meta charset='utf-8'><meta name='viewport' content='width=device-width'>

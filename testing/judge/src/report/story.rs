@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::WINDOW_S;
 use crate::Summary;
 use crate::ceiling::Ceiling;
-use crate::summary::{Tally, ratio};
+use crate::measures::{Tally, ratio};
 
 /// Counts are of the story's round trips from its start.
 #[derive(Debug, Clone, Serialize)]

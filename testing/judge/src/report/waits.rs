@@ -5,7 +5,8 @@ use serde::Serialize;
 
 use crate::Summary;
 use crate::blows::{Blow, Cost};
-use crate::summary::{Reasons, Tally, ratio};
+use crate::measures::{Tally, ratio};
+use crate::summary::Reasons;
 
 /// The client's name for a refusal because the relays that could prove are full.
 const BUSY: &str = "Busy";

@@ -9,41 +9,19 @@ use alibi_endpoint::{Protocol, Service};
 use alibi_proof::Disc;
 use alibi_records::registration::Endorsement;
 use alibi_records::roster::{self, Role};
-use alibi_records::witness::WitnessSet;
-use alibi_records::{DirectoryReplica, Network};
 use alibi_world::Place;
 
-use super::addresses::{NODE_PORT, REGISTRY_PORT, SERVICE_PORT};
-use super::cast::{Cast, Member, Part};
+use super::addresses::{NODE_PORT, SERVICE_PORT};
+use super::cast::{Member, Part};
+use super::network::{LOG_KEY, OPERATOR_KEY, SNAPSHOT_KEY};
 use super::scenery::Scenery;
 use super::{Stage, cores, echo, point};
 
-pub const OPERATOR_KEY: &str = "operator";
-pub const SNAPSHOT_KEY: &str = "snapshots";
-pub const LOG_KEY: &str = "checkpoints";
 /// How exactly the cooperative knows where its landmarks and endpoints stand.
 const SURVEYED_RADIUS_M: u32 = 1_000;
 /// Of the load that may go to any bureau, the most that one is expected to get.
 const ANY_BUREAU_SHARE: f64 = 0.25;
 const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 6_000.0;
-
-pub fn network(cast: &Cast) -> Network {
-    let replica = |id| {
-        let member = cast.member(id);
-        DirectoryReplica { key: member.key, address: member.at(NODE_PORT), registry: member.at(REGISTRY_PORT) }
-    };
-    let keys = |name| vec![cast.shared_key(name).public()];
-    let witnesses = cast.witnesses.clone().map(|id| cast.member(id).peer()).collect();
-    Network {
-        format: Network::FORMAT,
-        name: "lab".into(),
-        operator_keys: keys(OPERATOR_KEY),
-        snapshot_keys: keys(SNAPSHOT_KEY),
-        log_keys: keys(LOG_KEY),
-        directory: cast.directory.clone().map(replica).collect(),
-        witnesses: Some(WitnessSet::first(&cast.shared_key(OPERATOR_KEY), witnesses)),
-    }
-}
 
 impl Stage {
     pub(super) fn write_home(&self, id: NodeId) -> anyhow::Result<()> {

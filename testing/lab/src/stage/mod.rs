@@ -5,6 +5,7 @@ pub mod cast;
 mod cores;
 pub mod echo;
 pub mod homes;
+pub(crate) mod network;
 mod opening;
 pub mod physics;
 pub mod processes;
@@ -103,7 +104,7 @@ impl Stage {
         let Scenery { cast, network, .. } = &scenery;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let inside = runtime.enter();
-        let operator = alibi_rpc::Node::caller(&cast.shared_key(homes::OPERATOR_KEY), network.directory[0].address)?;
+        let operator = alibi_rpc::Node::caller(&cast.shared_key(network::OPERATOR_KEY), network.directory[0].address)?;
         let (admin, directory) = (Admin::new(&operator, network), Follower::start(&operator, network));
         drop(inside);
         Ok(Self {

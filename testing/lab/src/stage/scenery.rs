@@ -8,11 +8,12 @@ use alibi_earth::{Courier, Earth, Limits};
 use alibi_records::Network;
 use alibi_world::{Action, LastMile, World};
 
+use super::Split;
 use super::addresses::Block;
 use super::cast::{Cast, Member, Part};
 use super::echo::Served;
+use super::network::network;
 use super::physics::{LinkModel, degrees};
-use super::{Split, homes};
 
 /// What a run of real processes and a simulated one have in common.
 pub struct Scenery {
@@ -43,7 +44,7 @@ impl Scenery {
     }
 
     pub(super) fn new(world: World, cast: Cast, earth: Earth, links: Arc<LinkModel>) -> Self {
-        Self { world: Arc::new(world), network: homes::network(&cast), cast, earth, links, served: Arc::default() }
+        Self { world: Arc::new(world), network: network(&cast), cast, earth, links, served: Arc::default() }
     }
 
     /// Whether it starts with the network, before any client.

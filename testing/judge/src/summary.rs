@@ -1,20 +1,16 @@
 //! Everything that the report needs, in a form that hosts can send and add up.
 
-mod measures;
-
 use std::collections::BTreeMap;
 
 use alibi_world::{Policy, World, draw};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use measures::{Durations, Progress, Tally, ratio};
-
 use crate::blows::{Cost, died_with_instance, found_instance_dead};
 use crate::faults::Faults;
+use crate::measures::{Durations, Progress, Tally, add_counts};
 use crate::offer::Offer;
 use crate::stops::SessionUse;
 use crate::{Fault, Outcome, Sent, WholeRun};
-use measures::add_counts;
 
 /// With few clients, one moment each would say too little of a changing world. So the run is cut into periods, to
 /// give the ceiling about this many moments.

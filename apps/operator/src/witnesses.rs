@@ -1,7 +1,5 @@
 //! Giving a network its witnesses, and changing them.
 
-mod placing;
-
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -14,11 +12,11 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::placing::Hosts;
 use crate::homes::{Homes, Program};
 use crate::layout::{check_address, check_family};
 use crate::lock::Locked;
-use crate::nodes::new_keys;
+use crate::peers::new_keys;
+use crate::placing::Hosts;
 use crate::{Folder, Session};
 
 const READ_TIME: Duration = Duration::from_secs(5);

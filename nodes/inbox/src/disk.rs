@@ -1,0 +1,77 @@
+//! The layout of the inbox's own folder, and changes to folders that survive a power loss.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use crate::item::FILES;
+use alibi_protocol::upload::{Answer, UploadId};
+
+pub const FORMAT: &str = "1";
+/// Only an inbox's own folder has this.
+pub const FORMAT_FILE: &str = "format";
+pub const FAILURES: &str = "alibi_inbox_failures_total";
+/// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
+pub const RESERVED_BYTES: u64 = 100_000_000;
+
+/// Where an inbox keeps a file, at each of its stages.
+#[derive(Clone)]
+pub struct Folders(pub PathBuf);
+
+impl Folders {
+    pub fn uploads(&self) -> PathBuf {
+        self.0.join("partial")
+    }
+
+    pub fn all_checked(&self) -> PathBuf {
+        self.0.join("checked")
+    }
+
+    pub fn files(&self) -> PathBuf {
+        self.0.join(FILES)
+    }
+
+    pub fn upload(&self, id: UploadId) -> PathBuf {
+        self.uploads().join(id.to_string())
+    }
+
+    pub fn checked(&self, id: UploadId) -> PathBuf {
+        self.all_checked().join(id.to_string())
+    }
+
+    pub fn stored(&self, id: UploadId) -> PathBuf {
+        self.files().join(id.to_string())
+    }
+}
+
+/// Tells the sender only the kind of failure, since the whole error may show the bureau's paths.
+pub fn refusal(error: io::Error) -> Answer {
+    tracing::warn!(%error, "cannot store a file");
+    metrics::counter!(FAILURES).increment(1);
+    Answer::Refused(format!("its disk failed ({})", error.kind()))
+}
+
+/// Makes a private folder, and any above it, so that it survives a power loss. Editors may remove one at any time.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent() else { return Ok(()) };
+    if !parent.exists() {
+        make_folder(parent)?;
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync(parent)
+}
+
+/// Renames what has taken an item's place, since it may be an editor's work.
+pub fn set_aside(path: &Path) -> io::Result<()> {
+    std::fs::rename(path, path.with_added_extension(format!("changed-{:08x}", rand::random::<u32>())))
+}
+
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

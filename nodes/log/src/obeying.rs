@@ -1,0 +1,86 @@
+//! The leader's side of the operator's orders about what is kept.
+
+use std::io;
+use std::sync::Arc;
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::{Day, SessionId};
+
+use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
+use crate::keeping::{followed, older, unheld, without};
+use crate::machine::{Command, Log, Outcome};
+use crate::reading::{Reading, unavailable};
+use crate::store::{Segment, Source};
+
+pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
+    let command = match order {
+        Retain::Look => None,
+        Retain::Hold { name, hold } => Some(Command::Hold { name, hold }),
+        Retain::Prune(doomed) => Some(Command::Prune { doomed, operator, today: log.calendar.today().await? }),
+    };
+    if let Some(command) = command
+        && let Outcome::Refused(why) = log.replica.propose_to_free(&command).await?
+    {
+        return Ok(Err(why));
+    }
+    let retained = |state: &Log| Retained {
+        holds: state.holds(),
+        pruned: state.prunings(log.shard),
+        oldest: state.oldest(),
+        bytes: state.stored_bytes(),
+    };
+    // A look is confirmed too, since a command that is run again takes it for word that its order stands.
+    log.replica.read_witnessed(retained).await.map(Ok)
+}
+
+/// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
+pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }: FindPrunable) -> Reply<Vec<Doomed>> {
+    let today = log.calendar.today().await?;
+    let before = keep_days.map_or(before, |days| before.min(Day(today.0.saturating_sub(days))));
+    if before.0.saturating_sub(1) > today.0 {
+        return Ok(Err(Refusal::InTheFuture { today }));
+    }
+    let holds = |state: &Log| (state.holds(), state.holds_mark());
+    search(&log, holds, move |files, segments, (holds, mark)| {
+        let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
+        let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
+        let doomed = unheld(files, segments, &holds, older(segments, before, today))?;
+        Ok(doomed.into_iter().map(doom).collect())
+    })
+    .await
+}
+
+pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {
+    search(
+        &log,
+        |_| (),
+        move |files, segments, ()| {
+            let later = followed(files, segments, &holds)?.into_iter().filter(|session| Some(*session) > after);
+            Ok(later.take(HeldSessions::MOST).collect())
+        },
+    )
+    .await
+}
+
+pub async fn spare(log: Arc<Reading>, Spare { sessions, doomed }: Spare) -> Reply<Vec<Doomed>> {
+    search(&log, |_| (), move |files, segments, ()| without(files, segments, doomed, &sessions)).await
+}
+
+/// Reads the segments' files, with whatever `also` takes from the same state.
+async fn search<A: Send + 'static, T: Send + 'static>(
+    log: &Reading,
+    also: fn(&Log) -> A,
+    find: impl FnOnce(&Source, &[Segment], A) -> io::Result<T> + Send + 'static,
+) -> Reply<T> {
+    let now = move |state: &Log| (state.source(), state.segments().to_vec(), also(state));
+    let (files, segments, also) = log.replica.read(now).await?;
+    let files = Source { archive: log.archive.clone(), ..files };
+    let found = tokio::task::spawn_blocking(move || find(&files, &segments, also));
+    match found.await.map_err(io::Error::other).flatten() {
+        Ok(found) => Ok(Ok(found)),
+        Err(why) => {
+            tracing::warn!(%why, "cannot tell which segments are held, so none is pruned");
+            Err(unavailable(&why))
+        }
+    }
+}
