@@ -9,10 +9,10 @@ pub const LISTEN: &str = "127.0.0.1:7800";
 pub struct GuestArgs {
     /// Let the inbox take connections from this other host, on which an endpoint runs
     #[arg(long, value_name = "IP")]
-    allow: Vec<IpAddr>,
+    pub allow: Vec<IpAddr>,
     /// Let it take them from this other user of its own host, by the number that `id -u NAME` gives
     #[arg(long, value_name = "UID")]
-    allow_user: Vec<u32>,
+    pub allow_user: Vec<u32>,
 }
 
 impl GuestArgs {

@@ -1,7 +1,6 @@
 //! The calls and replies that the `calls` target reads.
 
 use alibi_log::calls::{Page, Read, Retain, Retained, Submit};
-use alibi_records::receipts::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 /// What calls carry among the cooperative's nodes, the operator and editors.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use alibi_base::{Stamp, codec};
 use alibi_client::chooser::{Chooser, Memory};
 use alibi_directory::View;
-use alibi_log::calls::Read;
 use alibi_planner::Planning;
 use alibi_protocol::Vouched;
 use alibi_protocol::advice;
@@ -15,6 +14,7 @@ use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
 use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, Shift, check_signatures};
 use alibi_records::registration::{self, Answer};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::call::Call;

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
-use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
 use serde::de::DeserializeOwned;
@@ -26,10 +25,10 @@ use crate::routing::pause::Pause;
 use crate::routing::progress::{Activity, HeadStart, Progress};
 use crate::routing::prospects::Prospects;
 use crate::routing::renewal::Renewal;
-use crate::routing::standby;
 use crate::routing::streams::OpenStreams;
 use crate::routing::way::Way;
-use crate::turn::{Action, DriverState, Turn};
+use crate::routing::{released, standby};
+use crate::turn::{DriverState, Turn};
 use crate::{Profile, Refusal};
 
 pub struct Core {
@@ -97,9 +96,7 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 impl Core {
     /// `address` is the one that the machine sends from, if it has any.
     pub fn new(profile: Profile, kept: &Kept, address: Option<IpAddr>, now: Stamp, shared: &mut DriverState) -> Self {
-        let only_bureaus = |MixedContacts { bureaus, .. }| Contacts { bureaus, ..Contacts::default() };
-        let mixed = || recall(kept, Slot::MixedContacts).map(only_bureaus);
-        let cached = recall(kept, Slot::Contacts).or_else(mixed);
+        let cached = recall(kept, Slot::Contacts).or_else(|| released::contacts(kept));
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
         dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
@@ -107,10 +104,7 @@ impl Core {
             Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
         }
         let memories = Memories::recall(kept);
-        if kept.contains_key(&Slot::ReleasedChoices) {
-            shared.actions.push(Action::Write(Slot::Choices, Some(memories.encode(None))));
-        }
-        shared.actions.extend(kept.keys().filter(|slot| slot.is_retired()).map(|&slot| Action::Write(slot, None)));
+        shared.actions.extend(released::replace_choices(kept, || memories.encode(None)));
         Self {
             credential: recall(kept, Slot::Credential),
             address: address.map(Private),

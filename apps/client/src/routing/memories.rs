@@ -5,6 +5,7 @@ use alibi_protocol::advice::Goal;
 
 use crate::platform::store::{Kept, Slot};
 use crate::routing::chooser::Memory;
+use crate::routing::released;
 
 const GOALS_REMEMBERED: usize = 4;
 /// Names the guards that an earlier release kept, which go to the first goal that has none.
@@ -16,7 +17,7 @@ pub struct Memories(Vec<(Hash, Memory)>);
 
 impl Memories {
     pub fn recall(kept: &Kept) -> Self {
-        let released = || Some(vec![(INHERITED, Memory::from_released(kept.get(&Slot::ReleasedChoices)?)?)]);
+        let released = || Some(vec![(INHERITED, released::memory(kept)?)]);
         Self(kept.get(&Slot::Choices).and_then(|bytes| codec::decode(bytes).ok()).or_else(released).unwrap_or_default())
     }
 

@@ -12,6 +12,7 @@ pub mod memories;
 pub mod pause;
 pub mod progress;
 pub mod prospects;
+pub mod released;
 pub mod renewal;
 mod roll_call;
 pub mod standby;

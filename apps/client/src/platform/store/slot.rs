@@ -23,12 +23,5 @@ pub enum Slot {
     ReleasedChoices,
 }
 
-impl Slot {
-    /// Whether only earlier releases wrote it, and a client removes it.
-    pub fn is_retired(self) -> bool {
-        self == Self::ReleasedChoices
-    }
-}
-
 /// All that one client had kept.
 pub type Kept = HashMap<Slot, Vec<u8>>;
