@@ -4,7 +4,7 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use alibi_base::{Home, codec};
+use alibi_base::{Home, checksummed, codec};
 use alibi_directory::Seen;
 use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
 use alibi_log::calls::Latest;
@@ -264,7 +264,8 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
     let has_an_id = |seen: Seen| (!seen.orders.is_empty()).then_some(()).ok_or(());
     eventually("the folder to know the directory's history, though it has given no order", || {
         network.run(&["admin", "members"]).ok();
-        has_an_id(codec::decode_prefix(&orders()[1..]).unwrap().0)
+        let record = orders().split_off(checksummed::header(4).len());
+        has_an_id(codec::decode_prefix(checksummed::take(&mut &record[..]).unwrap()).unwrap().0)
     });
     let invitation = network.invite("ana");
     let replicas = network.keep_directory_disks();
