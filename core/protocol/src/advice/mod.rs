@@ -56,6 +56,8 @@ pub struct Request {
     pub goal: Goal,
     /// Entry relays that the client would like to keep.
     pub guards: Vec<RelayId>,
+    /// Volunteers that have seen its address already, and so are its scouts where they will do.
+    pub sample: Vec<RelayId>,
     /// Relays that it has just found dead or full, and circuits that it has stopped and would otherwise be offered again.
     pub shunned: Vec<RelayId>,
     /// Its own times to possible entry relays, all from where it is now. Nobody else can measure them.
@@ -90,11 +92,13 @@ impl Request {
     pub const MOST_SHUNNED: usize = 16;
     pub const MOST_STOPPED: usize = 96;
     pub const MOST_PINGS: usize = 80;
+    pub const LARGEST_SAMPLE: usize = 112;
 
     pub fn new(goal: Goal) -> Self {
         Self {
             goal,
             guards: Vec::new(),
+            sample: Vec::new(),
             shunned: Vec::new(),
             pings: Vec::new(),
             may_scout: false,
@@ -114,6 +118,7 @@ impl Request {
         self.guards.len() <= Self::MOST_GUARDS
             && self.shunned.len() <= Self::MOST_SHUNNED + Self::MOST_STOPPED
             && self.pings.len() <= Self::MOST_PINGS
+            && self.sample.len() <= Self::LARGEST_SAMPLE
     }
 }
 

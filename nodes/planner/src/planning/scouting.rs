@@ -12,7 +12,7 @@ use super::score::SAFE_SLACK;
 use super::search::{Search, Start};
 use super::setting::Setting;
 use super::whereabouts::{Basis, fixes};
-use crate::map::{MANY_PLACES, NEVER, Outlook, Spot, TICK_US, Ticks};
+use crate::map::{MANY_PLACES, NEVER, Node, Outlook, Spot, TICK_US, Ticks};
 
 const MOST_SCOUTS: usize = 16;
 /// She pings for a fast link until she has pinged so many in all.
@@ -76,14 +76,19 @@ struct Scouts<'a> {
     /// Where she has pinged, or is about to.
     covered: Vec<Spot>,
     chosen: Vec<Peer>,
+    /// Those who have seen her address, and could be her entry.
+    sample: Vec<&'a Node>,
 }
 
 impl<'a> Scouts<'a> {
     fn new(setting: &'a Setting<'a>) -> Self {
-        Self { setting, covered: setting.pings_us().map(|(node, _)| node.spot).collect(), chosen: Vec::new() }
+        let sample = setting.request.sample.iter().filter_map(|&id| setting.map.node(id));
+        let sample = sample.filter(|node| setting.may_enter(node) && setting.allows(node)).collect();
+        Self { setting, covered: setting.pings_us().map(|(node, _)| node.spot).collect(), chosen: Vec::new(), sample }
     }
 
-    /// Takes a place's best volunteer, unless its area is covered or another within this RTT is.
+    /// Takes a volunteer for a place, unless its area is covered or another within this RTT is. One of that area who has seen
+    /// her address comes before the place's best.
     fn take(&mut self, place: usize, apart_us: f32) {
         let (setting, spot) = (self.setting, self.setting.map.places.all()[place].spot);
         let is_apart = |other: &Spot| other.area != spot.area && other.floor_us(&spot) > apart_us;
@@ -91,7 +96,10 @@ impl<'a> Scouts<'a> {
             return;
         }
         let offers = setting.offers(0, place).filter_map(|offer| setting.map.node(offer.relay));
-        let best = offers.filter(|node| setting.allows(node)).take(MOST_SCOUTS).max_by_key(|node| node.weight());
+        let known = self.sample.iter().copied().filter(|node| node.spot.area == spot.area);
+        let best = known
+            .min_by_key(|node| node.place != place)
+            .or_else(|| offers.filter(|node| setting.allows(node)).take(MOST_SCOUTS).max_by_key(|node| node.weight()));
         if let Some(peer) = best.and_then(|node| node.entry.as_entry(setting.request.ipv6_only)) {
             self.covered.push(spot);
             self.chosen.push(peer);
@@ -109,7 +117,7 @@ impl<'a> Scouts<'a> {
 
     /// The first few of these places that have a volunteer for her, each in an area of its own.
     fn nearest(&self, places: &[usize]) -> Vec<usize> {
-        let mut afresh = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new() };
+        let mut afresh = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new(), sample: Vec::new() };
         let is_taken = |&place: &usize| {
             let before = afresh.chosen.len();
             afresh.take(place, 0.0);

@@ -148,3 +148,24 @@ fn no_refusal_rests_on_a_first_link_that_she_has_not_pinged() {
     let Answer::Refused(refusal) = asking(3) else { panic!("that is too slow") };
     assert!(matches!(refusal.cause, Cause::TooSlow { by_us: 50_000..75_000 }), "{refusal:?}");
 }
+
+#[test]
+fn her_scouts_are_those_who_have_seen_her_address_wherever_one_will_do() {
+    let (map, planning) = (world(), Planning::new(Settings::default()));
+    let lost = Goal { town: None.into(), ..goal(PARIS, &["CN"], true) };
+    let scouts = |sample: &[RelayId], shunned: &[RelayId]| {
+        let (sample, shunned) = (sample.to_vec(), shunned.to_vec());
+        let request = Request { may_scout: true, sample, shunned, ..Request::new(lost.clone()) };
+        let Answer::Scout(scouts) = planning.answer(&map, &request, &mut StdRng::seed_from_u64(1)) else { panic!() };
+        Vec::from_iter(scouts.iter().map(|scout| RelayId::from(&scout.key)))
+    };
+    let needed = scouts(&[], &[]).len();
+    let [first, second, third, landmarks] =
+        [0, 1, 2, 3].map(|nth| Vec::from_iter((nth..).step_by(4).take(CITIES.len()).map(id)));
+    for sample in [first, second, third] {
+        let (named, instead) = (scouts(&sample, &[]), scouts(&sample, &sample));
+        assert!(named.len() == needed && named.iter().all(|scout| sample.contains(scout)));
+        assert!(instead.len() == needed && instead.iter().all(|scout| !sample.contains(scout)));
+    }
+    assert!(needed > 3 && scouts(&landmarks, &[]).iter().all(|scout| !landmarks.contains(scout)));
+}

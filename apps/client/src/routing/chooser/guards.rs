@@ -45,7 +45,11 @@ impl Guards {
         }
     }
 
+    /// An entry that fails its first circuit has seen her address too, so plans must offer it again.
     pub fn strike(&mut self, relay: RelayId) {
+        if self.0.len() < Request::MOST_GUARDS {
+            self.adopt(relay);
+        }
         self.set_strikes(relay, |strikes| (strikes + 1).min(MOST_STRIKES));
     }
 

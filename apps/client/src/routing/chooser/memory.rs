@@ -6,11 +6,13 @@ use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::guards::Guards;
+use super::sample::Sample;
 
 /// What is worth keeping across restarts, for one goal.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memory {
     pub(super) guards: Guards,
+    pub(super) sample: Sample,
     pub(super) plan: Option<Plan>,
     pub(super) destination: Option<Box<Destination>>,
 }
@@ -30,7 +32,7 @@ impl Memory {
     }
 
     pub fn without_plan(&self) -> Self {
-        Self { guards: self.guards.clone(), ..Self::default() }
+        Self { guards: self.guards.clone(), sample: self.sample.clone(), ..Self::default() }
     }
 }
 

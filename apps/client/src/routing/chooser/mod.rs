@@ -4,6 +4,7 @@ mod budget;
 mod guards;
 mod memory;
 mod pings;
+mod sample;
 mod step;
 mod suspects;
 #[cfg(test)]
@@ -83,6 +84,8 @@ pub struct Chooser {
     /// Circuits drawn from the present plan.
     tried: Vec<Relays>,
     tries_left: u32,
+    /// The entry of the circuit that failed last.
+    failed_entry: Option<RelayId>,
     /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
     stopped: BTreeSet<RelayId>,
     /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
@@ -113,6 +116,7 @@ impl Chooser {
             pending: None,
             tried: Vec::new(),
             tries_left: 1,
+            failed_entry: None,
             stopped: BTreeSet::new(),
             reoffered: Vec::new(),
             avoided: Vec::new(),
@@ -230,6 +234,7 @@ impl Chooser {
             Some(Answer::Scout(scouts)) => {
                 // Silent relays are named again, and each such round takes its whole wait.
                 self.scouting_rounds += if scouts.iter().all(|scout| self.scouts.contains(scout)) { 3 } else { 1 };
+                scouts.iter().for_each(|scout| self.memory.sample.show((&scout.key).into()));
                 self.pending = Some(Step::Scout(scouts.clone()));
                 (self.scouts, self.tries_left) = (scouts, 0);
                 return;
@@ -277,6 +282,7 @@ impl Chooser {
         self.doubts = DOUBTED_REFUSALS;
         if nth == GOOD_SPELL {
             self.memory.guards.forgive(choice.relays[0]);
+            self.memory.sample.forgive();
         }
     }
 
@@ -339,6 +345,8 @@ impl Chooser {
         self.pings.are_doubted |= matches!(ending, Ending::Late { far: true, .. }) && entry_excess_us > MOVED_US;
         // Even a full next hop may be the entry's lie, to be tried again with another.
         self.memory.guards.strike(relays[0]);
+        self.memory.sample.failed();
+        self.failed_entry = Some(relays[0]);
         outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
         let in_a_crowd = cause == Cause::Busy && (route.crowded || self.trouble == Some(Cause::Busy));
         let wait = self.budget.spend(tries, now).max(if in_a_crowd { LEAST_WAIT_IN_A_CROWD } else { Duration::ZERO });
@@ -396,6 +404,7 @@ impl Chooser {
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
+            sample: if may_scout { self.memory.sample.ids() } else { Vec::new() },
             shunned: relays.chain(self.reoffered.iter().copied()).collect(),
             pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
@@ -466,11 +475,14 @@ impl Chooser {
             let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
             let doubt = plan.hops(route).map(|hops| self.suspects.doubt(&hops, &held_places)).unwrap_or_default();
             let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
-            (doubt.is_likely_dead, tightness, doubt.entry, reluctance, relatedness)
+            let is_last_resort = self.memory.sample.is_last_resort(relays[0]);
+            let has_just_failed = self.failed_entry == Some(relays[0]);
+            (doubt.is_likely_dead, tightness, doubt.entry, is_last_resort, reluctance, has_just_failed, relatedness)
         };
         let best = usable.iter().map(rank).min()?;
-        // A new plan is quicker than a try at a route that is likely to be dead.
-        if best.0 && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
+        // A new plan is quicker than a try at a route that is likely to be dead, and has new routes by her guards.
+        let (is_likely_dead, _, _, is_last_resort, ..) = best;
+        if (is_likely_dead || is_last_resort) && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
             return None;
         }
         usable.retain(|route| rank(route) == best);
@@ -480,6 +492,7 @@ impl Chooser {
         let hops = Vec::from_iter(plan.hops(&route)?.into_iter().cloned());
         let (entry, pings_us) = (hops[0].as_entry(standpoint.ipv6_only)?, hops.iter().map(|_| None).collect());
         self.tried.push(relays);
+        self.memory.sample.enter(relays[0]);
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
         // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.

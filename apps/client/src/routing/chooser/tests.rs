@@ -144,6 +144,39 @@ fn a_client_keeps_to_three_entries_through_many_failures() {
     assert_eq!(entries.len(), 3);
 }
 
+/// The entries of 200 circuits in a row that a later hop spoils. She restarts after every tenth.
+fn entries_when_spoiled(seed: u64, passes_probes: bool, ending: Ending) -> Vec<RelayId> {
+    let mut client = Client::new(Memory::default(), seed);
+    let spoil = |nth: u64| {
+        if nth % 10 == 9 {
+            let kept = alibi_base::codec::encode(client.chooser.memory());
+            client = Client::new(alibi_base::codec::decode(&kept).unwrap(), 1_000 * nth + seed);
+        }
+        let choice = (0..10).find_map(|_| client.build().ok()).unwrap();
+        if passes_probes {
+            client.chooser.accepted(&choice);
+        }
+        client.chooser.ended(client.now, &choice, ending);
+        choice.relays[0]
+    };
+    (0..200).map(spoil).collect()
+}
+
+#[test]
+fn spoiled_circuits_show_her_address_to_three_entries_and_one_more_each_time_that_their_run_doubles() {
+    let in_probes =
+        [Ending::Broken { hop: Some(2) }, Ending::Full { hop: 1 }, Ending::Late { by_us: 9_000, far: true }];
+    for (passes_probes, ending) in in_probes.map(|ending| (false, ending)).into_iter().chain([(true, DIVERTED)]) {
+        for seed in 0..10 {
+            let entries = entries_when_spoiled(seed, passes_probes, ending);
+            let shown = [9, 18, 36, 72, 144, 200].map(|run| BTreeSet::from_iter(&entries[..run]).len());
+            assert_eq!(shown, [3, 4, 5, 6, 7, 8], "{ending:?}, seed {seed}");
+            let turns = entries[9..].chunks(10).flat_map(|between_restarts| between_restarts.chunk_by(RelayId::eq));
+            assert!(turns.map(<[_]>::len).max() <= Some(3), "one entry held her");
+        }
+    }
+}
+
 #[test]
 fn a_standby_shares_no_relay_with_the_circuit_in_use() {
     for seed in 0..20 {
@@ -372,6 +405,7 @@ fn known_issue_a_crowd_does_not_tell_her_relays_what_she_has_to_spare() {
     assert!(!client.build().unwrap().is_tolerant(), "a known issue");
 }
 
+/// She cannot tell which relay spoiled it, and an entry that kept her could spoil circuits until the exit was its own.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_a_spoiled_circuit_shows_her_address_to_no_other_entry() {
