@@ -25,8 +25,11 @@ The client takes a refused address for a silent next hop. Otherwise she would bl
 |---|---|---|
 | A create toward a known address | A look at some prefixes | One hash. No packet or byte is added, so a new `send` still takes three round trips. |
 | A start, among 6,000 nodes | One round trip | Six round trips, and under 170 kB |
-| An hour in which a twentieth of them change | About 95 kB | Under 100 kB |
+| An hour in which a twentieth of them change | About 85 kB, by arithmetic | Under 100 kB |
 | What the directory learns | Each hop to a near node | That some create found its address missing |
+
+The lab's networks are private, so of the real-process tests only `deployment` runs this rule. In a throwaway build that applied it everywhere, `deaths` at scale 0.02 (166 relay processes, with relays, landmarks, an instance and both leaders killed)
+proved 60.5% of its offers against 58.7%, and every promise held. That is one run each, on a busy machine.
 
 **What it gives up.** Anyone can fetch the hashes, and try every IPv4 address against them. The old inquiry was rationed against such a search. But a node has always answered a junk cell, so a scan of the usual port finds
 the relays, and a landmark names volunteers to whoever asks. I judged a volunteer's own network to be worth more than that. Keyed short hashes do not help: two relays' lists together give the exact set.

@@ -19,3 +19,6 @@ through 200 entries end the busy circuits of one honest neighbour.
 
 **Still open.** A middle sees only the relay before it, so a stranger who keeps 16 circuits alive through each of 1,250 others still fills it:
 `known_issue_a_stranger_who_comes_through_1250_relays_cannot_fill_another`.
+
+It was weighed again for 0.7.0, and left. Such a table looks just like one that 1,250 honest relays have filled, and a create's address can be forged. So letting the newcomer in would let forged creates end honest circuits,
+which `a_source_keeps_its_share_however_long_it_is_silent` forbids. A second table for unconfirmed circuits would satisfy both, but would only raise the price to 20,000 addresses.
