@@ -18,6 +18,7 @@ The planner takes her scouts from the same list, where it has one in the area.
 | **Both** | 8 | 8 |
 
 The sample alone leaks because a plan has routes only by her guards, and she had none.
+The test also found a fault of the rule: an entry of the sample that was no guard got no strikes, so it could be drawn again and again. The entry that has just failed now counts a little worse. The simulator's runs below were made before that.
 
 ## In the simulator
 

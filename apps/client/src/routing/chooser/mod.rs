@@ -476,7 +476,9 @@ impl Chooser {
             let doubt = plan.hops(route).map(|hops| self.suspects.doubt(&hops, &held_places)).unwrap_or_default();
             let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
             let is_last_resort = self.memory.sample.is_last_resort(relays[0]);
+            // An entry that is no guard gets no strikes, and must not be drawn again and again.
             let has_just_failed = self.failed_entry == Some(relays[0]);
+            let reluctance = reluctance + u8::from(has_just_failed);
             (doubt.is_likely_dead, tightness, doubt.entry, is_last_resort, reluctance, has_just_failed, relatedness)
         };
         let best = usable.iter().map(rank).min()?;
