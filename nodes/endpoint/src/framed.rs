@@ -11,7 +11,8 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags};
 
-use crate::services::{self, MAX_WAITING, REPLY_TIMEOUT};
+use crate::connecting;
+use crate::services::{MAX_WAITING, REPLY_TIMEOUT};
 
 /// A frame's id and length.
 const HEADER_BYTES: usize = 12;
@@ -138,7 +139,7 @@ impl<Asker> Framed<Asker> {
 }
 
 async fn connect(address: String) -> Result<TcpStream, Failure> {
-    services::connect(address).await?.into_std().or(Err(Failure::Unreachable))
+    connecting::connect(address).await?.into_std().or(Err(Failure::Unreachable))
 }
 
 impl Replies {

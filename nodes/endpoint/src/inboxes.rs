@@ -11,7 +11,8 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::config::{INBOX, Service};
-use crate::services::{call_plain, connect};
+use crate::connecting::connect;
+use crate::services::call_plain;
 
 /// Time for a forwarder to find that its server is down.
 const FORWARDING: Duration = Duration::from_millis(300);

@@ -8,6 +8,7 @@ mod backend;
 mod caller;
 mod checkup;
 mod config;
+mod connecting;
 mod control;
 mod errands;
 mod flood;

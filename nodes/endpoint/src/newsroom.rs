@@ -15,7 +15,7 @@ use alibi_rpc::Node;
 
 use crate::backend::Backend;
 use crate::config::Service;
-use crate::services::connect;
+use crate::connecting::connect;
 use crate::stored::Stored;
 
 pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {

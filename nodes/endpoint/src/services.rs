@@ -1,8 +1,6 @@
 //! Forwarding a round trip's request to a listed TCP service, on a connection of its own.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,23 +8,18 @@ use alibi_base::PublicKey;
 use alibi_inbox::roll;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
-use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
+use crate::connecting::connect;
 use crate::stored::Stored;
 
 /// The requests that one thread lets wait for one service.
 pub const MAX_WAITING: usize = 8192;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
-/// A silent connection is probed this often. A host that has lost it, as by a reboot, then says so by a reset.
-const PROBE_GAP: Duration = Duration::from_secs(10);
-/// A connection is given up after this many probes with no answer, which is as long as a client waits for a circuit.
-const PROBES: u32 = 11;
 
 /// One thread's way to the plain services. It knows the framed ones only by name.
 pub struct Services {
@@ -109,31 +102,6 @@ impl Services {
     }
 }
 
-/// Until [`end_cleanly`], losing the connection resets it, so a service never takes part of a message for the whole.
-pub async fn connect(address: impl ToSocketAddrs) -> Result<TcpStream, Failure> {
-    let connected = async {
-        for address in lookup_host(address).await.ok()? {
-            if let Ok(stream) = connect_to(address).await {
-                return Some(stream);
-            }
-        }
-        None
-    };
-    timeout(CONNECT_TIMEOUT, connected).await.ok().flatten().ok_or(Failure::Unreachable)
-}
-
-async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // The kernel may finish the handshake although this process never runs again.
-    socket.set_zero_linger()?;
-    socket.set_nodelay(true)?;
-    socket.set_keepalive(true)?;
-    sockopt::set_tcp_keepidle(&socket, PROBE_GAP)?;
-    sockopt::set_tcp_keepintvl(&socket, PROBE_GAP)?;
-    sockopt::set_tcp_keepcnt(&socket, PROBES)?;
-    socket.connect(address).await
-}
-
 /// Of an answer that is too large. Whether one that goes on past this was to her message stays unknown.
 const MOST_DISCARDED_BYTES: u64 = 64 << 20;
 
@@ -170,6 +138,9 @@ async fn was_taken(connection: &TcpStream) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+
+    use rustix::net::sockopt;
     use tokio::net::TcpListener;
 
     use super::*;

@@ -29,8 +29,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
+use crate::connecting::connect;
 use crate::off_site::{Keeper, OffSite, catch_up};
-use crate::services::connect;
 
 const CALL_GAP: Duration = Duration::from_secs(120);
 /// A pause is at least this many times as long as the call before it.

@@ -2,31 +2,17 @@
 
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::PublicKey;
 use alibi_protocol::Up;
 use alibi_protocol::advice::Purpose;
 use alibi_records::receipts::{Attempts, NotSaved, SessionId};
 
-use super::state::Core;
+use super::state::{Core, Questions};
 use crate::routing::circuit::Role;
 use crate::turn::Turn;
 use crate::{Event, Refusal};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct Questions {
-    /// Why the log has not passed its trial yet.
-    log: Option<NotSaved>,
-    /// The service to try, in case it is an inbox.
-    service: Option<String>,
-    /// The instance that last tried its inbox, and whether that was down.
-    inbox: Option<(PublicKey, bool)>,
-    /// The attempts that her home remembers, while she asks about them all.
-    seeks_attempts: Option<Vec<SessionId>>,
-    /// When each may next be asked: of the log, of the inbox, and of the attempts.
-    due: [Stamp; 3],
-}
 
 impl Questions {
     pub fn any(&self) -> bool {

@@ -3,24 +3,13 @@
 //! It wakes as a new command starts: it builds a circuit from memory, and asks for a lease behind the create. So it
 //! relies on nothing that a relay or her router may have forgotten. Its session, counts and newest snapshot stay.
 
-use std::time::Duration;
-
 use alibi_base::Stamp;
 
-use super::state::{Core, Phase, Status};
+use super::state::{Core, Phase, REST_AFTER, Rest, Status};
 use crate::attempt::PATIENCE;
 use crate::routing::progress::HeadStart;
 use crate::routing::standby;
 use crate::turn::Turn;
-
-/// Leases for this long cost the network about as much as a new circuit does.
-pub const REST_AFTER: Duration = Duration::from_secs(120);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Rest {
-    At(Stamp),
-    Resting,
-}
 
 impl Core {
     /// Takes word that she has a use for the network.

@@ -1,18 +1,18 @@
 //! What one client holds.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
+use alibi_records::receipts::{NotSaved, SessionId};
 use serde::de::DeserializeOwned;
 
 use super::offers::Offers;
 use super::outbox::Outbox;
-use super::questions::Questions;
-use super::resting::{REST_AFTER, Rest};
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
@@ -30,6 +30,9 @@ use crate::routing::way::Way;
 use crate::routing::{released, standby};
 use crate::turn::{DriverState, Turn};
 use crate::{Profile, Refusal};
+
+/// Leases for this long cost the network about as much as a new circuit does.
+pub const REST_AFTER: Duration = Duration::from_secs(120);
 
 pub struct Core {
     pub(super) profile: Profile,
@@ -87,6 +90,26 @@ pub enum Phase {
     /// It takes no more offers, and finishes those that it has.
     Closing,
     Closed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rest {
+    At(Stamp),
+    Resting,
+}
+
+#[derive(Default)]
+pub struct Questions {
+    /// Why the log has not passed its trial yet.
+    pub log: Option<NotSaved>,
+    /// The service to try, in case it is an inbox.
+    pub service: Option<String>,
+    /// The instance that last tried its inbox, and whether that was down.
+    pub inbox: Option<(PublicKey, bool)>,
+    /// The attempts that her home remembers, while she asks about them all.
+    pub seeks_attempts: Option<Vec<SessionId>>,
+    /// When each may next be asked: of the log, of the inbox, and of the attempts.
+    pub due: [Stamp; 3],
 }
 
 fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {

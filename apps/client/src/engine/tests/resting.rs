@@ -5,7 +5,7 @@ use alibi_prover::Listing;
 
 use super::sim::{CLIENT, ENDPOINT};
 use super::*;
-use crate::engine::resting::REST_AFTER;
+use crate::engine::state::REST_AFTER;
 
 /// Has it do nothing for an hour, and checks that it sent nothing once its rest began.
 #[track_caller]
