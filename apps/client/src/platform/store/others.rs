@@ -12,6 +12,8 @@ use super::ledger::{self, Replay, Values};
 
 /// No file system gives two changes this far apart the same time.
 const COARSEST_TIME: Duration = Duration::from_secs(3);
+/// Nor does one whose times are finer than a millisecond. Its clock moves at each tick of its kernel, so within 16 ms.
+const COARSEST_TICK: Duration = Duration::from_millis(100);
 
 /// A folder's times of change. They are set whenever a file in it comes or goes, and cost far less to read than its list.
 type Version = [(i64, u32); 2];
@@ -22,6 +24,11 @@ fn version(folder: &File) -> Option<Version> {
     let facts = statx(folder, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, times).ok()?;
     let are_told = StatxFlags::from_bits_retain(facts.stx_mask).contains(times);
     are_told.then(|| [facts.stx_mtime, facts.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec)))
+}
+
+/// How long after this version was seen a further change is sure to make another.
+fn settling_time(version: Version) -> Duration {
+    if version.iter().all(|(_, nanos)| nanos % 1_000_000 != 0) { COARSEST_TICK } else { COARSEST_TIME }
 }
 
 pub struct Others {
@@ -47,7 +54,7 @@ impl Others {
             let folder = File::open(&self.folder)?;
             let now = version(&folder);
             self.seen = self.seen.filter(|(seen, _)| Some(*seen) == now).or(now.map(|now| (now, Instant::now())));
-            let settled = self.seen.filter(|(_, since)| since.elapsed() >= COARSEST_TIME);
+            let settled = self.seen.filter(|(seen, since)| since.elapsed() >= settling_time(*seen));
             self.list()?;
             self.listed = settled.map(|(version, _)| (folder, version));
         }
@@ -87,6 +94,13 @@ mod tests {
     use super::*;
     use crate::platform::store::Slot;
     use crate::platform::store::ledger::{Changes, Ledger};
+
+    #[test]
+    fn times_that_a_coarse_file_system_could_give_are_relied_on_only_after_seconds() {
+        let times = [[0, 0], [10_000_000; 2], [123_456_789, 0], [123_456_700; 2]];
+        let waits = times.map(|nanos| settling_time(nanos.map(|nanos| (1, nanos))));
+        assert_eq!(waits, [COARSEST_TIME, COARSEST_TIME, COARSEST_TIME, COARSEST_TICK]);
+    }
 
     #[test]
     fn a_folder_that_is_no_longer_listed_still_shows_a_new_program_and_its_later_writes() {
