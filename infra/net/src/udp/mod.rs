@@ -40,6 +40,8 @@ use crate::seam::{Attachment, Seam};
 
 /// Room in the kernel for a burst. It takes memory only while packets wait, and the system's limit caps it.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// Each halving of the time that is left takes a system call, so the last few are not made.
+const SHORTEST_DOZE: Duration = Duration::from_millis(100);
 const LONGEST_DOZE: Duration = Duration::from_secs(4);
 
 /// A UDP socket behind the lab's seam. Unless it dozes, its descriptor never blocks, so it can join any poll set.
@@ -148,10 +150,11 @@ impl Socket {
 
     /// Like [`Self::receive`], in one system call rather than two, for a process that mostly sleeps and whose caches
     /// are cold at every wake. It takes one train of packets at most, heeds no waker, and returns after between
-    /// one and two times the timeout, or after a few seconds. Until the next `receive`, the descriptor blocks.
+    /// one and two times the timeout, which it keeps between a tenth of a second and a few seconds. Until the next
+    /// `receive`, the descriptor blocks.
     pub fn doze(&self, inbox: &mut Inbox, timeout: Duration) -> io::Result<bool> {
         inbox.clear();
-        self.block_for_ms((timeout.min(LONGEST_DOZE).as_millis() as u32).next_power_of_two())?;
+        self.block_for_ms((timeout.clamp(SHORTEST_DOZE, LONGEST_DOZE).as_millis() as u32).next_power_of_two())?;
         match &self.seam {
             Some(seam) => inbox.fill_with_frame(self, seam),
             None => inbox.fill::<1>(self),
@@ -160,8 +163,11 @@ impl Socket {
 
     /// Zero means not at all.
     fn block_for_ms(&self, ms: u32) -> io::Result<()> {
-        if self.blocks_ms.load(Ordering::Relaxed) != ms {
+        let before_ms = self.blocks_ms.load(Ordering::Relaxed);
+        if (before_ms == 0) != (ms == 0) {
             self.socket.set_nonblocking(ms == 0)?;
+        }
+        if before_ms != ms {
             self.socket.set_read_timeout((ms > 0).then(|| Duration::from_millis(ms.into())))?;
             self.blocks_ms.store(ms, Ordering::Relaxed);
         }
