@@ -9,6 +9,7 @@ mod node;
 mod passing;
 mod release;
 mod serve;
+mod timers;
 mod tls;
 mod transport;
 
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 
 pub use node::{Line, Node, Packets};
 pub use release::GetRelease;
+pub use timers::next_beat;
 
 /// A request, with the reply that it gets.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {

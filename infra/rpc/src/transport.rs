@@ -8,8 +8,10 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity};
 use aws_lc_rs::hmac;
 use quinn::congestion::CubicConfig;
-use quinn::{Endpoint, EndpointConfig, ServerConfig, TokioRuntime, TransportConfig};
+use quinn::{Endpoint, EndpointConfig, ServerConfig, TransportConfig};
 use quinn_proto::RandomConnectionIdGenerator;
+
+use crate::timers::QuicRuntime;
 
 /// A connection that hears nothing for this long ends, and its calls fail, long polls included.
 const SILENCE: Duration = Duration::from_secs(4);
@@ -66,5 +68,5 @@ pub(crate) fn endpoint(
         .transport_config(settings(false, calls))
         .max_incoming(WAITING_HANDSHAKES)
         .incoming_buffer_size(WAITING_HANDSHAKE_BYTES);
-    Endpoint::new_with_abstract_socket(config, Some(server), alibi_net::quic::bind(address)?, Arc::new(TokioRuntime))
+    Endpoint::new_with_abstract_socket(config, Some(server), alibi_net::quic::bind(address)?, Arc::new(QuicRuntime))
 }

@@ -73,7 +73,7 @@ impl Ailments {
     async fn watch_link(self: Arc<Self>, node: Node, backend: Arc<Backend>) {
         let mut losses = Losses::default();
         loop {
-            sleep(LOOK_EVERY).await;
+            alibi_rpc::next_beat(LOOK_EVERY).await;
             losses.look(node.packets());
             note(&self.lossy, losses.exceed(LOSSY), "it loses packets");
             for (cause, has) in [("inbox_down", &self.inbox_down), ("lossy", &self.lossy)] {

@@ -116,7 +116,7 @@ impl State {
 /// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
 async fn pass_on_feedback(shared: Weak<State>) {
     loop {
-        tokio::time::sleep(FEEDBACK_EVERY).await;
+        alibi_rpc::next_beat(FEEDBACK_EVERY).await;
         let Some(shared) = shared.upgrade() else { return };
         let feedback = std::mem::take(&mut *shared.feedback.lock());
         let planners = shared.directory.view().roster.planners();
