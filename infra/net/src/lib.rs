@@ -6,6 +6,7 @@
 pub mod clock;
 pub mod links;
 pub mod memory;
+pub mod pages;
 pub mod quic;
 pub mod seam;
 pub mod suspend;
