@@ -42,7 +42,6 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Witness { home } => alibi_witness::run(&own_home(home)?)?,
         Command::Endpoint { home } => {
             alibi_net::memory::return_freed(ENDPOINT_REUSED_BYTES);
-            alibi_net::pages::enlarge()?;
             alibi_endpoint::run(&own_home(home)?)?
         }
         Command::Service(asked) => return super::service::run(asked),

@@ -5,7 +5,6 @@
 
 pub mod clock;
 pub mod memory;
-pub mod pages;
 pub mod quic;
 pub mod seam;
 pub mod suspend;

@@ -10,10 +10,6 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-/// Where a batch takes longer than the first of these, as it does to a distant log, the pace is slower in proportion, up
-/// to the second. Gathering is then the same small part of an item's whole wait.
-const PACED_FOR: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
-
 /// When batches leave. An item that comes after a quiet spell leaves at once.
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -97,39 +93,30 @@ impl<T> Open<T> {
 
 impl<T> Queue<T> {
     async fn run<F: Future<Output = ()> + Send + 'static>(self: Arc<Self>, handle: impl Fn(Vec<T>) -> F) {
-        let (mut under_way, mut due, mut stretch) = (JoinSet::new(), Instant::now(), 1.0);
-        let [near, far] = PACED_FOR;
+        let (mut under_way, mut due) = (JoinSet::new(), Instant::now());
         loop {
-            let (batches, next) = self.leaving(&mut due, stretch);
-            batches.into_iter().for_each(|batch| drop(under_way.spawn(timed(handle(batch)))));
+            let (batches, next) = self.leaving(&mut due);
+            batches.into_iter().for_each(|batch| drop(under_way.spawn(handle(batch))));
             tokio::select! {
                 () = self.changed.notified() => {}
-                Some(took) = under_way.join_next() => {
-                    stretch = took.map_or(stretch, |took| took.clamp(near, far).div_duration_f64(near));
-                }
+                Some(_) = under_way.join_next() => {}
                 () = sleep_until(next.unwrap_or(due)), if next.is_some() => {}
             }
         }
     }
 
     /// The batches that leave now, and when the items that are left will.
-    fn leaving(&self, due: &mut Instant, stretch: f64) -> (Vec<Vec<T>>, Option<Instant>) {
+    fn leaving(&self, due: &mut Instant) -> (Vec<Vec<T>>, Option<Instant>) {
         let (mut open, now, Pace { each, longest, .. }) = (self.open.lock(), Instant::now(), self.pace);
         let mut batches = std::mem::take(&mut open.full);
         if !batches.is_empty() {
             *due = now + longest;
         } else if open.wanted.is_some_and(|wanted| wanted.max(*due) <= now) {
-            *due = now + longest.min(each * open.weight as u32).mul_f64(stretch);
+            *due = now + longest.min(each * open.weight as u32);
             batches.push(open.take());
         }
         (batches, open.wanted.map(|wanted| wanted.max(*due)))
     }
-}
-
-async fn timed(work: impl Future<Output = ()>) -> Duration {
-    let began = Instant::now();
-    work.await;
-    began.elapsed()
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ mod ipv6;
 mod month;
 mod next_hops;
 mod node;
+mod pages;
 mod status;
 mod uplink;
 
@@ -45,7 +46,7 @@ pub fn run_with(home: &Home, hook: impl Hook) -> anyhow::Result<()> {
 
 fn start(home: &Home, hook: impl Hook, survey: Option<Survey>) -> anyhow::Result<()> {
     let node = node::Node::start(home, hook, survey)?;
-    if let Err(error) = alibi_net::pages::release() {
+    if let Err(error) = pages::release() {
         tracing::debug!(%error, "what the relay needed to start stays resident");
     }
     node.run()

@@ -18,19 +18,6 @@ pub fn release() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Asks the kernel to keep the program in huge pages. One that cannot leaves it as it is.
-pub fn enlarge() -> std::io::Result<()> {
-    const COLLAPSE: i32 = 25;
-    for (start, end) in unwritten(&std::fs::read_to_string("/proc/self/smaps")?) {
-        #[expect(unsafe_code, reason = "no library offers this safely")]
-        // SAFETY: this advice changes no byte.
-        unsafe {
-            nix::libc::madvise(std::ptr::without_provenance_mut(start), end - start, COLLAPSE)
-        };
-    }
-    Ok(())
-}
-
 /// The read-only ranges of files in which no page has been replaced by a private copy.
 fn unwritten(smaps: &str) -> impl Iterator<Item = (usize, usize)> {
     let mut range = None;

@@ -1,6 +1,0 @@
-//! Has the program loaded at an address that lets the kernel map it in huge pages.
-
-fn main() {
-    println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
-}
