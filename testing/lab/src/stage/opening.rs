@@ -99,6 +99,7 @@ impl Stage {
             }
             let endpoint = missing.iter().find(|member| matches!(member.part, Part::Endpoint(_)));
             if missing.is_empty() || (endpoint.is_none() && last_listed.elapsed() > QUIET) {
+                missing.iter().for_each(|member| tracing::debug!(member.name, "not listed"));
                 tracing::info!(not_listed = missing.len(), "the network is up");
                 return Ok(());
             }
