@@ -45,3 +45,21 @@ The power losses were not repeated.
 
 A store must sync within `settle_s`. It must also keep an object's old bytes until the new ones are on its disks, since a late write can replace a sound copy after the drop.
 No rule for dropping can stand in for that, because such a write may come at any time.
+
+## A version can come back
+
+The rule took two equal listings to mean that nothing was written between them. A review found that a power cut breaks that.
+A copy is missing or damaged, and is listed so. The reading repairs it, the power cut undoes the repair, and the second listing matches the first.
+
+A mock bucket showed it on three real replicas. It synced after 8 s, dated its writes in seconds, and for 40 s lost each unsynced copy just before that was listed. `settle_s` was 10. One run each.
+
+| The bucket | With two listings | Mended |
+|---|---|---|
+| Loses the copy | Dropped at 11 s, with no copy in the bucket | Dropped at 52 s, with a sound copy |
+| Leaves zeros in it | Dropped at 11 s, with only zeros there | Dropped at 51 s, with a sound copy |
+| Lists only what it has synced | Dropped at 21 s, with sound copies | Not run |
+| Has no fault | Not run | Dropped at 11 s |
+
+A replica's own repair now starts the wait again, and a third listing just before the reading shows an earlier leader's.
+One case is left, which no listing shows. Another task's repair and the power cut would both have to fall within one reading, and the server be back by its end.
+Comparing the version that comes with each chunk would close that, and was not built.

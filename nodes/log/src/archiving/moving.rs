@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Keeper;
 use super::settings::COPIES;
@@ -75,8 +75,10 @@ impl Keeper {
 
     /// The stores that hold an object, each with whether its copy has settled.
     async fn read_back(&self, object: &Object) -> anyhow::Result<Vec<(usize, bool)>> {
-        let (keyed, settling, began) = (self.catalogue().await?.keyed(object), self.settling.clone(), Instant::now());
-        let holders = self.mend(object).await?;
+        let (catalogue, stores) = (self.catalogue().await?, self.sound_stores());
+        let (keyed, settling) = (catalogue.keyed(object), self.settling.clone());
+        let began = self.with_archive(move |archive| settling.before_reading(archive, &keyed, &stores)).await?;
+        let (holders, keyed, settling) = (self.mend(object).await?, catalogue.keyed(object), self.settling.clone());
         self.with_archive(move |archive| {
             archive.at_each(&holders, |store, _| (store, settling.counts(archive, &keyed, store, began)))
         })

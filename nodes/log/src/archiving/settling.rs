@@ -7,6 +7,9 @@
 //! that were read had been in the store since the first listing, and were on its disks. Versions are only compared, and
 //! the time is this replica's own, so no other clock matters. A bucket dates its writes in seconds, which can cost one.
 //!
+//! A power cut can undo a write, and so bring back the version of a copy that was missing or damaged. So a repair starts
+//! the wait again whatever the listings show, and a copy is also listed just before it is read.
+//!
 //! Every replica lists each new copy, so a new leader need not wait afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +55,16 @@ impl Settling {
     /// Whether a copy would count if it were read now, unless it has changed.
     pub fn is_due(&self, object: &Object, store: usize) -> bool {
         self.listed.lock().get(&(object.hash, store)).is_some_and(|listed| listed.since.elapsed() >= self.time)
+    }
+
+    pub fn note_repair(&self, object: &Object, store: usize) {
+        self.listed.lock().remove(&(object.hash, store));
+    }
+
+    /// Returns the moment from which these stores' copies may be read. It blocks.
+    pub fn before_reading(&self, archive: &Archive, keyed: &Keyed, stores: &[usize]) -> Instant {
+        stores.iter().for_each(|&store| _ = self.list(archive, keyed, store));
+        Instant::now()
     }
 
     /// Whether a copy counts that has been read whole since this moment. It blocks.

@@ -387,6 +387,32 @@ async fn a_copy_counts_only_if_nobody_wrote_it_from_a_whole_wait_before_its_read
     assert_eq!(count(Instant::now()), [true; 2]);
 }
 
+#[tokio::test]
+async fn a_repair_that_a_power_cut_undoes_after_its_reading_does_not_count() {
+    const WAIT: Duration = Duration::from_secs(120);
+    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
+    let (stores, settling) = (Stores::given_to(&mut log), Settling::new(WAIT));
+    add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
+    aside(|| stores.copy(&log)).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    let (archive, catalogue) = (stores.open(), log.catalogue().unwrap());
+    let keyed = catalogue.keyed(catalogue.in_custody(Custody::Copied).next().unwrap());
+    let chunks = BOTH.map(|store| stores.chunk(store, &log, &keyed.object));
+    let sound = fs::read(&chunks[0]).unwrap();
+    let cut_power = || chunks.iter().for_each(|chunk| fs::remove_file(chunk).unwrap());
+    tokio::time::pause();
+    cut_power();
+    aside(|| settling.list_new(&archive, catalogue));
+    advance(WAIT).await;
+
+    // An earlier leader has just repaired the first copy, and the reading repairs the second.
+    fs::write(&chunks[0], &sound).unwrap();
+    let read_from = aside(|| settling.before_reading(&archive, &keyed, &BOTH));
+    fs::write(&chunks[1], &sound).unwrap();
+    settling.note_repair(&keyed.object, 1);
+    cut_power();
+    assert_eq!(aside(|| BOTH.map(|store| settling.counts(&archive, &keyed, store, read_from))), [false; 2]);
+}
+
 /// Calls stores off the runtime's thread, but on its clock.
 fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let runtime = tokio::runtime::Handle::current();
