@@ -22,3 +22,14 @@ Asking for more reporters moves the limit, and misses an anchor that few use. So
 
 A copy can have a held receipt that the shard had lost before it pruned that day. The copy's segment may be that receipt's last home, and a segment is kept or deleted whole.
 Deleting single receipts needs a new format of segment, and was not tried. The restore kept the segment in silence. It now names the day, so that the operator can prune it again once the hold is released.
+
+## Unknowable, or only unbuilt
+
+Three rows were then added to the promises' table of what no node can know. A review took two out and narrowed the third.
+That table is for histories that leave the nodes in one state whatever is built, and these rested on choices of ours.
+
+| Row | Who could know | Outcome |
+|---|---|---|
+| The old copy | The witnesses heard every day's root, and could keep those beside the head, where no write carries them. | An open bug, with its expected failure back |
+| Reporters who lie | The two anchors stamped the cells, so they know the true time. They keep and sign nothing of it. | An open bug |
+| A [sum of marks](sums-of-marks.md) that nothing makes up | The directory knows the sums of the instances that share an inbox. The witnesses heard the sums for which the head has no room. | Two open bugs, each with an expected failure. The row stays for lost witnesses alone. |

@@ -296,6 +296,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_sound_rolls_fill_the_gaps_of_any_number_of_endpoints() {
+        let mut network = Network::of(1000);
+        network.store(1000, 1);
+        network.restore(&Marks::default(), 10);
+        assert!(network.accounts().all(|(account, roll)| account.rest_in(roll).is_some()), "a known issue");
+    }
+
+    #[test]
     fn endpoints_that_stored_nothing_since_the_backup_need_no_room_at_the_witnesses() {
         let mut network = Network::of(1000);
         network.store(1000, 3);

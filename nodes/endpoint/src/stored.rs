@@ -433,6 +433,17 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "a known issue")]
+    async fn known_issue_sound_stores_close_a_gap_although_they_have_another_instances_item() {
+        let gap = Gap::new(&[], &[]).await;
+        let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
+        let foreign = account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[0];
+        account.sum = Some(sum_of(gap.kept.iter().filter(|mark| **mark != foreign)));
+        *gap.directory.0.0.lock() = Some(account);
+        assert!(!gap.stored.lost(false).await.unwrap().may_be_more, "a known issue");
+    }
+
+    #[tokio::test]
     async fn a_roll_call_does_not_pass_however_it_is_cut_and_all_else_does() {
         let call = [roll::MARK, b"\n"].concat();
         for cut in 0..roll::MARK.len() {
