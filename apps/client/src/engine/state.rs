@@ -1,19 +1,18 @@
 //! What one client holds.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
-use alibi_protocol::{Contacts, MixedContacts};
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
+use alibi_records::receipts::{NotSaved, SessionId};
 use serde::de::DeserializeOwned;
 
 use super::offers::Offers;
 use super::outbox::Outbox;
-use super::questions::Questions;
-use super::resting::{REST_AFTER, Rest};
 use crate::attempt::PATIENCE;
 use crate::congestion::traffic::Traffic;
 use crate::platform::store::{Kept, Slot};
@@ -26,11 +25,14 @@ use crate::routing::pause::Pause;
 use crate::routing::progress::{Activity, HeadStart, Progress};
 use crate::routing::prospects::Prospects;
 use crate::routing::renewal::Renewal;
-use crate::routing::standby;
 use crate::routing::streams::OpenStreams;
 use crate::routing::way::Way;
-use crate::turn::{Action, DriverState, Turn};
+use crate::routing::{released, standby};
+use crate::turn::{DriverState, Turn};
 use crate::{Profile, Refusal};
+
+/// Leases for this long cost the network about as much as a new circuit does.
+pub const REST_AFTER: Duration = Duration::from_secs(120);
 
 pub struct Core {
     pub(super) profile: Profile,
@@ -90,6 +92,26 @@ pub enum Phase {
     Closed,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rest {
+    At(Stamp),
+    Resting,
+}
+
+#[derive(Default)]
+pub struct Questions {
+    /// Why the log has not passed its trial yet.
+    pub log: Option<NotSaved>,
+    /// The service to try, in case it is an inbox.
+    pub service: Option<String>,
+    /// The instance that last tried its inbox, and whether that was down.
+    pub inbox: Option<(PublicKey, bool)>,
+    /// The attempts that her home remembers, while she asks about them all.
+    pub seeks_attempts: Option<Vec<SessionId>>,
+    /// When each may next be asked: of the log, of the inbox, and of the attempts.
+    pub due: [Stamp; 3],
+}
+
 fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
     codec::decode(kept.get(&slot)?).ok()
 }
@@ -97,9 +119,7 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 impl Core {
     /// `address` is the one that the machine sends from, if it has any.
     pub fn new(profile: Profile, kept: &Kept, address: Option<IpAddr>, now: Stamp, shared: &mut DriverState) -> Self {
-        let only_bureaus = |MixedContacts { bureaus, .. }| Contacts { bureaus, ..Contacts::default() };
-        let mixed = || recall(kept, Slot::MixedContacts).map(only_bureaus);
-        let cached = recall(kept, Slot::Contacts).or_else(mixed);
+        let cached = recall(kept, Slot::Contacts).or_else(|| released::contacts(kept));
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
         dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
@@ -107,10 +127,7 @@ impl Core {
             Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
         }
         let memories = Memories::recall(kept);
-        if kept.contains_key(&Slot::ReleasedChoices) {
-            shared.actions.push(Action::Write(Slot::Choices, Some(memories.encode(None))));
-        }
-        shared.actions.extend(kept.keys().filter(|slot| slot.is_retired()).map(|&slot| Action::Write(slot, None)));
+        shared.actions.extend(released::replace_choices(kept, || memories.encode(None)));
         Self {
             credential: recall(kept, Slot::Credential),
             address: address.map(Private),
