@@ -139,6 +139,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A relay's threads](relay-threads.md)
 - [The cost of the two ends](ends-speed.md)
 - [What the two ends spend on a round trip](ends-wake-ups.md)
+- [A round trip has no largest cost](no-largest-cost.md)
 - [Timing the commands](commands.md)
 - [An hour's memory](memory.md)
 - [Ten times the load](ten-times.md)
