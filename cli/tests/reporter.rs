@@ -98,6 +98,11 @@ fn her_clock_counts_only_on_a_physical_machine_or_while_she_states_that_it_is_st
 
 #[test]
 fn a_receipt_that_the_log_could_not_take_is_saved_by_a_later_command() {
+    assert!((0..3).any(|_| is_proved_and_saved_later()), "each message was late");
+}
+
+/// The receipt of a message that met a stall must be saved all the same.
+fn is_proved_and_saved_later() -> bool {
     let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut network = Network::with_services(&format!("services.echo.address = \"{}\"", slow.local_addr().unwrap()));
     network.join("ana");
@@ -112,14 +117,18 @@ fn a_receipt_that_the_log_could_not_take_is_saved_by_a_later_command() {
     drop(arrived);
     let sent = Ran::from(send.wait_with_output().unwrap());
     assert_eq!(sent.out, "hello");
-    sent.fails(1, "not saved yet");
+    let is_proved = !sent.met_a_stall();
+    assert!(!sent.err.contains("and saved"), "{sent:?}");
+    sent.fails(1, if is_proved { "not saved yet" } else { "Unproved" });
 
     logs.iter().for_each(|name| network.start_node(name));
     eventually("the outbox is empty", || match ana(&network, &["doctor"]) {
         Ran { code: Some(0), .. } => Ok(()),
         other => Err(other),
     });
-    network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR]).ok();
+    let audit = network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR]);
+    audit.fails(i32::from(!is_proved), if is_proved { "Audit passed" } else { "Unproved round trips" });
+    is_proved
 }
 
 #[test]

@@ -33,7 +33,13 @@ fn all_that_a_release_stored_opens_whole() {
             network.run(&["verify", "harbour.bundle", "--network", "edna/network.toml"]).ok();
         }
         people_carry_on(&network);
-        the_upload_resumes(&network);
+        // The revoked reporter waits ten seconds for her refusal.
+        std::thread::scope(|scope| {
+            scope.spawn(|| network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked"));
+            scope.spawn(|| an_old_invitation_works(&network));
+            the_upload_resumes(&network);
+        });
+        assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
         the_backup_restores(&mut network);
     }
 }
@@ -187,12 +193,12 @@ fn people_carry_on(network: &Network) {
     let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];
     network.run(&[&["audit", "--home", "ned", "--export", "late.jsonl"], &policy[..]].concat()).ok();
     assert_eq!(read(network, "late.jsonl").lines().count(), 1, "the claim that waited in her store is saved");
+}
 
-    network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked");
+fn an_old_invitation_works(network: &Network) {
     let invitation = read(network, "invitation.txt");
     network.run(&["join", &invitation, "--home", "stringer", "--at", PLACE, "--never", FAR, "--via-landmark"]).ok();
     network.past_stalls(|| network.run(&["send", "--home", "stringer", "hello"])).ok();
-    assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
 }
 
 fn the_upload_resumes(network: &Network) {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use alibi_replica::{MAX_COMMAND, Unavailable, create, examine};
+use alibi_replica::{MAX_COMMAND, Phase, Unavailable, create, examine};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::{History, read_file};
@@ -111,20 +111,32 @@ async fn a_group_whose_disks_are_all_slow_commits_and_elects() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_leader_hands_over_and_a_full_group_refuses_until_there_is_room() {
     let (cluster, history) = filled().await;
-    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
-    for full in [vec![leader], vec![0, 1, 2]] {
+    let group = cluster.group();
+    let fill_disks = async |hosts: &[usize]| {
         history.fill(&group, 3, 1).await;
-        for &host in &full {
+        for &host in hosts {
             cluster.disk_fault(host, "full");
             cluster.wait_for(host, "full", |status| !status.takes_commands).await;
         }
-        if full.len() == 1 {
-            history.fill(&group, 3, 1).await;
+    };
+    // Disks that take no write can hold no election. So a round in which a stall cost the group its leader is made again.
+    for round in 1.. {
+        fill_disks(&[cluster.settle(0..3).await]).await;
+        history.fill(&group, 3, 1).await;
+        fill_disks(&[0, 1, 2]).await;
+        let refusal = history.write(&group, 1, Duration::from_secs(2)).await.unwrap_err();
+        let read = group.call_any(&Count { confirmed: true }, PATIENCE).await;
+        let mut is_led = false;
+        for host in 0..3 {
+            is_led |= cluster.status(host).await.is_some_and(|it| it.phase == Phase::Leading && it.has_quorum);
+        }
+        (0..3).for_each(|host| cluster.disk_fault(host, ""));
+        if is_led || round == 3 {
+            assert_eq!(refusal, Unavailable::DiskFull.into());
+            assert!(read.unwrap() >= history.seen());
+            break;
         }
     }
-    assert_eq!(history.write(&group, 1, Duration::from_secs(2)).await, Err(Unavailable::DiskFull.into()));
-    assert!(group.call_any(&Count { confirmed: true }, PATIENCE).await.unwrap() >= history.seen());
-    (0..3).for_each(|host| cluster.disk_fault(host, ""));
     history.fill(&group, 3, 1).await;
     history.check(&cluster, 0..3).await;
 }
