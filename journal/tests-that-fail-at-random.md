@@ -62,11 +62,43 @@ A test that allows for a stall also allows for a product that acts as if it had 
 | An inbox mishandles bytes that come again under a new key | The inbox's own test, since the gate opens them first. |
 | Round trips that die with an instance get no Unproved receipt | The client's test of an upload that changes instance. |
 
+## A second pass: make each feared event happen
+
+Reading had left six kinds of risk. The whole suite was then run beside seven compilers, at a load of up to 470 on 32 cores. It took 15 minutes, and 1 test of 1,509 failed: eight commands at once were rightly refused or Unproved.
+So load alone finds little, and each risk was staged by itself.
+
+| Event | How it was staged | Result |
+|---|---|---|
+| The leader changes just after a test has found it | The replicas' harness stopped it for 2 s, and then named it all the same. | 1 of 83 failed, where reading had suspected many. That test now cuts two followers apart, so that only one replica can lead. |
+| Everything stops at once | `tools/stall --all 1 5`, on 359 tests of the command line | 2 failed by it. One was refused for another cause than the expected one. The other is below. |
+| The same, in the demo | Stalls of 0.06 to 3 s | 4 of 6 runs needed another try. One still failed, since a closing count was not saved. A try now counts only if its own audit passes, and 4 of 4 more runs passed. |
+| A test starts at 00:00:00 UTC | A preloaded library shifted its processes' clocks and files' times. | 0 of 181 failed. |
+| Midnight comes 4 s into a test | The same | 0 of 22 failed. By reading, many fail if it comes between two particular lines. |
+
+**A group whose disks take no write cannot elect.** Two tests read from such a group, which works only while its leader stays. No mend of the product can write a vote there. A round that ends with no leader is now made again.
+
+**The demo.** A bigger Earth would give it room, but its receipts would then be false. So it says that a try failed, and tries again under a new story. Its hijack had 300 ms in which to begin, and the service now holds the request until it has.
+This gives up the last real-process test that repeated no message. A rare lateness of the real driver now shows only in benchmarks.
+
+**Midnight.** Fixing each test's day at its start was dropped on paper: the product would still open a second segment, and tests count those. The harness waits for the new day if under four minutes of this one are left.
+
+**Refusals.** Repeating every refusal would have hidden the client's fault above. So `prove` repeats one only if a thread of the test woke 50 ms late in the last 15 s. On a quiet machine it is as strict as before.
+
+**Sleeps.** The dates' sleeps before a message were never needed, since the order to step the clock waits in the same socket as the later claim. Those after it were not either, since an opening is witnessed before anything is sent. The first try asked each replica for its date, and could not: the test's own process is not behind the switch.
+
+**The split run** waits for its replicas before each fault, and its limit of 3 s is on virtual time. **A planted bug** gets three runs in which to do its harm.
+
+## What the slow tests spent their time on
+
+| Test | Cause | Change | Gain |
+|---|---|---|---|
+| Commands killed at each write | Over half the CPU went to the TLS library, which seeds itself from the processor's jitter in each new process. The first guess was the cost of starting processes. | Build with `AWS_LC_SYS_NO_JITTER_ENTROPY=1` | 20, 23 and 22 CPU-seconds became 9, 12 and 12, for the witnesses' orders. The second build was of a later commit. |
+| The planner's brute force | It made every longer circuit, and then dropped those of the wrong shape. | It makes only the others. Both gave the same circuits on every seed. | 109 CPU-seconds became 39. |
+| The upgrade | It mostly waits. Its networks share a stored address, and so run in turn. | A refusal that takes 11 s runs beside other steps. | Not measured alone. |
+
 ## What can still fail
 
-- A stall of over 30 ms in the wrong moment fails the demo.
-- A stall in a message's flight can leave one more Proved receipt, if the client's own next attempt proves. A test that counts them then fails. So do the few that hold one message at a service of their own.
-- A refusal after a long stall of every relay fails its test.
-- The worlds, the planted bugs and the split run on real processes go by the wall clock. Their faults have a few seconds of room.
-- Many tests of the replicas take the leader that they found for the leader of a moment later.
-- The tests of dates give replicas 2 or 3 s to note a new one, and some fail if midnight passes in UTC.
+- A stall in a message's flight can leave one more Proved receipt, if the client's own next attempt proves. A test that counts them then fails.
+- A long stall can get `doctor`, a file or a library's client refused, or change the cause of an expected refusal.
+- A world on real processes must prove something and meet its danger, within 8 s or more by the wall clock.
+- A test that takes over four minutes can still meet midnight.

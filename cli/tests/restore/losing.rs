@@ -60,7 +60,12 @@ fn an_audit_fails_after_all_of_a_shards_disks_go_back() {
 
     network.put_shard_on("backup/log-0");
     eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
-    network.send("ana", "harbour", "refused").fails(1, "log");
+    eventually("her refusal names the log", || {
+        let ran = network.send("ana", "harbour", "refused");
+        let named = ran.err.find("log").ok_or(ran.err.clone());
+        ran.fails(1, "nothing was sent");
+        named
+    });
     network.shows_the_loss();
 
     // The second time, the record of the first loss goes too.
