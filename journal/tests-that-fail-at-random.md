@@ -75,7 +75,7 @@ So load alone finds little, and each risk was staged by itself.
 | A test starts at 00:00:00 UTC | A preloaded library shifted its processes' clocks and files' times. | 0 of 181 failed. |
 | Midnight comes 4 s into a test | The same | 0 of 22 failed. By reading, many fail if it comes between two particular lines. |
 
-**A group whose disks take no write cannot elect.** Two tests read from such a group, which works only while its leader stays. No mend of the product can write a vote there. A round that ends with no leader is now made again.
+**A group whose disks take no write cannot elect.** Two tests read from such a group, which works only while its leader stays. No mend of the product can write a vote there. A round that ends with no leader is now made again. With stalls of 1.3 s every 3 s for the first 14 s, 6 of 6 runs passed, in 98 to 140 s. With such stalls throughout, none of 10 had ended after four minutes.
 
 **The demo.** A bigger Earth would give it room, but its receipts would then be false. So it says that a try failed, and tries again under a new story. Its hijack had 300 ms in which to begin, and the service now holds the request until it has.
 This gives up the last real-process test that repeated no message. A rare lateness of the real driver now shows only in benchmarks.
