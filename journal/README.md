@@ -114,6 +114,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Pacing bulk](pacing.md)
 - [One pace for narrow and wide links](congestion.md)
 - [Queues that are not hers, and stops that the rule never made](queues-that-are-not-hers.md)
+- [Enough circuits for a file](circuits-for-a-file.md)
 - [Hosts behind NAT, and reporters with only IPv6](deployment.md)
 
 ## Failures and overload
