@@ -58,6 +58,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What an independent test of the archive found](archive-under-faults.md)
 - [Knowing how old a copy is](age-of-copies.md)
 - [Alarms that stay](alarms-that-stay.md)
+- [Breaking stored files](breaking-stored-files.md)
 - [What an audit may call passed](audits.md)
 - [Outside cosigners](cosigners.md)
 

@@ -65,3 +65,15 @@ That closes the gap if the stores hold just this endpoint's items. It can fail i
 
 Where the sum itself is lost, a sound inbox and one that went back look alike. Passing both would hide a loss, so `status` still fails.
 Its cause was `store_not_whole`, which claims what nobody knows. It is now `items_unknown`, and says that the endpoint cannot tell.
+
+## Trying to hide a loss
+
+A review restored the directory again and again on real processes. Each time the roll was kept, lost or put back, and the store was kept, emptied, put back or robbed of one item that the witnesses did not name.
+Reporters sent meanwhile, and `--accept` was killed every 3 ms further into its run. Each check compared `inbox lost` with what the senders had been told.
+
+| Instances at the inbox | Checks | With a true loss | Hidden, or a short list called whole | Alarms with nothing newly lost | Kills of `--accept` |
+|---|---|---|---|---|---|
+| 1 | 98 | 54 | 0 | 2 | 672 |
+| 2 | 81 | 40 | 0 | 16 | 1,409 |
+
+No alarm outlasted an acceptance. The first runs proved little: the script left out `resurvey`, so nothing was stored after the first restore.
