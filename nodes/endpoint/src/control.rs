@@ -49,6 +49,7 @@ pub enum Question {
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
+#[allow(clippy::large_enum_variant, reason = "it is only returned, and a box would cost each run an allocation")]
 pub(crate) enum Answer {
     Now(Down, Duration),
     /// With the token that counts it against its circuit.
