@@ -3,7 +3,7 @@
 **Problem.** After [the last mend](queues-that-are-not-hers.md), 30 MB took 15.5 s over Wi-Fi that TCP crosses in 5.2 s. Over 4G, a network of 13 volunteers ran out of circuits
 after 76 stops and 6 MB. The rule for stopping was not to change.
 
-Commit 398dcda4 has most of the options below behind switches. Figures without the word "real" are from the client's virtual time, as means of two to eight seeds.
+Commit 398dcda4 has most of the options below behind switches. Figures without the word "real" are from the client's virtual time, as means of two to eight seeds. The counts of circuits on offer are from one seed of the planner's test.
 Real runs are single runs of a development build, on four cores of a busy machine.
 
 ## Two wrong guesses
@@ -26,7 +26,7 @@ Bulk now asks for plans as if her link had 2 ms of jitter, or a third of her sla
 | The same, with four cells in a round trip and not two | 7.2 s | 5 used |
 | Real, before | 15.5 s | 15 stopped |
 | Real, with this change alone | 11.1 s | 3 stopped |
-| Real, with all changes, twice | 12.1 and 11.3 s | 4 stopped |
+| Real, with all changes, three times | 12.1, 11.3 and 10.9 s | 4 stopped in each of the first two |
 
 **The aim of 7.5 s is missed.** The relays hold the pace to 4,904 cells a second, which takes 6.5 s. Reaching that pace takes about 2 s, in which the first two circuits are stopped, since no count fades before that.
 
@@ -62,7 +62,8 @@ Each short circuit that she stops therefore rules out a seventh of the longest, 
 | Six, once two stopped circuits were offered again | 129 |
 | **Six after the first such offer, and five or six once her list of 96 is full** | 413 |
 
-With the second row, the real upload finished in 402 s, with 23% Unproved and 299 stops. **The aims of 90 s and 20% are missed**, and a much larger file still runs out.
+With the second row, the real upload finished in 402 s, with 23% Unproved and 299 stops. With the third it took 320 s, with 18% and 262.
+**The aim of 90 s is missed**, and a much larger file would still run out.
 Such a client takes twice the usual work from relays.
 
 An upload could also have started a new session by itself, with new counts. That would always finish, and was not built, because it would undo the rule for stopping.
