@@ -92,7 +92,7 @@ This gives up the last real-process test that repeated no message. A rare latene
 
 | Test | Cause | Change | Gain |
 |---|---|---|---|
-| Commands killed at each write | Over half the CPU went to the TLS library, which seeds itself from the processor's jitter in each new process. The first guess was the cost of starting processes. | Build with `AWS_LC_SYS_NO_JITTER_ENTROPY=1` | 20, 23 and 22 CPU-seconds became 9, 12 and 12, for the witnesses' orders. The second build was of a later commit. |
+| Commands killed at each write | Over half the CPU went to the TLS library, which seeds itself from the processor's jitter in each new process. The first guess was the cost of starting processes. | Build with `AWS_LC_SYS_NO_JITTER_ENTROPY=1` | 20, 23 and 22 CPU-seconds became 9, 12 and 12, for the witnesses' orders. The second build was of a later commit. Not adopted: the tests would no longer run the build that users get. |
 | The planner's brute force | It made every longer circuit, and then dropped those of the wrong shape. | It makes only the others. Both gave the same circuits on every seed. | 109 CPU-seconds became 39. |
 | The upgrade | It mostly waits. Its networks share a stored address, and so run in turn. | A refusal that takes 11 s runs beside other steps. | Not measured alone. |
 
