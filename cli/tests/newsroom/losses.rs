@@ -98,16 +98,35 @@ fn an_item_goes_again_if_its_bureau_has_only_the_copy_for_a_revoked_editor() {
     assert_eq!(room.fetch_all("nina"), [&*item]);
 }
 
+fn add_endpoint(network: &mut Network, name: &str, service: &str) {
+    let site = format!("steady = true\nname = {name:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7401));
+    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\n{service}")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("2 endpoints");
+}
+
+#[test]
+fn a_home_that_was_put_back_finds_replies_if_every_bureau_that_it_knows_has_left() {
+    find_a_reply_from_an_old_home(&Newsroom::start());
+}
+
 #[test]
 #[should_panic(expected = "the reply was not looked for")]
 fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_used_since() {
-    let room = Newsroom::start();
-    let item = room.seal("--message news");
+    let (mut room, inbox) = (Newsroom::start(), format!("{}:7801", own_ip()));
+    room.network.spawn("former", &["inbox", "--folder", "former", "--listen", &inbox]);
+    add_endpoint(&mut room.network, "former", &format!("services.inbox.address = {inbox:?}"));
+    find_a_reply_from_an_old_home(&room);
+}
+
+fn find_a_reply_from_an_old_home(room: &Newsroom) {
+    let item = room.seal(&format!("--message news --bureau {BUREAU}"));
     let told = room.succeed("outbox --home ana");
     room.fetch_all("edna");
     room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| ran.code == Some(0));
 
-    // When the copy was made, she had posted only to a bureau that has since left.
+    // When the copy was made, she had posted only to another bureau.
     let (list, bureau) = (room.path("ana/mailbox/bureaus.toml"), told["items"][0]["state"]["bureau"].as_str().unwrap());
     let mut posted: toml::Table = fs::read_to_string(&list).unwrap().parse().unwrap();
     let bureaus = posted["bureaus"].as_table_mut().unwrap();
@@ -124,11 +143,7 @@ fn a_reporter_leaves_an_instance_whose_own_inbox_is_down() {
     let inboxes = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
     let service = |inbox: &str| format!("services.inbox = {{ address = {inbox:?}, protocol = 'own_inbox' }}");
     let mut network = Network::with_services(&service(&inboxes[0]));
-    let site = format!("steady = true\nname = {BUREAU:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7401));
-    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\n{}", service(&inboxes[1]))).unwrap();
-    let told = network.run(&["admin", "add", "more.toml"]).ok();
-    network.start_listed(&told);
-    network.await_status("2 endpoints");
+    add_endpoint(&mut network, BUREAU, &service(&inboxes[1]));
     network.join("ana");
     for inbox in inboxes.iter().cycle().take(20) {
         network.spawn("inbox", &["inbox", "--folder", "site", "--listen", inbox]);

@@ -108,7 +108,7 @@ impl<'a> Mailbox<'a> {
         };
         let mut profiles = posted.bureaus.iter().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
         if profiles.is_empty() {
-            let profile = self.reporter.profile(chosen, story)?;
+            let profile = self.reporter.profile(chosen.clone(), story.clone())?;
             let names = match &profile.bureaus {
                 Bureaus::Any => crate::bureau_names(&self.reporter.all_contacts()?.bureaus),
                 Bureaus::Named(names) => names.iter().cloned().collect(),
@@ -118,17 +118,38 @@ impl<'a> Mailbox<'a> {
         make_folder(&self.folder)?;
         let lock = self.folder.join("collecting.lock");
         let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
+        let any_remains = self.ask_each(profiles, &posted, &mut collected, host).await;
+        // Whatever she has posted since went elsewhere, and a home that was put back does not know where.
+        if let Some(policy) = posted.bureaus.values().next().filter(|_| !any_remains) {
+            let names = crate::bureau_names(&self.reporter.all_contacts()?.bureaus);
+            let others = names.iter().filter(|name| !posted.bureaus.contains_key(*name));
+            let profiles = others.map(|name| profile_for((name, policy))).collect::<Result<_, BadInput>>()?;
+            self.ask_each(profiles, &posted, &mut collected, host).await;
+        }
+        Ok(collected)
+    }
+
+    /// Returns whether any is still in the network.
+    async fn ask_each(
+        &self,
+        profiles: Vec<Profile>,
+        posted: &Posted,
+        collected: &mut Collected,
+        host: &impl Host,
+    ) -> bool {
+        let mut any_remains = false;
         for profile in profiles {
             let bureau = profile.bureaus.to_string();
             collected.asked.push(bureau.clone());
-            match self.keep_collecting(profile, &mut collected, host).await {
-                Err(why) if is_gone(&why) && posted.bureaus.contains_key(&bureau) => {}
+            match self.keep_collecting(profile, collected, host).await {
+                Err(why) if is_gone(&why) && !posted.bureaus.is_empty() => {}
                 outcome => {
+                    any_remains = true;
                     collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err())
                 }
             }
         }
-        Ok(collected)
+        any_remains
     }
 
     /// Whether an item of hers has ever left.
