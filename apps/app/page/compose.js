@@ -6,6 +6,10 @@ import { attempt, chip, onSubmit, redraw } from "./view.js";
 
 /** @typedef {{path: string, file: File}} Found */
 
+const PART_BYTES = 4 << 20;
+/** A browser allows six connections. */
+const PARTS_AT_ONCE = 4;
+
 const form = byId("compose", HTMLFormElement);
 const [story, message] = [byId("story", HTMLInputElement), byId("message", HTMLTextAreaElement)];
 const [zone, sealing] = [byId("drop", HTMLElement), byId("sealing", HTMLProgressElement)];
@@ -87,22 +91,34 @@ function choose(isFolder) {
   picker.click();
 }
 
+/** @param {number} ticket @param {Blob} body */
+async function sendParts(ticket, body) {
+  let next = 0;
+  const sendSome = async () => {
+    for (let number; (number = next++) * PART_BYTES < body.size; ) {
+      await call(`parts/${ticket}/${number}`, body.slice(number * PART_BYTES, (number + 1) * PART_BYTES));
+    }
+  };
+  await Promise.all(Array.from({ length: PARTS_AT_ONCE }, sendSome));
+}
+
 async function post() {
   if (unadded()) throw new Error(`nothing was posted: “${unadded()}” is not among your countries. Add it from the list, or clear it`);
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
   const files = [...attached].flat();
   const listed = files.map(({ path, file }) => [path, file.size]);
   const letter = { story: story.value.trim(), message: message.value, never: policy().never, files: listed };
-  await call("check", letter);
+  // The browser reads the files as it sends them.
+  const body = new Blob(files.map(({ file }) => file));
+  const ticket = await call("begin", letter);
   // Replies come under her saved policy.
   await keep();
-  // The browser reads the files as it sends them.
-  const body = new Blob([`${JSON.stringify(letter)}\n`, ...files.map(({ file }) => file)]);
   Object.assign(sealing, { hidden: false, max: body.size, value: 0 });
   try {
-    await call("post", body);
-  } catch (cause) {
-    throw cause instanceof TypeError ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
+    const failure = await sendParts(ticket, body).catch((cause) => cause);
+    await call("post", ticket).catch((cause) => {
+      throw failure instanceof TypeError ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
+    });
   } finally {
     sealing.hidden = true;
   }

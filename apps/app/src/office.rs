@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::posting::Postings;
 use crate::view::{Posted, Sending, Stored, View};
 
 /// How soon the app notices what a command has done to her home.
@@ -27,6 +28,7 @@ pub struct Office {
     view: watch::Sender<View>,
     lender: Mutex<Option<Lender>>,
     pub closing: CancellationToken,
+    pub postings: Postings,
     tend_now: Notify,
     ask_now: Notify,
     expect_replies: Notify,
@@ -36,9 +38,9 @@ impl Office {
     pub fn new(reporter: Reporter, view: watch::Sender<View>, closing: CancellationToken) -> Self {
         let lender = Lender::bind(reporter.clone(), closing.clone());
         let lender = lender.inspect_err(|why| tracing::warn!("commands cannot use this app's circuits: {why}"));
-        let (tend_now, ask_now, expect_replies) = Default::default();
+        let (postings, tend_now, ask_now, expect_replies) = Default::default();
         let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
-        let office = Self { home, key, view, lender, closing, tend_now, ask_now, expect_replies };
+        let office = Self { home, key, view, lender, closing, postings, tend_now, ask_now, expect_replies };
         office.look();
         office
     }

@@ -13,7 +13,7 @@ use alibi_protocol::advice::LastMile;
 use alibi_protocol::mail::ItemId;
 use alibi_web::{Answer, assets, download, live};
 use anyhow::Context;
-use axum::body::Body;
+use axum::body::Bytes;
 use axum::extract::{self, DefaultBodyLimit, Path};
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
@@ -25,7 +25,7 @@ use tokio_util::io::SyncIoBridge;
 
 use crate::door::Door;
 use crate::forecast::{self, Forecast, avoiding};
-use crate::posting::{self, Letter, MAX_LETTER_BYTES};
+use crate::posting::{self, Letter, MAX_LETTER_BYTES, PART_BYTES};
 
 type State = extract::State<Arc<Door>>;
 
@@ -52,7 +52,8 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/town", post(set_town))
         .route("/avoid", post(avoid))
         .route("/forecast", post(ask_forecast))
-        .route("/check", post(check).layer(DefaultBodyLimit::max(MAX_LETTER_BYTES)))
+        .route("/begin", post(begin_item).layer(DefaultBodyLimit::max(MAX_LETTER_BYTES)))
+        .route("/parts/{ticket}/{number}", post(add_part).layer(DefaultBodyLimit::max(PART_BYTES)))
         .route("/post", post(post_item))
         .route("/items/{id}/message", get(message))
         .route("/remove", post(remove))
@@ -139,13 +140,16 @@ async fn ask_forecast(door: State, Json(asked): Json<Outlook>) -> Answer<Json<Op
     Ok(Json(forecast::ask(&door.office()?.reporter()?, asked.never, asked.link).await?))
 }
 
-/// A browser reads no answer while it is still sending, so the page asks this before it posts.
-async fn check(door: State, Json(letter): Json<Letter>) -> Answer<()> {
-    blocking(move || letter.check((), &door.office()?.reporter()?).map(drop)).await
+async fn begin_item(door: State, Json(letter): Json<Letter>) -> Answer<Json<u32>> {
+    blocking(move || posting::begin(&door.office()?, letter)).await.map(Json)
 }
 
-async fn post_item(door: State, body: Body) -> Answer<Json<ItemId>> {
-    Ok(Json(posting::post(door.office()?, body).await?))
+async fn add_part(door: State, Path((ticket, number)): Path<(u32, u64)>, part: Bytes) -> Answer<()> {
+    Ok(posting::add(&*door.office()?, ticket, number, part).await?)
+}
+
+async fn post_item(door: State, Json(ticket): Json<u32>) -> Answer<Json<ItemId>> {
+    Ok(Json(posting::finish(&*door.office()?, ticket).await?))
 }
 
 async fn message(door: State, Path(id): Path<ItemId>) -> Answer<Json<String>> {

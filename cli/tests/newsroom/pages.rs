@@ -182,3 +182,26 @@ fn a_locked_page_shows_nothing_and_gives_no_command_her_key() {
     assert!(files_under(&room.path("ana/outbox")).is_empty());
     ana.assert_clean();
 }
+
+#[test]
+fn files_of_many_parts_are_posted_whole_or_not_at_all() {
+    let (room, films) = (Newsroom::start(), [("long", noise(1, 19_000_000)), ("short", noise(2, 3_000_000))]);
+    let write = |name: &str, bytes: &[u8]| fs::write(room.path(name), bytes).unwrap();
+    films.iter().for_each(|(name, bytes)| write(name, bytes));
+    write("gone", b"soon");
+    let mut ana = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    let tab = &mut ana.tab;
+    tab.fill("#story", STORY);
+    tab.drop_on("#drop", &[&room.path("long"), &room.path("gone"), &room.path("short")]);
+    tab.shows("#attached", "short");
+    fs::remove_file(room.path("gone")).unwrap();
+    tab.click("#post");
+    tab.shows("#compose [role=alert]", "Nothing was posted: a file has changed or cannot be read");
+    assert!(files_under(&room.path("ana/outbox")).is_empty());
+
+    tab.click("#attached [aria-label^='Remove gone']");
+    tab.click("#post");
+    tab.shows("#items .standing", "Delivered to paris");
+    let item = room.path("edna-items").join(&room.fetch_all("edna")[0]);
+    assert!(films.iter().all(|(name, bytes)| fs::read(item.join("files").join(name)).unwrap() == *bytes));
+}
