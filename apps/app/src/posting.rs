@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::mail::Outbox;
-use alibi_client::{Profile, Reporter};
 use alibi_parcel::Dropped;
 use alibi_proof::Country;
 use alibi_protocol::mail::ItemId;

@@ -141,7 +141,7 @@ async fn ask_forecast(door: State, Json(asked): Json<Outlook>) -> Answer<Json<Op
 }
 
 async fn begin_item(door: State, Json(letter): Json<Letter>) -> Answer<Json<u32>> {
-    blocking(move || posting::begin(&door.office()?, letter)).await.map(Json)
+    Ok(Json(posting::begin(&door.office()?, letter)?))
 }
 
 async fn add_part(door: State, Path((ticket, number)): Path<(u32, u64)>, part: Bytes) -> Answer<()> {
