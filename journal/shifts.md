@@ -55,3 +55,16 @@ All four misses were under `echo`, and were not traced. In the one miss of the t
 
 Two runs of that world on real processes had `alibi desk app` beside them. In one, the leaders of a shard and of the directory were killed a second into the diversion.
 The desk printed all twelve alerts, 3.9 to 5.2 s after the diversion began, and no other.
+
+## The misses, traced
+
+| Cause | Change |
+|---|---|
+| Under `echo`, every late answer excused the next overdue question, so the wait for a cue never doubled. No probe could leave, and the circuit was taken for dead. | Only a timely answer does that now. This mended the one traced miss on Wi-Fi, and none on the mobile link. |
+| She had left her circuit for a stall just before the diversion began, so nothing probed it. | While she has no circuit, she probes the old one twice more. |
+| A standby took over, and never got payload, so it was not watched. | It is watched from then on. |
+| The detour missed the limit by 7 ms, where jitter reached 30. | None |
+
+My first guess at the first cause was that probes expired before their answers came. They last over a second.
+On seeds 1000 to 1029, 4 of 360 mobile diversions were missed after the first change. Looking back only while offers wait gave 5, and without that condition 3. The third change was not run on those seeds.
+On seeds 2000 to 2019, run once after all three, each link had 240 of 240 in the log: within 5.4 s on Wi-Fi, and 6.5 s on the mobile one.
