@@ -58,6 +58,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What an independent test of the archive found](archive-under-faults.md)
 - [Knowing how old a copy is](age-of-copies.md)
 - [Alarms that stay](alarms-that-stay.md)
+- [Breaking stored files](breaking-stored-files.md)
 - [What an audit may call passed](audits.md)
 - [Outside cosigners](cosigners.md)
 
@@ -114,6 +115,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Pacing bulk](pacing.md)
 - [One pace for narrow and wide links](congestion.md)
 - [Queues that are not hers, and stops that the rule never made](queues-that-are-not-hers.md)
+- [Enough circuits for a file](circuits-for-a-file.md)
 - [Hosts behind NAT, and reporters with only IPv6](deployment.md)
 
 ## Failures and overload
@@ -139,6 +141,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A relay's threads](relay-threads.md)
 - [The cost of the two ends](ends-speed.md)
 - [What the two ends spend on a round trip](ends-wake-ups.md)
+- [A round trip has no largest cost](no-largest-cost.md)
 - [Timing the commands](commands.md)
 - [An hour's memory](memory.md)
 - [Ten times the load](ten-times.md)

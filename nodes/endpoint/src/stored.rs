@@ -29,8 +29,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
+use crate::connecting::connect;
 use crate::off_site::{Keeper, OffSite, catch_up};
-use crate::services::connect;
 
 const CALL_GAP: Duration = Duration::from_secs(120);
 /// A pause is at least this many times as long as the call before it.
@@ -430,6 +430,17 @@ mod tests {
             assert!(gap.stored.clone().find().await.may_be_more);
         }
         assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a known issue")]
+    async fn known_issue_sound_stores_close_a_gap_although_they_have_another_instances_item() {
+        let gap = Gap::new(&[], &[]).await;
+        let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
+        let foreign = account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[0];
+        account.sum = Some(sum_of(gap.kept.iter().filter(|mark| **mark != foreign)));
+        *gap.directory.0.0.lock() = Some(account);
+        assert!(!gap.stored.lost(false).await.unwrap().may_be_more, "a known issue");
     }
 
     #[tokio::test]

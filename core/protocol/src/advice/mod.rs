@@ -38,6 +38,15 @@ impl RelayId {
     pub fn of_circuit(relays: &[Self]) -> Self {
         Self(relays.iter().fold(0, |sum, relay| u64::from_le_bytes(relay.0).wrapping_add(sum)).to_le_bytes())
     }
+
+    /// The names of all the circuits that some or all of one circuit's relays would make.
+    pub fn of_circuits_among(relays: &Hops<Self>) -> impl Iterator<Item = Self> {
+        let sets = (0..1_u32 << relays.len()).filter(|set| set.count_ones() as usize >= FEWEST_HOPS);
+        sets.map(|set| {
+            let members = relays.iter().enumerate().filter(|(hop, _)| set >> hop & 1 == 1);
+            Self::of_circuit(&Hops::from_iter(members.map(|(_, relay)| *relay)))
+        })
+    }
 }
 
 /// What a plan is for. Its town and countries decide which planner answers.
@@ -56,6 +65,8 @@ pub struct Request {
     pub goal: Goal,
     /// Entry relays that the client would like to keep.
     pub guards: Vec<RelayId>,
+    /// Volunteers that have seen its address already, and so are its scouts where they will do.
+    pub sample: Vec<RelayId>,
     /// Relays that it has just found dead or full, and circuits that it has stopped and would otherwise be offered again.
     pub shunned: Vec<RelayId>,
     /// Its own times to possible entry relays, all from where it is now. Nobody else can measure them.
@@ -90,11 +101,13 @@ impl Request {
     pub const MOST_SHUNNED: usize = 16;
     pub const MOST_STOPPED: usize = 96;
     pub const MOST_PINGS: usize = 80;
+    pub const LARGEST_SAMPLE: usize = 112;
 
     pub fn new(goal: Goal) -> Self {
         Self {
             goal,
             guards: Vec::new(),
+            sample: Vec::new(),
             shunned: Vec::new(),
             pings: Vec::new(),
             may_scout: false,
@@ -114,6 +127,7 @@ impl Request {
         self.guards.len() <= Self::MOST_GUARDS
             && self.shunned.len() <= Self::MOST_SHUNNED + Self::MOST_STOPPED
             && self.pings.len() <= Self::MOST_PINGS
+            && self.sample.len() <= Self::LARGEST_SAMPLE
     }
 }
 

@@ -4,7 +4,9 @@ mod budget;
 mod guards;
 mod memory;
 mod pings;
+mod sample;
 mod step;
+mod stopped;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -23,6 +25,7 @@ use self::budget::Budget;
 pub use self::memory::{Destination, Memory};
 use self::pings::{MOVED_US, Pings, Recheck};
 pub use self::step::{Choice, Ending, Standpoint, Step};
+use self::stopped::Stopped;
 pub use self::suspects::Suspects;
 
 /// Circuits tried from one plan before a new one is asked for.
@@ -83,10 +86,9 @@ pub struct Chooser {
     /// Circuits drawn from the present plan.
     tried: Vec<Relays>,
     tries_left: u32,
-    /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
-    stopped: BTreeSet<RelayId>,
-    /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
-    reoffered: Vec<RelayId>,
+    /// The entry of the circuit that failed last.
+    failed_entry: Option<RelayId>,
+    stopped: Stopped,
     /// Relays that are not drawn, and until when.
     avoided: Vec<(RelayId, Stamp, Found)>,
     pub suspects: Suspects,
@@ -113,8 +115,8 @@ impl Chooser {
             pending: None,
             tried: Vec::new(),
             tries_left: 1,
-            stopped: BTreeSet::new(),
-            reoffered: Vec::new(),
+            failed_entry: None,
+            stopped: Stopped::default(),
             avoided: Vec::new(),
             suspects: Suspects::default(),
             scouts: Vec::new(),
@@ -216,11 +218,13 @@ impl Chooser {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
-                if self.note_reoffered() && self.usable(standpoint).is_empty() {
+                let planned = self.planned();
+                if self.stopped.note_reoffered(planned.iter().map(|(relays, _)| *relays))
+                    && self.usable(standpoint).is_empty()
+                {
                     return self.tries_left = 0;
                 }
-                let planned = self.planned();
-                let is_stopped = |(relays, _): &(Relays, Route)| self.stopped.contains(&RelayId::of_circuit(relays));
+                let is_stopped = |(relays, _): &(Relays, Route)| self.stopped.among(relays).is_some();
                 if !planned.is_empty() && planned.iter().all(is_stopped) {
                     Cause::AllStopped
                 } else {
@@ -230,6 +234,7 @@ impl Chooser {
             Some(Answer::Scout(scouts)) => {
                 // Silent relays are named again, and each such round takes its whole wait.
                 self.scouting_rounds += if scouts.iter().all(|scout| self.scouts.contains(scout)) { 3 } else { 1 };
+                scouts.iter().for_each(|scout| self.memory.sample.show((&scout.key).into()));
                 self.pending = Some(Step::Scout(scouts.clone()));
                 (self.scouts, self.tries_left) = (scouts, 0);
                 return;
@@ -277,12 +282,13 @@ impl Chooser {
         self.doubts = DOUBTED_REFUSALS;
         if nth == GOOD_SPELL {
             self.memory.guards.forgive(choice.relays[0]);
+            self.memory.sample.forgive();
         }
     }
 
     /// Takes word that a drawn circuit was stopped before this chooser began. Nothing was tried, so it costs no wait.
     pub fn was_stopped(&mut self, choice: &Choice) {
-        self.stopped.insert(RelayId::of_circuit(&choice.relays));
+        self.stopped.add(&choice.relays);
         self.tries_left += 1;
     }
 
@@ -331,7 +337,7 @@ impl Chooser {
                 (if far && ample { 2.5 } else { 1.0 }, blame(ample && far), self.why_late(by_us))
             }
             Ending::Stopped { explained } => {
-                self.stopped.insert(RelayId::of_circuit(&relays));
+                self.stopped.add(&relays);
                 (1.0 + f32::from(!explained), blame(ample && !explained), Cause::ProbesFail)
             }
             Ending::Closed => return self.tried.retain(|tried| *tried != relays),
@@ -339,6 +345,8 @@ impl Chooser {
         self.pings.are_doubted |= matches!(ending, Ending::Late { far: true, .. }) && entry_excess_us > MOVED_US;
         // Even a full next hop may be the entry's lie, to be tried again with another.
         self.memory.guards.strike(relays[0]);
+        self.memory.sample.failed();
+        self.failed_entry = Some(relays[0]);
         outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
         let in_a_crowd = cause == Cause::Busy && (route.crowded || self.trouble == Some(Cause::Busy));
         let wait = self.budget.spend(tries, now).max(if in_a_crowd { LEAST_WAIT_IN_A_CROWD } else { Duration::ZERO });
@@ -396,7 +404,8 @@ impl Chooser {
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
-            shunned: relays.chain(self.reoffered.iter().copied()).collect(),
+            sample: if may_scout { self.memory.sample.ids() } else { Vec::new() },
+            shunned: relays.chain(self.stopped.reoffered.iter().copied()).collect(),
             pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
             any_bureau: standpoint.any_bureau,
@@ -427,7 +436,7 @@ impl Chooser {
             let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, ..)| !relays.contains(id));
             let circuit = RelayId::of_circuit(&relays);
             fresh
-                && !self.stopped.contains(&circuit)
+                && self.stopped.among(&relays).is_none()
                 && standpoint.holds.is_none_or(|held| RelayId::of_circuit(&held) != circuit)
         };
         // The plan may have been made on another network.
@@ -438,17 +447,10 @@ impl Chooser {
         self.planned().into_iter().filter(allowed).filter(in_reach).collect()
     }
 
-    /// Returns whether the next request rules out more circuits than the last.
-    fn note_reoffered(&mut self) -> bool {
-        let known = self.reoffered.len();
-        for (relays, _) in self.planned() {
-            let circuit = RelayId::of_circuit(&relays);
-            if self.stopped.contains(&circuit) && !self.reoffered.contains(&circuit) {
-                self.reoffered.insert(0, circuit);
-            }
-        }
-        self.reoffered.truncate(Request::MOST_STOPPED);
-        self.reoffered.len() > known
+    /// How many circuits she has stopped, and how many others her plan has.
+    pub fn stock(&self) -> (usize, usize) {
+        let left = self.planned().into_iter().filter(|(relays, _)| self.stopped.among(relays).is_none());
+        (self.stopped.count(), BTreeSet::from_iter(left.map(|(relays, _)| RelayId::of_circuit(&relays))).len())
     }
 
     fn draw(&mut self, standpoint: Standpoint) -> Option<Step> {
@@ -466,11 +468,16 @@ impl Chooser {
             let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
             let doubt = plan.hops(route).map(|hops| self.suspects.doubt(&hops, &held_places)).unwrap_or_default();
             let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
-            (doubt.is_likely_dead, tightness, doubt.entry, reluctance, relatedness)
+            let is_last_resort = self.memory.sample.is_last_resort(relays[0]);
+            // An entry that is no guard gets no strikes, and must not be drawn again and again.
+            let has_just_failed = self.failed_entry == Some(relays[0]);
+            let reluctance = reluctance + u8::from(has_just_failed);
+            (doubt.is_likely_dead, tightness, doubt.entry, is_last_resort, reluctance, has_just_failed, relatedness)
         };
         let best = usable.iter().map(rank).min()?;
-        // A new plan is quicker than a try at a route that is likely to be dead.
-        if best.0 && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
+        // A new plan is quicker than a try at a route that is likely to be dead, and has new routes by her guards.
+        let (is_likely_dead, _, _, is_last_resort, ..) = best;
+        if (is_likely_dead || is_last_resort) && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
             return None;
         }
         usable.retain(|route| rank(route) == best);
@@ -480,6 +487,7 @@ impl Chooser {
         let hops = Vec::from_iter(plan.hops(&route)?.into_iter().cloned());
         let (entry, pings_us) = (hops[0].as_entry(standpoint.ipv6_only)?, hops.iter().map(|_| None).collect());
         self.tried.push(relays);
+        self.memory.sample.enter(relays[0]);
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
         // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
