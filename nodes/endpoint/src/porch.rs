@@ -128,11 +128,12 @@ mod tests {
     const FORWARD: u8 = CREATE + 2;
     const EARLY: u8 = CREATE + 9;
 
-    fn host(number: u8) -> SocketAddr {
-        ([192, 0, 2, number], 7400).into()
+    fn host(number: u16) -> SocketAddr {
+        let [high, low] = number.to_be_bytes();
+        ([198, 18, high, low], 7400).into()
     }
 
-    fn hold(porch: &mut Porch, from: u8, kind: u8, id: u64) -> Held {
+    fn hold(porch: &mut Porch, from: u16, kind: u8, id: u64) -> Held {
         let mut bytes = [&[kind][..], &id.to_be_bytes()].concat();
         bytes.resize(CELL_BYTES, 0);
         porch.hold(Stamp::default(), &Incoming { from: host(from), bytes: &mut bytes, tag: 0 })
@@ -152,7 +153,7 @@ mod tests {
     fn a_flood_is_bounded_and_holds_up_a_newcomer_by_one_handshake_for_each_source() {
         for sources in [1, 7, 200] {
             let porch = &mut Porch::default();
-            let mut flood = |id: u64| hold(porch, 1 + (id % sources) as u8, CREATE, id);
+            let mut flood = |id: u64| hold(porch, 1 + (id % sources) as u16, CREATE, id);
             assert_eq!(
                 (1..=10_000).filter(|&id| matches!(flood(id), Held::TurnedAway(_))).count(),
                 10_000 - MOST_CREATES
@@ -161,6 +162,16 @@ mod tests {
             let served = Vec::from_iter(std::iter::from_fn(|| porch.next(Stamp::default(), false)).map(|it| it.id));
             assert!(served.len() == MOST_CREATES && served[..=sources as usize].contains(&LinkId(0)));
         }
+    }
+
+    /// A create does not show that its sender owns its address.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_flood_from_thousands_of_forged_addresses_keeps_no_newcomer_out() {
+        let porch = &mut Porch::default();
+        (1..=3_000).for_each(|forged| _ = hold(porch, forged, CREATE, forged.into()));
+        let held = hold(porch, 0, CREATE, 0);
+        assert!(!matches!(held, Held::TurnedAway(visitor) if visitor.from == host(0)), "a known issue");
     }
 
     #[test]

@@ -272,4 +272,16 @@ mod tests {
         let error = Month::open(folder.path(), 1.0, Duration::ZERO).err().unwrap().to_string();
         assert!(error.contains("month.toml: format 2 is not 1"), "{error}");
     }
+
+    /// The file has no checksum.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_flipped_bit_does_not_lower_the_count() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), at("2031-12-15T00:00:00Z"));
+        Month::open(folder.path(), 1.0, now).unwrap().count(900_000_000, now).unwrap();
+        let path = folder.path().join("month.toml");
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("bytes = 9", "bytes = 1")).unwrap();
+        let is_lower = Month::open(folder.path(), 1.0, now).is_ok_and(|month| month.used_bytes < 900_000_000);
+        assert!(!is_lower, "a known issue");
+    }
 }

@@ -534,6 +534,24 @@ async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_i
     assert_eq!(left, [6], "a known issue");
 }
 
+/// A cosigner that holds such a checkpoint signs no later one.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_proof_leads_on_from_a_checkpoint_whose_last_records_were_pruned() {
+    let mut log = log_of_days(&[(1, 1); 3]).await;
+    let (held, mut rng, context) = (log.tree(), StdRng::seed_from_u64(1), context(2, 0));
+    for day in [1, 2] {
+        let runs = Vec::from_iter((0..TILE_LEAVES).map(|_| (context.clone(), run(&context, &mut rng))));
+        log.apply(append(&log, Day(day), &runs)).unwrap();
+    }
+    let leads_on = |log: &Log| log.view(Arc::default()).consistency(held.size, log.tree().size).is_ok();
+    assert!(leads_on(&log));
+    for doomed in prunable(&log, Day(2)) {
+        log.apply(order_to_prune(doomed)).unwrap();
+    }
+    assert!(leads_on(&log), "a known issue");
+}
+
 #[tokio::test]
 async fn a_late_order_neither_takes_a_hold_back_nor_prunes_what_is_held_since() {
     let mut log = log_of_days(&[(1, 1), (2, 2)]).await;

@@ -114,4 +114,19 @@ mod tests {
         (1..9).for_each(|reporter| drop(after(reporter, 202)));
         assert_eq!(after(0, 201), [(key(201), false), (key(202), true)].into());
     }
+
+    /// A seconded alarm fails `alibi status`.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_two_reporters_cannot_second_an_alarm_about_a_circuit_that_nobody_built() {
+        let mut map = Map::default();
+        (200..202).for_each(|number| map.list(&landmark(number, (40.4, -3.7))));
+        let lie = |reporter| {
+            let (relays, outcome) = (Hops::from_iter([0, 200, 201].map(id)), Outcome::TooFast { stage: 1 });
+            Report::new(&key(reporter), Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None })
+        };
+        map.heard(&lie(0));
+        map.heard(&(1..99).map(lie).find(|other| other.circle != lie(0).circle).unwrap());
+        assert!(map.alarms().iter().all(|alarm| !alarm.is_seconded), "a known issue");
+    }
 }

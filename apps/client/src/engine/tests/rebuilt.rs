@@ -92,3 +92,14 @@ fn two_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed_long_ago() {
         assert!(!dials_it(&mut sim), "seed {seed}");
     }
 }
+
+/// Her invitation names no snapshot, so she takes the newest of three signs for the present one.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_three_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed_long_ago() {
+    let mut sim = Sim::new(0, |_| {});
+    rebuild(&mut sim);
+    let old = sign(&sim, 1);
+    sim.signs = [2, 3, 4].map(|relay| (relay, old.clone())).into();
+    assert!(!dials_it(&mut sim), "a known issue");
+}

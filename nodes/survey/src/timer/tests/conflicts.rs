@@ -126,6 +126,16 @@ fn an_anchor_that_is_not_steady_takes_the_blame_for_its_move_and_for_its_clock()
 }
 
 #[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_that_is_wrongly_stated_steady_stops_no_other_by_its_clock() {
+    let mut world = seasoned(&[PARIS, FRANKFURT, WARSAW]);
+    world.machines[0].stutter = 0.2;
+    let stopped = world.run(20);
+    assert!(stopped.contains(&0));
+    assert_eq!(stopped, [0], "a known issue");
+}
+
+#[test]
 fn an_anchor_stops_before_the_directory_knows_and_a_restart_or_the_others_death_clears_nothing() {
     let mut world = seasoned(&[PARIS, FRANKFURT]);
     (world.cut_off, world.machines[0].truth) = ([0, 1].into(), city(FRANKFURT));
