@@ -27,7 +27,7 @@ fn recover(nodes: &[&str], address: fn(&mut DirectoryReplica) -> &mut SocketAddr
     for name in nodes {
         fs::copy(&newest, network.home_of(name).join("network.toml")).unwrap();
     }
-    network.await_status("volunteer relays");
+    network.await_status("volunteer relay");
     network.join("reporter");
     eventually("she can send", || {
         Some(network.send("reporter", "harbour", "hello")).filter(|it| it.code == Some(0)).ok_or(())

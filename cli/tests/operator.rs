@@ -75,7 +75,7 @@ fn revoking_a_landmark_does_not_take_the_bureau_of_its_name() {
     let members = network.run(&["admin", "members"]).ok();
     let landmark = members.lines().find(|line| line.contains(&format!("{BUREAU}: landmark"))).unwrap();
     network.run(&["admin", "revoke", &landmark[..12]]).ok();
-    network.await_status("1 landmarks, 1 endpoints");
+    network.await_status("1 landmark, 1 endpoint");
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     for name in nodes.iter().map(String::as_str).chain([common::WITNESS]) {
         network.kill(name);
         network.start_node(name);
-        network.await_status("1 endpoints");
+        network.await_status("1 endpoint");
     }
     network.prove("reporter", "harbour", "second");
     assert_eq!(audited(&network, "harbour"), 2);

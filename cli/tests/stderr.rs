@@ -34,7 +34,7 @@ fn nodes_serve_though_none_of_their_lines_can_be_written() {
         let mut command = network.command(&[program, "--home", network.home_of(name).to_str().unwrap()]);
         Running(command.stderr(full.try_clone().unwrap()).spawn().unwrap())
     });
-    network.await_status("volunteer relays");
+    network.await_status("volunteer relay");
     network.join("reporter");
     network.prove("reporter", "harbour", "hello");
 }

@@ -195,7 +195,7 @@ impl fmt::Display for Certified<'_> {
         let name = self.word.sender_name.as_ref().map_or("a former reporter".into(), |name| format!("{name:?}"));
         writeln!(f, "Sender     {name}, with the key {sender}")?;
         writeln!(f, "Story      {:?}", self.certificate.statement.story)?;
-        writeln!(f, "Files      {}", self.certificate.statement.files)?;
+        writeln!(f, "Files      {}, counting the message", self.certificate.statement.files)?;
         writeln!(f, "Sent       {first_day} to {last_day}")?;
         writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use alibi_base::plural::{counted, counted_as};
 use alibi_inbox::{Guests, Store, backup};
 
 use super::listening::{GuestArgs, LISTEN};
@@ -88,26 +89,29 @@ impl Task {
         match self {
             Self::Backup { inbox, to } => {
                 let done = backup::back_up(&inbox.folder, inbox.stores.as_deref(), &to)?;
-                writeln!(stdout(), "The backup holds {} items, of which {} are new.", done.held, done.copied)?;
+                let (held, new) = (counted(done.held, "item"), counted_as(done.copied, "is", "are"));
+                writeln!(stdout(), "The backup holds {held}, of which {new} new.")?;
                 anyhow::ensure!(
                     done.changed == 0,
-                    "it lacks {} items, whose every copy is changed or damaged",
-                    done.changed
+                    "it lacks {}, whose every copy is changed or damaged",
+                    counted(done.changed, "item")
                 );
             }
             Self::Restore { inbox, from } => {
                 let done = backup::restore(&inbox.folder, inbox.stores.as_deref(), &from)?;
-                writeln!(stdout(), "Every store has the backup's {} items, after {} copies.", done.held, done.copied)?;
+                let (held, copies) = (counted(done.held, "item"), counted_as(done.copied, "copy", "copies"));
+                writeln!(stdout(), "Every store has the backup's {held}, after {copies}.")?;
             }
             Self::Lost { home, accept } => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let lost = runtime.block_on(alibi_endpoint::lost_items(&own_home(home)?, accept))?;
                 lost.names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
+                let items_are = counted_as(lost.names.len(), "item is", "items are");
                 let found = match (lost.names.len(), lost.may_be_more) {
                     (0, false) => None,
                     (0, true) => Some("items may be lost, but their names went with the directory's disks".into()),
-                    (count, false) => Some(format!("{count} items are lost")),
-                    (count, true) => Some(format!("at least {count} items are lost, and this list may not be whole")),
+                    (_, false) => Some(format!("{items_are} lost")),
+                    (_, true) => Some(format!("at least {items_are} lost, and this list may not be whole")),
                 };
                 let none = "Nothing is lost. What was removed from messages/ or files/ counts as taken by an editor.";
                 match found {

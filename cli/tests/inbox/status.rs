@@ -181,7 +181,8 @@ fn lose_the_store(bureau: &mut Bureau) {
 }
 
 fn lost(bureau: &Bureau) -> Ran {
-    eventually("a list", || Some(bureau.lost(&[])).filter(|ran| ran.err.contains("items are lost")).ok_or(()))
+    let counts_them = |said: &str| said.contains("1 item is lost") || said.contains("items are lost");
+    eventually("a list", || Some(bureau.lost(&[])).filter(|ran| counts_them(&ran.err)).ok_or(()))
 }
 
 #[test]

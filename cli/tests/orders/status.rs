@@ -15,7 +15,7 @@ fn a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems() {
         Network::with_services(&format!("services.inbox = {{ address = {inbox:?}, protocol = 'inbox' }}"));
     network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &inbox]);
     network.join("ana");
-    network.await_status("1 reporters");
+    network.await_status("1 reporter");
     let says = |words: &str| {
         let found = || Some(network.say("status --json")).filter(|ran| ran.out.contains(words)).ok_or(());
         eventually(words, found).fails(1, words)
@@ -23,7 +23,7 @@ fn a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems() {
     network.signal("inbox", Signal::STOP);
     says("inbox_down");
     network.signal("inbox", Signal::CONT);
-    network.await_status("1 reporters");
+    network.await_status("1 reporter");
     network.signal("inbox", Signal::KILL);
     says("inbox_down");
     for number in 0..VOLUNTEERS {

@@ -83,7 +83,7 @@ fn an_anchor_that_is_not_stated_steady_is_named_until_the_operator_states_it() {
     assert_eq!(status["bureaus"][0]["carries_payload"], false);
     assert!(network.run(&["status"]).out.contains(&format!("paris {said}")));
     network.run(&["admin", "resurvey", "paris", "--steady", "true"]).ok();
-    assert!(!network.await_status("1 endpoints").contains(said));
+    assert!(!network.await_status("1 endpoint").contains(said));
 }
 
 #[test]

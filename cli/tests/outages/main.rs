@@ -176,7 +176,7 @@ fn longer_routes_and_a_dead_neighbour_stop_no_anchor_and_status_names_the_dead_o
     eventually("its return", || {
         (network.log_of("relay-7300").matches("place is confirmed").count() == 2).then_some(()).ok_or(())
     });
-    network.await_status("1 landmarks");
+    network.await_status("1 landmark");
 
     network.kill(&format!("relay-{LANDMARK}"));
     await_problem(&network, &["landmark_down"], "tower");

@@ -24,7 +24,7 @@ fn reporters_find_it_by_themselves_whether_or_not_they_have_sent_or_joined_befor
         .unwrap();
     let told = network.run(&["admin", "add", "new.toml"]).ok();
     network.start_listed(&told);
-    network.await_status("1 endpoints");
+    network.await_status("1 endpoint");
     network.run(&["join", &unused, "--home", "cy", "--at", PLACE, "--never", FAR]).ok();
     ["ana", "bo", "cy"].into_iter().for_each(|name| sends(&network, name));
 }

@@ -145,12 +145,12 @@ fn a_survey_that_was_contradicted_after_the_backup_does_not_return_with_it_whate
 fn anchors_that_are_not_steady_and_were_stopped_after_the_backup_return_only_by_their_own_surveys() {
     let (mut network, switch) = with_mast_and_spire();
     UNMOVED.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "false"]).ok()));
-    eventually("their return", || network.run(&["status"]).out.find("3 landmarks, 1 endpoints").ok_or(()));
+    eventually("their return", || network.run(&["status"]).out.find("3 landmarks, 1 endpoint").ok_or(()));
     network.run(&["admin", "backup", "backup"]).ok();
     switch.delay(MAST, 0);
     ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_log(name, "came too soon"));
     switch.delay(MAST, FROM_WARSAW_MS);
-    eventually("them to stop", || network.run(&["status"]).out.find("1 landmarks, 0 endpoints").ok_or(()));
+    eventually("them to stop", || network.run(&["status"]).out.find("1 landmark, 0 endpoints").ok_or(()));
 
     network.stop("directory");
     let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
@@ -384,7 +384,7 @@ fn volunteers_are_called_back_after_a_restore_and_status_names_those_that_have_n
         let counts = ["listed as a volunteer", "not heard from"].map(|words| relays.matches(words).count());
         if counts == [usize::from(VOLUNTEERS) + 1, 1] { Ok(()) } else { Err(relays) }
     });
-    network.run(&["status"]).fails(1, "1 volunteer relays: they have not registered since the restore");
+    network.run(&["status"]).fails(1, "1 volunteer relay: not registered since the restore");
     network.start_volunteer(0);
     network.survey(&ANCHORS);
     network.await_status("7 volunteer relays");
@@ -404,9 +404,9 @@ fn an_answer_that_came_too_soon_while_the_directory_was_down_outlasts_every_anch
     eventually("a note of it", || ["relay-7300", "relay-7301", "endpoint-7400"].into_iter().find(has_noted).ok_or(()));
     ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
     replicas.iter().for_each(|name| network.start_node(name));
-    eventually("the mast is suspended", || {
+    eventually("the mast is stopped", || {
         let status = network.run(&["status"]).out;
-        let is_it = |line: &str| line.contains("landmark mast") && line.contains("suspended");
+        let is_it = |line: &str| line.contains("landmark mast") && line.contains("stopped, by timings");
         status.lines().any(is_it).then_some(()).ok_or(status.clone())
     });
 }
@@ -427,7 +427,7 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
     network.survey(&ANCHORS);
-    network.await_status("1 landmarks");
+    network.await_status("1 landmark");
     network.signal("relay-7301", Signal::CONT);
     network.await_log("relay-7301", "does not allow this key");
     // It registers as it starts, and so before a volunteer that starts later is reached.

@@ -75,7 +75,7 @@ fn a_restore_that_would_undo_a_revocation_is_refused_unfenced_until_the_folder_t
     replicas.iter().for_each(|name| network.start_node(name));
     let orders = network.path("alibi-network/orders");
     let earlier = fs::read(&orders).unwrap();
-    network.await_status("1 endpoints");
+    network.await_status("1 endpoint");
 
     // A restored directory that has taken no order since owes as much as the one before it.
     for _ in 0..2 {
@@ -133,7 +133,7 @@ fn most_replicas_on_old_disks_give_no_first_lease_beside_one_that_lagged_as_far(
     let (mut network, runtime) = (Network::start(), Runtime::new().unwrap());
     network.add_editor("sacked");
     let replicas = network.keep_directory_disks();
-    network.await_status("1 endpoints");
+    network.await_status("1 endpoint");
     ["endpoint-7400", "relay-7300"].iter().for_each(|name| network.kill(name));
     let lagging = format!("directory-{}", DIRECTORY_PORTS[0]);
     network.signal(&lagging, rustix::process::Signal::STOP);

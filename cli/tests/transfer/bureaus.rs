@@ -15,7 +15,7 @@ pub fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) 
     fs::write(network.path("more.toml"), site).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
-    network.await_status(&format!("{count} endpoints"));
+    network.await_status(&format!("{count} endpoint"));
 }
 
 #[test]

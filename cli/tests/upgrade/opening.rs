@@ -142,7 +142,7 @@ fn nodes_start(network: &mut Network) {
     eventually("their surveys", || {
         Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
     });
-    eventually("their return", || network.run(&["status"]).out.find("1 landmarks, 1 endpoints").ok_or(()));
+    eventually("their return", || network.run(&["status"]).out.find("1 landmark, 1 endpoint").ok_or(()));
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     for (name, command) in LISTINGS {
         // Releases up to 0.5.0 did not say where an area lies.

@@ -12,6 +12,7 @@ mod home;
 mod in_use;
 mod keys;
 pub mod planted;
+pub mod plural;
 mod prefetch;
 mod private;
 mod shares;

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use alibi_base::Peer;
+use alibi_base::plural::{counted, counted_as};
 use alibi_log::archiving::{Condition, GetCondition, Settings, StoreCondition};
 use serde::Serialize;
 
@@ -52,13 +53,14 @@ impl ArchiveState {
             if *lacking > 0 {
                 let outlook =
                     refusal.as_ref().map_or("is being repaired".into(), |why| format!("cannot be given them: {why}"));
-                let why = format!("{store} has no sound copy of {lacking} segments, and {outlook}");
+                let why = format!("{store} has no sound copy of {}, and {outlook}", counted(*lacking, "segment"));
                 problems.push(Cause::ArchiveDamaged.of(&subject, why));
             }
         }
         problems.extend(first_lost.iter().map(|first| {
             let advice = "copy them into a store from the folder `archive` of a backup";
-            Cause::ArchiveLost.of(&subject, format!("{lost} segments are sound in no store, such as {first}: {advice}"))
+            let segments_are = counted_as(*lost, "segment is", "segments are");
+            Cause::ArchiveLost.of(&subject, format!("{segments_are} sound in no store, such as {first}: {advice}"))
         }));
         problems
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
+use alibi_base::plural::counted;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::surveys::Surveys;
 use alibi_directory::{Headcount, View};
@@ -172,7 +173,7 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
         Some(standing) if standing.is_listed() => (Cause::AnchorUnlisted, "it waits for the next snapshot".to_owned()),
         Some(Standing::Contradicted) => (
             Cause::PlaceUnconfirmed,
-            "suspended, by timings that contradict its place: check its place, and `resurvey` it".to_owned(),
+            "stopped, by timings that contradict its place: check its place, and `resurvey` it".to_owned(),
         ),
         Some(standing @ (Standing::NeedsSurvey | Standing::Unconfirmed)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())
@@ -233,9 +234,8 @@ impl Listing {
             .is_log_full
             .then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one, or an archive"));
         let unheard = (self.unheard > 0).then(|| {
-            let why =
-                "they have not registered since the restore, and any that restarted after the copy are out until then";
-            Cause::VolunteersUnheard.of(format!("{} volunteer relays", self.unheard), why)
+            let why = "not registered since the restore, and any that restarted after the copy are out until then";
+            Cause::VolunteersUnheard.of(counted(self.unheard, "volunteer relay"), why)
         });
         self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
     }
@@ -244,10 +244,9 @@ impl Listing {
 impl fmt::Display for Listing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { snapshot, volunteers, landmarks, endpoints, silent, contradicted, banned, .. } = *self;
-        writeln!(
-            f,
-            "snapshot {snapshot}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints"
-        )?;
+        let listed =
+            [counted(volunteers, "volunteer relay"), counted(landmarks, "landmark"), counted(endpoints, "endpoint")];
+        writeln!(f, "snapshot {snapshot}: {}", listed.join(", "))?;
         if self.lacks_relays() && self.reporters == 0 {
             writeln!(f, "  reporters can join once three relays are listed, one of them a volunteer's")?;
         }
@@ -274,7 +273,9 @@ impl fmt::Display for Listing {
         for Planner { address, up, .. } in &self.planners {
             writeln!(f, "planner {address} is {}", if *up { "up" } else { "down" })?;
         }
-        let Self { reporters, editors, invitations, .. } = self;
-        writeln!(f, "people: {reporters} reporters, {editors} editors, {invitations} unused invitations")
+        let Self { reporters, editors, invitations, .. } = *self;
+        let people =
+            [counted(reporters, "reporter"), counted(editors, "editor"), counted(invitations, "unused invitation")];
+        writeln!(f, "people: {}", people.join(", "))
     }
 }

@@ -5,6 +5,7 @@
 use std::path::Path;
 
 use alibi_base::files;
+use alibi_base::plural::{counted, counted_as};
 use anyhow::{bail, ensure};
 
 use super::member::KEPT;
@@ -41,7 +42,7 @@ pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Res
     ensure!(answered > last / 2, "only {answered} of {last} stores can be read, which may lack stored items");
     let copied = stores.refill(&first, last).copied;
     let second = stores.refill(&stores.survey(), last);
-    ensure!(second.failed == 0, "{} items could not be copied", second.failed);
+    ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
     outcome(&first, &stores.survey(), last, copied + second.copied)
 }
 
@@ -71,9 +72,10 @@ pub fn restore(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Res
     for (index, filled) in filled.iter().enumerate() {
         let store = &stores.0[index].label;
         ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
-        ensure!(filled.failed == 0, "{} items could not be copied to {store}", filled.failed);
+        ensure!(filled.failed == 0, "{} could not be copied to {store}", counted(filled.failed, "item"));
     }
-    ensure!(spoilt == 0, "{spoilt} items are damaged in the backup, and in no store; the rest were restored");
+    let items_are = counted_as(spoilt, "item is", "items are");
+    ensure!(spoilt == 0, "{items_are} damaged in the backup, and in no store; the rest were restored");
     Ok(Outcome { copied: filled.iter().map(|filled| filled.copied).sum(), held: held.len() as u64, changed: 0 })
 }
 
@@ -93,7 +95,7 @@ fn outcome(before: &Survey, after: &Survey, backup: usize, copied: u64) -> anyho
     let is_taken = |name| after.stocks().any(|stock| stock.shows_taken(name));
     let missed = Vec::from_iter(before.names().into_iter().filter(|name| !saved.accounts_for(name) && !is_taken(name)));
     let unread = missed.iter().filter(|name| !after.stocks().any(|stock| stock.damaged.contains(name))).count();
-    ensure!(unread == 0, "{unread} items are in no store that can be read");
+    ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
     let held = saved.recorded.iter().filter(|name| saved.has_copy(name)).count() as u64;
     Ok(Outcome { copied, held, changed: missed.len() as u64 })
 }

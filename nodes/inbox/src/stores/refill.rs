@@ -70,7 +70,13 @@ impl Stores {
                 metrics::gauge!("alibi_inbox_store_up", "store" => (index + 1).to_string()).set(u8::from(*answered));
                 if *answered {
                     let (stores, seen) = (self.clone(), survey.clone());
-                    refill.start_if_due(move || (stores.refill(&seen, index), Instant::now()).1);
+                    refill.start_if_due(move || {
+                        let items = stores.refill(&seen, index).copied;
+                        if items > 0 {
+                            tracing::info!(store = stores.0[index].label, items, "refilled a store");
+                        }
+                        Instant::now()
+                    });
                     let (stores, seen) = (self.clone(), survey.clone());
                     inspection.start_if_due(move || {
                         let began = Instant::now();
@@ -119,9 +125,6 @@ impl Stores {
         let (filled, first_error) = tally.into_inner();
         if let Some(error) = first_error {
             tracing::warn!(store = member.label, items = filled.failed, %error, "cannot refill a store");
-        }
-        if filled.copied > 0 {
-            tracing::info!(store = member.label, items = filled.copied, "refilled a store");
         }
         filled
     }
