@@ -7,10 +7,10 @@ use rand::Rng;
 use super::Planning;
 use super::bounds::countries_touched;
 use super::graph::has_a_way;
-use super::scene::{First, Scene};
+use super::scene::Scene;
 use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
-use super::setting::Setting;
+use super::setting::{First, Setting};
 use super::whereabouts::Basis;
 use crate::map::{Outlook, TICK_US, Traffic};
 

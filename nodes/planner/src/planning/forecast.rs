@@ -9,10 +9,10 @@ use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, Purpose, Request};
 use rand::Rng;
 
 use super::Planning;
-use super::scene::{First, Predicted, Scene};
+use super::scene::{Predicted, Scene};
 use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
-use super::setting::Setting;
+use super::setting::{First, Setting};
 use super::whereabouts::Whereabouts;
 use crate::map::{Map, Node, Outlook, TICK_US, Ticks, Traffic};
 

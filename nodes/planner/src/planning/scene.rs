@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::graph::Graph;
 use super::score::{LEAST_SLACK, ROOMY_SLACK, Stage};
-use super::setting::Setting;
+use super::setting::{First, Setting};
 use crate::map::{Node, Outlook, Ticks, Toward};
 use alibi_protocol::advice::{Hops, RelayId, may_share_circuit};
 
@@ -17,28 +17,6 @@ pub(super) struct Scene<'a> {
     pub first: First,
     pub graph: Rc<Graph<'a>>,
     after_middle: OnceCell<Arc<[Ticks]>>,
-}
-
-/// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
-#[derive(Clone)]
-pub(super) struct First {
-    links: Rc<[Ticks]>,
-    /// The least time to each place, by way of a volunteer as the entry.
-    pub before_middle: Rc<OnceCell<Vec<Ticks>>>,
-}
-
-impl First {
-    pub fn new(links: Vec<Ticks>) -> Self {
-        Self { links: links.into(), before_middle: Rc::default() }
-    }
-}
-
-impl std::ops::Deref for First {
-    type Target = [Ticks];
-
-    fn deref(&self) -> &[Ticks] {
-        &self.links
-    }
 }
 
 #[derive(Debug, Clone)]

@@ -7,10 +7,10 @@ use alibi_protocol::advice::{GOOD_US, Request};
 
 use super::bounds::capped;
 use super::field::Field;
-use super::scene::{First, Scene};
+use super::scene::Scene;
 use super::score::SAFE_SLACK;
 use super::search::{Search, Start};
-use super::setting::Setting;
+use super::setting::{First, Setting};
 use super::whereabouts::{Basis, fixes};
 use crate::map::{MANY_PLACES, NEVER, Node, Outlook, Spot, TICK_US, Ticks};
 

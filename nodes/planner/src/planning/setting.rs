@@ -7,7 +7,6 @@ use foldhash::HashSet;
 
 use super::Planning;
 use super::bounds::{Bounds, countries_touched, disc};
-use super::scene::First;
 use super::score::{Class, Deviations, Stage};
 use super::whereabouts::Whereabouts;
 use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
@@ -36,6 +35,28 @@ pub(super) struct Setting<'a> {
     pub deviations: Deviations,
     client_links_us: OnceCell<Vec<[f32; 3]>>,
     least_ipv6_delays: OnceCell<Vec<Ticks>>,
+}
+
+/// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
+#[derive(Clone)]
+pub(super) struct First {
+    links: Rc<[Ticks]>,
+    /// The least time to each place, by way of a volunteer as the entry.
+    pub before_middle: Rc<OnceCell<Vec<Ticks>>>,
+}
+
+impl First {
+    pub fn new(links: Vec<Ticks>) -> Self {
+        Self { links: links.into(), before_middle: Rc::default() }
+    }
+}
+
+impl std::ops::Deref for First {
+    type Target = [Ticks];
+
+    fn deref(&self) -> &[Ticks] {
+        &self.links
+    }
 }
 
 impl<'a> Setting<'a> {
