@@ -1,6 +1,7 @@
 //! What holds for one request, whatever is assumed of the links that nobody has measured.
 
 use std::cell::OnceCell;
+use std::rc::Rc;
 
 use alibi_protocol::advice::{Cause, LastMile, Purpose, Request};
 use foldhash::HashSet;
