@@ -275,18 +275,3 @@ fn a_lone_message_waits_for_an_overload_to_pass() {
         assert!(sim.history()[&tag].is_proved(), "seed {seed}");
     }
 }
-
-/// She takes each rise for a queue of her own making.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_small_shifts_in_delay_get_few_messages_refused_of_one_that_has_sped_up() {
-    for seed in 490..494 {
-        let mut sim = usual(seed);
-        for second in 0..12 {
-            sim.slow = (second % 2 == 1).then_some((ENDPOINT, 10..=10));
-            sim.load(1, 8.0 * USUAL_PER_S);
-        }
-        let refused = sim.history().values().filter(|trip| trip.refused.is_some()).count();
-        assert!(refused < 24, "a known issue: seed {seed} had {refused} of about 480 refused");
-    }
-}

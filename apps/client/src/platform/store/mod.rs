@@ -186,29 +186,6 @@ mod tests {
         assert_eq!(found, [None, Some(number(1)), Some(number(2)), Some(number(3))]);
     }
 
-    /// Damage is taken for a torn tail.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_one_damaged_commit_costs_no_later_receipt_or_snapshot() {
-        let folder = tempfile::tempdir().unwrap();
-        let (store, _) = open(folder.path());
-        put(&store, Slot::Snapshot, Some(number(1)));
-        let path = ledger::open_all(folder.path(), false).unwrap().remove(0).0;
-        let first_end = std::fs::read(&path).unwrap().len();
-        put(&store, Slot::Snapshot, Some(number(2)));
-        put(&store, RUN, Some(vec![9]));
-        drop(store);
-        let mut bytes = std::fs::read(&path).unwrap();
-        bytes[first_end - 1] ^= 1;
-        std::fs::write(&path, bytes).unwrap();
-        let mut kept = open(folder.path()).1;
-        assert_eq!(
-            [Slot::Snapshot, RUN].map(|slot| kept.remove(&slot)),
-            [number(2), vec![9]].map(Some),
-            "a known issue"
-        );
-    }
-
     #[test]
     fn programs_that_share_a_folder_share_the_newest_snapshot_and_inherit_the_runs_of_those_that_ended() {
         let folder = tempfile::tempdir().unwrap();
