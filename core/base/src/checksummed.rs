@@ -53,6 +53,14 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     })
 }
 
+/// Whether these last bytes of a file are at most the start of a record, as a write that was cut short leaves it.
+pub fn is_torn(bytes: &[u8]) -> bool {
+    let [len, stored, ..] = bytes.as_chunks().0 else { return true };
+    let body = &bytes[HEAD_BYTES..];
+    // A whole record whose length alone is damaged has the checksum of its true length.
+    body.len() < u32::from_le_bytes(*len) as usize && checksum((body.len() as u32).to_le_bytes(), body) != *stored
+}
+
 /// A file of one value.
 pub fn encode(version: u32, value: &impl Serialize) -> Vec<u8> {
     let mut bytes = header(version);

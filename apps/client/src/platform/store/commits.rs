@@ -29,9 +29,23 @@ pub fn apply(values: &mut Values, key: (PublicKey, Slot), value: Option<Vec<u8>>
     };
 }
 
-/// The values after a file's last whole commit, or `None` if the file has another format.
-pub fn replay(bytes: Vec<u8>) -> Option<Values> {
+/// What a ledger holds.
+#[derive(Debug, Default, PartialEq)]
+pub struct Replayed {
+    /// What its sound commits set. Without some of them it is like an old file, and a client trusts no disk to be current.
+    pub values: Values,
+    /// Whether it has bytes that are neither a sound commit, nor the start of a last one that a crash cut short.
+    pub is_damaged: bool,
+}
+
+/// `None` if the file has another format.
+pub fn replay(bytes: Vec<u8>) -> Option<Replayed> {
     Replay { unread: bytes, is_past_header: false }.advance()
+}
+
+/// The bytes from the next place where a sound commit begins.
+pub fn next_sound(bytes: &[u8], begins_sound: impl Fn(&[u8]) -> bool) -> Option<&[u8]> {
+    (0..bytes.len()).map(|skipped| &bytes[skipped..]).find(|rest| begins_sound(rest))
 }
 
 /// Reads a file that may still be growing.
@@ -42,23 +56,32 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// What the whole commits among the unread bytes have set, or `None` if the file has another format. A damaged
-    /// file reads as an old one, which is safe: a client trusts no disk to be current.
-    pub fn advance(&mut self) -> Option<Values> {
-        let (mut rest, mut values) = (&self.unread[..], Values::default());
+    /// What the unread bytes hold, or `None` if the file has another format.
+    pub fn advance(&mut self) -> Option<Replayed> {
+        let (mut rest, mut found) = (&self.unread[..], Replayed::default());
         if !self.is_past_header {
             match checksummed::take_version(&mut rest) {
-                Some(VERSION) => {}
+                Some(VERSION) => self.is_past_header = true,
                 Some(_) => return None,
-                None => return Some(values),
+                None => rest = &self.unread,
             }
         }
-        while let Some(commit) = checksummed::take(&mut rest) {
-            for (key, value) in codec::decode::<Vec<(_, Option<ByteBuf>)>>(commit).ok()? {
-                apply(&mut values, key, value.map(ByteBuf::into_vec));
+        let decode = |commit: &[u8]| codec::decode::<Vec<((PublicKey, Slot), Option<ByteBuf>)>>(commit).ok();
+        loop {
+            while self.is_past_header
+                && let Some(commit) = checksummed::take(&mut rest)
+            {
+                for (key, value) in decode(commit)? {
+                    apply(&mut found.values, key, value.map(ByteBuf::into_vec));
+                }
             }
+            let Some(next) = next_sound(rest, |mut it| checksummed::take(&mut it).and_then(decode).is_some()) else {
+                break;
+            };
+            (rest, found.is_damaged, self.is_past_header) = (next, true, true);
         }
-        (self.unread, self.is_past_header) = (rest.to_vec(), true);
-        Some(values)
+        found.is_damaged |= !checksummed::is_torn(rest);
+        self.unread = rest.to_vec();
+        Some(found)
     }
 }

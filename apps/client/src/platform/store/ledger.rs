@@ -16,13 +16,15 @@ use foldhash::HashMap;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
-use super::commits::{self, Values, apply};
+use super::commits::{self, Replayed, Values, apply};
 use super::released;
 use super::slot::Slot;
 use crate::Refusal;
 
 /// Under [`released::EXTENSION`], an earlier release would take such a file for a damaged one of its own, and delete it.
 pub const EXTENSION: &str = "commits";
+/// The extension of a damaged file once it is replaced. No program reads or deletes it then.
+const DAMAGED: &str = "damaged";
 /// A file is written anew once it is this much longer than twice its first commit.
 const SLACK_BYTES: usize = 1 << 20;
 /// The room that is set aside on the disk, for the claims of round trips that are under way when it fills.
@@ -37,6 +39,8 @@ pub struct Ledger {
     values: Values,
     /// The files that the next rewrite replaces, each with its lock. Commits go to the last.
     held: Vec<(PathBuf, File)>,
+    /// Those of them that it keeps aside.
+    damaged: Vec<PathBuf>,
     /// The bytes until the next rewrite is due. `None` after a failed write, whose remains would hide later commits.
     room: Option<usize>,
     /// What is left of the room that was set aside.
@@ -54,6 +58,7 @@ impl Ledger {
             program,
             values: Values::default(),
             held: Vec::new(),
+            damaged: Vec::new(),
             room: None,
             reserve: 0,
         };
@@ -61,9 +66,18 @@ impl Ledger {
         let opened = open_all(folder, true).with_context(|| name(folder)).context(Refusal::Storage)?;
         for (path, mut file) in opened {
             let ended = claim(&path, &file).with_context(|| name(&path))?;
-            let values =
+            let Replayed { values, is_damaged } =
                 replay(&path, &mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
             ledger.merge(values, ended);
+            if ended && is_damaged {
+                tracing::warn!(
+                    "{} is damaged, perhaps by a failing disk or a power cut. Its sound records are used, and it is kept as {}. \
+                     If the damaged part held a receipt that was not yet saved, that receipt is lost, and its story's audit can fail.",
+                    path.display(),
+                    path.with_extension(DAMAGED).display(),
+                );
+                ledger.damaged.push(path.clone());
+            }
             ledger.held.extend(ended.then_some((path, file)));
         }
         // Taking the files over at once would cost a start two fsyncs. The first commit does it.
@@ -139,7 +153,13 @@ impl Ledger {
         let reserve = write().inspect_err(|_| drop(fs::remove_file(&path)))?;
         (self.room, self.reserve) = (Some(bytes.len() + SLACK_BYTES), reserve);
         let replaced = std::mem::replace(&mut self.held, vec![(path, file)]);
-        replaced.into_iter().try_for_each(|(path, _)| fs::remove_file(path))
+        replaced.into_iter().try_for_each(|(path, _)| {
+            if self.damaged.contains(&path) {
+                fs::rename(&path, path.with_extension(DAMAGED))
+            } else {
+                fs::remove_file(path)
+            }
+        })
     }
 }
 
@@ -178,7 +198,8 @@ pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<V
 /// What each of the home's programs has written, the latest last.
 pub fn peek_all(folder: &Path) -> io::Result<Vec<Values>> {
     let files = if folder.try_exists()? { open_all(folder, false)? } else { Vec::new() };
-    files.into_iter().filter_map(|(path, mut file)| replay(&path, &mut file).transpose()).collect()
+    let found = files.into_iter().filter_map(|(path, mut file)| replay(&path, &mut file).transpose());
+    found.map(|found| Ok(found?.values)).collect()
 }
 
 pub fn names(folder: &Path, extensions: &[&str]) -> io::Result<Vec<OsString>> {
@@ -212,8 +233,8 @@ fn has_extension(path: impl AsRef<Path>, extension: &str) -> bool {
     path.as_ref().extension().is_some_and(|own| own == extension)
 }
 
-/// The values after the last whole commit, or `None` if the file has another format.
-fn replay(path: &Path, file: &mut File) -> io::Result<Option<Values>> {
+/// `None` if the file has another format.
+fn replay(path: &Path, file: &mut File) -> io::Result<Option<Replayed>> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     Ok(if has_extension(path, released::EXTENSION) { released::replay(&bytes) } else { commits::replay(bytes) })

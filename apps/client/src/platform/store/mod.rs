@@ -187,6 +187,25 @@ mod tests {
     }
 
     #[test]
+    fn a_damaged_ledger_gives_its_later_commits_and_is_kept_aside() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, _) = open(folder.path());
+        put(&store, Slot::Contacts, Some(vec![1; 500]));
+        put(&store, RUN, Some(vec![9]));
+        put(&store, Slot::Snapshot, Some(number(7)));
+        drop(store);
+        let path = ledger::open_all(folder.path(), false).unwrap().remove(0).0;
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[..200].fill(0);
+        std::fs::write(&path, &bytes).unwrap();
+        for _ in 0..2 {
+            assert_eq!(open(folder.path()).1, Kept::from_iter([(RUN, vec![9]), (Slot::Snapshot, number(7))]));
+        }
+        assert_eq!(std::fs::read(path.with_extension("damaged")).unwrap(), bytes);
+        assert_eq!(folder.path().read_dir().unwrap().count(), 2);
+    }
+
+    #[test]
     fn programs_that_share_a_folder_share_the_newest_snapshot_and_inherit_the_runs_of_those_that_ended() {
         let folder = tempfile::tempdir().unwrap();
         let (first, _) = open(folder.path());

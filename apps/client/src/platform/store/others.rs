@@ -61,7 +61,7 @@ impl Others {
         }
         for (_, file, replay) in &mut self.followed {
             if file.read_to_end(&mut replay.unread)? > 0 {
-                tell(replay.advance().ok_or_else(|| io::Error::other("a ledger has another format"))?);
+                tell(replay.advance().ok_or_else(|| io::Error::other("a ledger has another format"))?.values);
             }
         }
         Ok(())

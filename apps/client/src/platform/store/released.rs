@@ -7,7 +7,7 @@ use alibi_records::receipts::RunId;
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
-use super::commits::{Values, apply};
+use super::commits::{Replayed, apply, next_sound};
 use super::slot::Slot;
 
 pub const EXTENSION: &str = "ledger";
@@ -42,19 +42,43 @@ impl ReleasedSlot {
     }
 }
 
-/// The values after the last whole commit, or `None` if a whole commit is none of theirs.
-pub fn replay(bytes: &[u8]) -> Option<Values> {
-    let (mut rest, mut values) = (bytes.strip_prefix(HEADER).unwrap_or_default(), Values::default());
-    while let Ok(((sum, body), after)) = codec::decode_prefix::<([u8; 8], ByteBuf)>(rest)
-        && Hash::of_parts(&[&body]).0.starts_with(&sum)
-    {
-        let changes: Vec<(PublicKey, ReleasedSlot, Option<ByteBuf>)> = codec::decode(&body).ok()?;
-        for (client, slot, value) in changes {
-            if let Some(slot) = slot.successor() {
-                apply(&mut values, (client, slot), value.map(ByteBuf::into_vec));
+/// `None` if a sound commit is none of theirs.
+pub fn replay(bytes: &[u8]) -> Option<Replayed> {
+    let (header, mut rest) = bytes.split_at(HEADER.len().min(bytes.len()));
+    let mut found = Replayed { is_damaged: !HEADER.starts_with(header), ..Replayed::default() };
+    let decode = |body: &[u8]| codec::decode::<Vec<(PublicKey, ReleasedSlot, Option<ByteBuf>)>>(body).ok();
+    // Decoding fails far sooner than hashing.
+    let begins_sound = |it: &[u8]| split(it).is_some_and(|(sum, body, _)| decode(body).is_some() && has_sum(body, sum));
+    loop {
+        while let Some((sum, body, after)) = split(rest)
+            && has_sum(body, sum)
+        {
+            for (client, slot, value) in decode(body)? {
+                if let Some(slot) = slot.successor() {
+                    apply(&mut found.values, (client, slot), value.map(ByteBuf::into_vec));
+                }
             }
+            rest = after;
         }
-        rest = after;
+        let Some(next) = next_sound(rest, begins_sound) else { break };
+        (rest, found.is_damaged) = (next, true);
     }
-    Some(values)
+    found.is_damaged |= !is_torn(rest);
+    Some(found)
+}
+
+/// A commit's sum, its body, and what follows it.
+fn split(bytes: &[u8]) -> Option<([u8; 8], &[u8], &[u8])> {
+    let ((sum, len), rest) = codec::decode_prefix::<([u8; 8], u32)>(bytes).ok()?;
+    rest.split_at_checked(len as usize).map(|(body, after)| (sum, body, after))
+}
+
+fn has_sum(body: &[u8], sum: [u8; 8]) -> bool {
+    Hash::of_parts(&[body]).0.starts_with(&sum)
+}
+
+/// As [`alibi_base::checksummed::is_torn`]. A length takes up to five bytes.
+fn is_torn(bytes: &[u8]) -> bool {
+    let Some((sum, rest)) = bytes.split_first_chunk() else { return true };
+    split(bytes).is_none() && !(1..=5).filter_map(|len| rest.get(len..)).any(|body| has_sum(body, *sum))
 }

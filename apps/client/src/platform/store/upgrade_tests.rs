@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use super::commits::{self, Values};
+use super::commits::{self, Replayed, Values};
 use super::ledger::{self, Changes, Ledger};
 use super::released;
 use super::slot::Slot;
@@ -32,7 +32,7 @@ fn a_released_ledger_loses_nothing_wherever_a_crash_cuts_its_successor() {
         let values = taken_over(&[("old.ledger", &old)]);
         assert!(values.keys().any(|(_, slot)| matches!(slot, Slot::Run(_))));
         assert!(values.keys().any(|(_, slot)| *slot == Slot::Snapshot));
-        assert_eq!(released::replay(&old).as_ref(), Some(&values));
+        assert_eq!(released::replay(&old), Some(Replayed { values: values.clone(), is_damaged: false }));
         let new = commits::whole(&values);
         for cut in [0, 5, 9, 13, new.len() / 2, new.len() - 1, new.len()] {
             assert_eq!(taken_over(&[("old.ledger", &old), ("new.commits", &new[..cut])]), values);
@@ -41,17 +41,38 @@ fn a_released_ledger_loses_nothing_wherever_a_crash_cuts_its_successor() {
 }
 
 #[test]
-fn a_changed_bit_reads_as_a_cut_there_in_either_format() {
-    let check = |sound: &[u8], replay: fn(&[u8]) -> Option<Values>| {
-        for place in 0..sound.len() {
-            let mut flipped = sound.to_vec();
-            flipped[place] ^= 1 << (place % 8);
-            assert_eq!(replay(&flipped).unwrap(), replay(&sound[..place]).unwrap());
+fn a_changed_bit_is_reported_and_costs_only_its_commit_and_no_cut_is_reported_in_either_format() {
+    // The first part is the header.
+    let check = |parts: &[&[u8]], replay: fn(&[u8]) -> Option<Replayed>| {
+        let (sound, mut start) = (parts.concat(), 0);
+        for part in parts {
+            let end = start + part.len();
+            let without = if start == 0 { sound.clone() } else { [&sound[..start], &sound[end..]].concat() };
+            let expected = Some(Replayed { is_damaged: true, ..replay(&without).unwrap() });
+            for place in start..end {
+                let mut flipped = sound.clone();
+                flipped[place] ^= 1 << (place % 8);
+                assert_eq!(replay(&flipped), expected, "at {place}");
+                assert_eq!(
+                    replay(&sound[..place]),
+                    Some(Replayed { is_damaged: false, ..replay(&sound[..start]).unwrap() })
+                );
+            }
+            start = end;
         }
     };
     for old in stored() {
-        check(&old, released::replay);
-        check(&commits::whole(&released::replay(&old).unwrap()), |bytes| commits::replay(bytes.to_vec()));
+        let (header, mut rest) = old.split_at(b"alibi client ledger 1\n".len());
+        let mut parts = vec![header];
+        while let Ok((_, after)) = alibi_base::codec::decode_prefix::<([u8; 8], Vec<u8>)>(rest) {
+            parts.push(rest.split_off(..rest.len() - after.len()).unwrap());
+        }
+        check(&parts, released::replay);
+        let values = released::replay(&old).unwrap().values;
+        let mut parts = vec![alibi_base::checksummed::header(1)];
+        parts.extend(values.iter().map(|(key, value)| commits::encode([(key, Some(&value[..]))].into_iter())));
+        parts[1..].sort();
+        check(&Vec::from_iter(parts.iter().map(Vec::as_slice)), |bytes| commits::replay(bytes.to_vec()));
     }
 }
 
