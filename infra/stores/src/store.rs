@@ -1,6 +1,5 @@
 //! Whole objects in a folder or a bucket. Every call blocks, but none for ever.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -12,7 +11,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -85,7 +84,17 @@ impl Store {
 
     /// An object, or its first `most` bytes.
     pub fn read(&self, path: &str, most: u64) -> io::Result<Vec<u8>> {
-        self.caller.wait_for(self.attempt(most, self.objects.get_range(&self.key(path)?, 0..most))).map(Vec::from)
+        Ok(self.read_with_version(path, most)?.0)
+    }
+
+    /// As [`Self::read`], with the [version](Self::version) that came in the same answer.
+    pub fn read_with_version(&self, path: &str, most: u64) -> io::Result<(Vec<u8>, Hash)> {
+        let (key, options) = (self.key(path)?, GetOptions { range: Some((0..most).into()), ..GetOptions::default() });
+        self.caller.wait_for(self.attempt(most, async {
+            let answer = self.objects.get_opts(&key, options).await?;
+            let version = version_of(&answer.meta);
+            Ok((answer.bytes().await?.into(), version))
+        }))
     }
 
     /// Reads many spans at once, for somebody who is waiting: a store that has just hung is not asked.
@@ -121,21 +130,16 @@ impl Store {
 
     /// Every object at any depth under a path, with its size.
     pub fn list(&self, path: &str) -> io::Result<Vec<(String, u64)>> {
-        let found = self.under(path, LISTING_BYTES)?;
+        let key = self.key(path)?;
+        let list = async { self.objects.list(Some(&key)).try_collect().await };
+        let found: Vec<ObjectMeta> = self.caller.wait_for(self.attempt(LISTING_BYTES, list))?;
         let relative = |key: &Path| key.as_ref()[self.root.as_ref().len()..].trim_start_matches('/').to_owned();
         Ok(found.iter().map(|object| (relative(&object.location), object.size)).collect())
     }
 
-    /// Changes whenever one of the few objects under a path is written or deleted.
+    /// Changes whenever the object is written.
     pub fn version(&self, path: &str) -> io::Result<Hash> {
-        let describe =
-            |it: ObjectMeta| (String::from(it.location), it.size, it.last_modified.timestamp_micros(), it.e_tag);
-        Ok(Hash::of("alibi store version", &BTreeSet::from_iter(self.under(path, 0)?.into_iter().map(describe))))
-    }
-
-    fn under(&self, path: &str, bytes: u64) -> io::Result<Vec<ObjectMeta>> {
-        let key = self.key(path)?;
-        self.caller.wait_for(self.attempt(bytes, async { self.objects.list(Some(&key)).try_collect().await }))
+        Ok(version_of(&self.caller.wait_for(self.attempt(0, self.objects.head(&self.key(path)?)))?))
     }
 
     /// Deletes everything under a path.
@@ -157,6 +161,10 @@ impl Store {
         };
         self.caller.wait_for(self.attempt(LISTING_BYTES, remove))
     }
+}
+
+fn version_of(object: &ObjectMeta) -> Hash {
+    Hash::of("alibi store version", &(object.size, object.last_modified.timestamp_micros(), &object.e_tag))
 }
 
 fn silent() -> io::Error {

@@ -99,7 +99,7 @@ pub(crate) fn serve(
 
 impl Keeper {
     pub async fn keep(self: Arc<Self>) {
-        tokio::join!(repeat(|| self.list_new_copies()), self.work_as_leader());
+        tokio::join!(repeat(|| self.date_new_copies()), self.work_as_leader());
     }
 
     /// Works whenever this replica leads, even on a full disk, which dropping would relieve.

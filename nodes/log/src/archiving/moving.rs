@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Keeper;
 use super::settings::COPIES;
@@ -38,8 +38,9 @@ impl Keeper {
         }
         let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
         let mut surplus = self.local(|log| log.surplus(most))?;
-        let sound = self.sound_stores();
-        surplus.retain(|object| sound.iter().filter(|&&store| self.settling.is_due(object, store)).count() >= COPIES);
+        let (sound, now) = (self.sound_stores(), Instant::now());
+        surplus
+            .retain(|object| sound.iter().filter(|&&store| self.settling.is_due(object, store, now)).count() >= COPIES);
         surplus.truncate(AT_ONCE);
         if !surplus.is_empty() {
             self.drop_from_replicas(surplus).await?;
@@ -65,20 +66,18 @@ impl Keeper {
     }
 
     /// Whether or not this replica leads.
-    pub(super) async fn list_new_copies(&self) -> anyhow::Result<()> {
+    pub(super) async fn date_new_copies(&self) -> anyhow::Result<()> {
         let Some(catalogue) = self.local(|log| log.catalogue().cloned())? else { return Ok(()) };
         let (settling, rest) = (self.settling.clone(), REST_AN_OBJECT * catalogue.entries.len() as u32);
-        self.with_archive(move |archive| settling.list_new(archive, &catalogue)).await?;
+        self.with_archive(move |archive| settling.ask_about_new(archive, &catalogue)).await?;
         sleep(rest).await;
         Ok(())
     }
 
     /// The stores that hold an object, each with whether its copy has settled.
     async fn read_back(&self, object: &Object) -> anyhow::Result<Vec<(usize, bool)>> {
-        let (catalogue, stores) = (self.catalogue().await?, self.sound_stores());
-        let (keyed, settling) = (catalogue.keyed(object), self.settling.clone());
-        let began = self.with_archive(move |archive| settling.before_reading(archive, &keyed, &stores)).await?;
-        let (holders, keyed, settling) = (self.mend(object).await?, catalogue.keyed(object), self.settling.clone());
+        let (keyed, settling, began) = (self.catalogue().await?.keyed(object), self.settling.clone(), Instant::now());
+        let holders = self.mend(object).await?;
         self.with_archive(move |archive| {
             archive.at_each(&holders, |store, _| (store, settling.counts(archive, &keyed, store, began)))
         })

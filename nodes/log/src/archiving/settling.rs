@@ -1,85 +1,88 @@
 //! How old the copies are. Some S3 servers answer before they sync, and reading a copy back cannot show that.
 //!
-//! **The rule.** A copy counts only if it was read whole between two listings that show the same version of it, and the
-//! first listing ended `settle_s` before that reading began.
+//! **The rule.** A copy counts only if each chunk was read sound, and came with a version that the store had shown
+//! `settle_s` before that reading began. The store must still show those versions after the reading.
 //!
-//! A store changes the version at any write that lands, whoever made it and whatever the writer was told. So the bytes
-//! that were read had been in the store since the first listing, and were on its disks. Versions are only compared, and
-//! the time is this replica's own, so no other clock matters. A bucket dates its writes in seconds, which can cost one.
+//! A store changes the version at any write that lands, whoever made it, and gives the version in one answer with the
+//! bytes. So those very bytes were written that long ago, and are on its disks. A power cut can undo a repair and bring
+//! an old version back, but only with its old bytes. Versions are only compared, and the time is this replica's own, so
+//! no other clock matters. A bucket dates its writes in seconds, which can cost one.
 //!
-//! A power cut can undo a write, and so bring back the version of a copy that was missing or damaged. So a repair starts
-//! the wait again whatever the listings show, and a copy is also listed just before it is read.
-//!
-//! Every replica lists each new copy, so a new leader need not wait afresh.
+//! Every replica asks for the versions of each new copy, so a new leader need not wait afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use alibi_base::Hash;
+use alibi_stores::Store;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::store::{Archive, Catalogue, Custody, Keyed, Object};
 
+/// By chunk.
+type Versions = BTreeMap<u64, Hash>;
+
 pub(crate) struct Settling {
     time: Duration,
     /// By the object's hash, and the store.
-    listed: Mutex<BTreeMap<(Hash, usize), Listed>>,
+    shown: Mutex<BTreeMap<(Hash, usize), Shown>>,
 }
 
-struct Listed {
-    version: Hash,
-    /// When the first listing that showed it ended.
+struct Shown {
+    versions: Hash,
+    /// By when the store had first shown them.
     since: Instant,
 }
 
 impl Settling {
     pub fn new(time: Duration) -> Self {
-        Self { time, listed: Mutex::default() }
+        Self { time, shown: Mutex::default() }
     }
 
-    /// Lists the copies of what the replicas still have, once each. It blocks.
-    pub fn list_new(&self, archive: &Archive, catalogue: &Catalogue) {
+    /// Asks about the copies of what the replicas still have, once each. It blocks.
+    pub fn ask_about_new(&self, archive: &Archive, catalogue: &Catalogue) {
         let copied = || catalogue.in_custody(Custody::Copied);
         let wanted = BTreeSet::from_iter(copied().map(|object| object.hash));
-        self.listed.lock().retain(|(object, _), _| wanted.contains(object));
+        self.shown.lock().retain(|(object, _), _| wanted.contains(object));
         for object in copied() {
             for (number, store) in archive.stores.iter().enumerate() {
-                if !store.is_failing() && !self.listed.lock().contains_key(&(object.hash, number)) {
-                    self.list(archive, &catalogue.keyed(object), number);
+                let is_new = !store.is_failing() && !self.shown.lock().contains_key(&(object.hash, number));
+                if is_new && let Ok(versions) = versions(store, &catalogue.keyed(object)) {
+                    self.note(object, number, versions);
                 }
             }
         }
     }
 
-    /// Whether a copy would count if it were read now, unless it has changed.
-    pub fn is_due(&self, object: &Object, store: usize) -> bool {
-        self.listed.lock().get(&(object.hash, store)).is_some_and(|listed| listed.since.elapsed() >= self.time)
+    /// The wait begins again unless the store last showed these same versions.
+    pub fn note(&self, object: &Object, store: usize, versions: Versions) {
+        let (versions, key) = (Hash::of("alibi copy versions", &versions), (object.hash, store));
+        let mut shown = self.shown.lock();
+        if shown.get(&key).is_none_or(|last| last.versions != versions) {
+            shown.insert(key, Shown { versions, since: Instant::now() });
+        }
     }
 
-    pub fn note_repair(&self, object: &Object, store: usize) {
-        self.listed.lock().remove(&(object.hash, store));
+    /// Whether a copy would count if it were read from this moment, unless it has changed.
+    pub fn is_due(&self, object: &Object, store: usize, read_from: Instant) -> bool {
+        self.shown.lock().get(&(object.hash, store)).is_some_and(|shown| shown.since + self.time <= read_from)
     }
 
-    /// Returns the moment from which these stores' copies may be read. It blocks.
-    pub fn before_reading(&self, archive: &Archive, keyed: &Keyed, stores: &[usize]) -> Instant {
-        stores.iter().for_each(|&store| _ = self.list(archive, keyed, store));
-        Instant::now()
-    }
-
-    /// Whether a copy counts that has been read whole since this moment. It blocks.
+    /// Whether a copy counts that has been read whole since this moment, with its versions noted. It blocks.
     pub fn counts(&self, archive: &Archive, keyed: &Keyed, store: usize, read_from: Instant) -> bool {
-        self.list(archive, keyed, store).is_some_and(|since| since + self.time <= read_from)
+        // A store that does not answer shows no chunk, so its wait begins again.
+        self.note(&keyed.object, store, versions(&archive.stores[store], keyed).unwrap_or_default());
+        self.is_due(&keyed.object, store, read_from)
     }
+}
 
-    /// Since when the copy is known to have been as it is.
-    fn list(&self, archive: &Archive, keyed: &Keyed, store: usize) -> Option<Instant> {
-        let version = archive.stores[store].version(&keyed.path());
-        let (mut listed, key) = (self.listed.lock(), (keyed.object.hash, store));
-        // A copy that cannot be listed is no longer due, or it would be read again and again.
-        let (last, version) = (listed.remove(&key), version.ok()?);
-        let since = last.filter(|last| last.version == version).map_or(Instant::now(), |last| last.since);
-        listed.insert(key, Listed { version, since });
-        Some(since)
-    }
+/// Those of the chunks that a store has.
+fn versions(store: &Store, keyed: &Keyed) -> io::Result<Versions> {
+    let ask = |chunk| match store.version(&keyed.chunk_path(chunk)) {
+        Err(why) if why.kind() == ErrorKind::NotFound => None,
+        answer => Some(answer.map(|version| (chunk, version))),
+    };
+    keyed.object.contents.chunks().filter_map(ask).collect()
 }

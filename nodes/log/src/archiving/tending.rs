@@ -67,8 +67,8 @@ impl Keeper {
                 tracing::warn!(store = self.archive.stores[store].label, "repaired {}", object.path());
                 metrics::counter!("alibi_archive_repairs_total").increment(1);
                 found[store].repaired += 1;
-                self.settling.note_repair(object, store);
             }
+            self.settling.note(object, store, mended.versions.get(&store).cloned().unwrap_or_default());
         }
         stores.iter().copied().filter(|store| !mended.failed.contains_key(store)).collect()
     }

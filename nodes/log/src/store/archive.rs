@@ -42,6 +42,8 @@ pub struct Mended {
     pub failed: BTreeMap<usize, String>,
     /// Those that were given some of it.
     pub written: BTreeSet<usize>,
+    /// By store and chunk, the version that came with the bytes that were last read.
+    pub versions: BTreeMap<usize, BTreeMap<u64, Hash>>,
     /// Whether some of it was sound nowhere.
     pub is_lost: bool,
 }
@@ -128,10 +130,16 @@ impl Archive {
     /// This is how an object is archived, checked, repaired and backed up. A chunk that no store has comes from `elsewhere`.
     pub fn mend(&self, keyed: &Keyed, stores: &[usize], elsewhere: impl Fn(u64) -> Option<Vec<u8>>) -> Mended {
         let (mut mended, mut stores) = (Mended::default(), stores.to_vec());
+        let versions = Mutex::new(&mut mended.versions);
         for chunk in keyed.object.contents.chunks() {
             let path = keyed.chunk_path(chunk);
-            let (mut replies, mut copies) =
-                (self.at_each(&stores, |_, it| read_whole(it, &path)).into_iter(), Vec::new());
+            let read_whole = |number: usize, store: &Store| {
+                // One byte more than any chunk has shows one that has grown.
+                let (bytes, version) = store.read_with_version(&path, CHUNK_BLOCKS * SEALED_BYTES + 1)?;
+                versions.lock().entry(number).or_default().insert(chunk, version);
+                io::Result::Ok(bytes)
+            };
+            let (mut replies, mut copies) = (self.at_each(&stores, read_whole).into_iter(), Vec::new());
             // A store that hangs is not waited for at every chunk.
             stores.retain(|&store| match replies.next().expect("each has one") {
                 Err(why) if why.kind() == ErrorKind::TimedOut => {
@@ -146,9 +154,9 @@ impl Archive {
             };
             let lacking = stores.iter().zip(copies).filter(|(_, copy)| copy.as_ref() != Some(&sound));
             let lacking = Vec::from_iter(lacking.map(|(store, _)| *store).filter(|it| !mended.failed.contains_key(it)));
-            let give = |_, store: &Store| {
+            let give = |number, store: &Store| {
                 store.write(&path, sound.clone())?;
-                (read_whole(store, &path)? == sound)
+                (read_whole(number, store)? == sound)
                     .then_some(())
                     .ok_or(io::Error::other("it changes what it is given"))
             };
@@ -176,11 +184,6 @@ impl Archive {
         }
         Ok(stock)
     }
-}
-
-/// One byte more than any chunk has shows one that has grown.
-fn read_whole(store: &Store, path: &str) -> io::Result<Vec<u8>> {
-    store.read(path, CHUNK_BLOCKS * SEALED_BYTES + 1)
 }
 
 pub fn unreadable(object: &Object) -> io::Error {

@@ -11,7 +11,7 @@ use super::*;
 use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
 use crate::restoring::sparing;
-use crate::store::{Archive, Contents, Custody, Key, Object, Packer, SEALED_BYTES, Source};
+use crate::store::{Archive, Contents, Custody, Key, Keyed, Object, Packer, SEALED_BYTES, Source};
 
 const BOTH: [usize; 2] = [0, 1];
 
@@ -372,7 +372,7 @@ async fn a_copy_counts_only_if_nobody_wrote_it_from_a_whole_wait_before_its_read
         aside(|| stores.open().stores[store].write(&keyed.chunk_path(0), same)).unwrap();
     };
     tokio::time::pause();
-    aside(|| settling.list_new(&archive, catalogue));
+    aside(|| settling.ask_about_new(&archive, catalogue));
     advance(WAIT / 2).await;
     let too_soon = Instant::now();
     write_again(1);
@@ -384,6 +384,7 @@ async fn a_copy_counts_only_if_nobody_wrote_it_from_a_whole_wait_before_its_read
     write_again(0);
     assert_eq!(count(read_from), [false, true]);
     advance(WAIT).await;
+    read_back(&archive, &keyed, &settling);
     assert_eq!(count(Instant::now()), [true; 2]);
 }
 
@@ -401,16 +402,27 @@ async fn a_repair_that_a_power_cut_undoes_after_its_reading_does_not_count() {
     let cut_power = || chunks.iter().for_each(|chunk| fs::remove_file(chunk).unwrap());
     tokio::time::pause();
     cut_power();
-    aside(|| settling.list_new(&archive, catalogue));
+    aside(|| settling.ask_about_new(&archive, catalogue));
     advance(WAIT).await;
 
-    // An earlier leader has just repaired the first copy, and the reading repairs the second.
-    fs::write(&chunks[0], &sound).unwrap();
-    let read_from = aside(|| settling.before_reading(&archive, &keyed, &BOTH));
-    fs::write(&chunks[1], &sound).unwrap();
-    settling.note_repair(&keyed.object, 1);
-    cut_power();
-    assert_eq!(aside(|| BOTH.map(|store| settling.counts(&archive, &keyed, store, read_from))), [false; 2]);
+    // Another task or replica repairs the first copy, just before the reading begins or just after. The reading repairs
+    // the second.
+    for is_before in [true, false] {
+        let repair = || fs::write(&chunks[0], &sound).unwrap();
+        is_before.then(repair);
+        let read_from = Instant::now();
+        (!is_before).then(repair);
+        read_back(&archive, &keyed, &settling);
+        cut_power();
+        assert_eq!(aside(|| BOTH.map(|store| settling.counts(&archive, &keyed, store, read_from))), [false; 2]);
+        advance(WAIT).await;
+    }
+}
+
+fn read_back(archive: &Archive, keyed: &Keyed, settling: &Settling) {
+    let mended = aside(|| archive.mend(keyed, &BOTH, |_| None));
+    assert!(mended.failed.is_empty());
+    mended.versions.into_iter().for_each(|(store, versions)| settling.note(&keyed.object, store, versions));
 }
 
 /// Calls stores off the runtime's thread, but on its clock.
