@@ -63,3 +63,20 @@ A mock bucket showed it on three real replicas. It synced after 8 s, dated its w
 A replica's own repair now starts the wait again, and a third listing just before the reading shows an earlier leader's.
 One case is left, which no listing shows. Another task's repair and the power cut would both have to fall within one reading, and the server be back by its end.
 Comparing the version that comes with each chunk would close that, and was not built.
+
+## The version that comes with the bytes
+
+That case was then closed. A lock between repairing and counting was the first idea, and was not built: it cannot hold back a deposed leader's late write.
+Comparing a reading's version with a listing's was dropped too, since a server may date the two differently, and nothing would ever count.
+
+A replica now asks for each chunk's version with `HEAD`, and takes the same fields from the answer that brings the bytes. That replaces the listing before the reading, and the note of a replica's own repairs.
+It costs a call for each chunk where there was one for each object.
+
+In a new mode of the mock, another's repair lands just before each read and is undone just after, for 40 s. In its older modes, the power now also goes before a `HEAD`. One run each.
+
+| The bucket | Outcome |
+|---|---|
+| Undoes another's repair, with the rule of listings | Dropped at 11 s, with no copy in the bucket |
+| The same, with the new rule | Dropped at 51 s, with sound copies |
+| Loses the copy, or leaves zeros in it | Dropped at 22.5 s and 21 s, with a sound copy |
+| Has no fault | Dropped at 11 s |

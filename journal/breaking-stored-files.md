@@ -17,3 +17,14 @@ Files were then flipped, cut, emptied, and swapped for one of another kind.
 | A client's ledger, old or new | Replaced in silence. Only a swapped new one was refused. |
 
 The last is open. With one bit flipped, `doctor` said that no receipt was waiting, and the story's audit failed for an unclosed session. She also forgets the newest snapshot that she has used.
+
+## Mending the ledger
+
+A damaged ledger read as an old one, which is safe for proofs. But unsaved claims cannot be made again, and one changed bit hid every later commit.
+The reader now looks at each later byte for a sound commit, in both formats. The program that takes the file over warns, and renames it where it would have deleted it.
+
+Calling any bad last record torn would miss most damage, since a short command's file is mostly one commit.
+So a tail is torn only if it is shorter than its stated length, and lacks the checksum of its true length.
+A crash that leaves zeros is therefore reported as damage, and the warning names a power cut among the causes. A lost end still looks like a crash.
+
+With one bit changed in each byte in turn of six releases' ledgers, in both formats, each change was reported and cost only its own commit. No cut was reported.

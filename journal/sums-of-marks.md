@@ -77,3 +77,9 @@ Reporters sent meanwhile, and `--accept` was killed every 3 ms further into its 
 | 2 | 81 | 40 | 0 | 16 | 1,409 |
 
 No alarm outlasted an acceptance. The first runs proved little: the script left out `resurvey`, so nothing was stored after the first restore.
+
+## Losing the witnesses too
+
+With the witnesses and the directory both wiped, that review's script could send nothing afterwards. A closed directory was the wrong guess.
+The script restarted every log replica to give it the new `network.toml`, against the runbook's first step. `status` said `group_forgotten`, and to restore the shard.
+Sending resumed with the replicas left running, and also with the shard restored from one of them, in one run each. `status` then passed, and none of 13 checks hid a loss.
