@@ -68,3 +68,7 @@ The desk printed all twelve alerts, 3.9 to 5.2 s after the diversion began, and 
 My first guess at the first cause was that probes expired before their answers came. They last over a second.
 On seeds 1000 to 1029, 4 of 360 mobile diversions were missed after the first change. Looking back only while offers wait gave 5, and without that condition 3. The third change was not run on those seeds.
 On seeds 2000 to 2019, run once after all three, each link had 240 of 240 in the log: within 5.4 s on Wi-Fi, and 6.5 s on the mobile one.
+
+The second and third changes (4ea2e9d6) were then taken back. With them, the simulator's nearly full machine proved 15.0% against 53.5% with room, which is under the test's bar of three tenths.
+The probable cause is that a look back does not wait for the allowance, and an overload leaves many clients without a circuit. A paced look back has not been tried.
+So about one mobile diversion in a hundred is still missed.

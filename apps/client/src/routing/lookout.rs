@@ -22,19 +22,14 @@ const LOOKS: u8 = 6;
 const GAP: Duration = Duration::from_millis(600);
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
 const MOST_UNANSWERED: u8 = 4;
-/// How long she is without a circuit before each look back at one that she has left, and how many there are.
-const LOOK_BACK_AFTER: Duration = Duration::from_secs(1);
-const MOST_LOOKS_BACK: u8 = 2;
 
 #[derive(Default)]
 pub struct Lookout {
     /// Each stage's least time.
     usual: Option<StageTimes>,
-    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload, or taken over from one that has.
+    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
     from_seq: Option<u64>,
     spell: Option<Box<Spell>>,
-    look_back_at: Option<Stamp>,
-    looks_back: u8,
     /// Its own latest.
     pub probe: Option<Trip>,
 }
@@ -112,19 +107,6 @@ impl Lookout {
             let is_steady = spell.unlike < 2 && spell.unanswered < 2 && (spell.was_alike || !is_doubted);
             is_steady || !is_doubted && allowance.take(turn)
         })
-    }
-
-    /// A diversion may begin just after she has left a circuit for a stall. New circuits then fail, and have no usual time to
-    /// compare with. So while she `lacks_a_circuit`, the old one is probed again.
-    pub fn looks_back(&mut self, lacks_a_circuit: bool, turn: &mut Turn) -> bool {
-        if !lacks_a_circuit || self.from_seq.is_none() || self.spell.is_some() || self.looks_back == MOST_LOOKS_BACK {
-            self.look_back_at = None;
-            return false;
-        }
-        self.look_back_at.get_or_insert(turn.now + LOOK_BACK_AFTER);
-        let is_due = self.look_back_at.take_if(|at| turn.reached(*at)).is_some();
-        self.looks_back += u8::from(is_due);
-        is_due
     }
 
     pub fn probing(&mut self, probe: Option<Trip>, turn: &mut Turn) {
