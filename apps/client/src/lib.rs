@@ -43,6 +43,5 @@ pub use event::{Event, Flow, Offer, Outlook};
 pub use platform::steadiness::timing;
 pub use platform::store::{Kept, Slot};
 pub use profile::{Bureaus, Profile, bureau_names};
-pub mod tr; //TR
 pub use refusal::Refusal;
 pub use routing::chooser;

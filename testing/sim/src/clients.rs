@@ -73,7 +73,6 @@ impl Client {
 
     /// Returns its next deadline.
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
-alibi_client::tr::AT.set((self.index, simulation.recorder.timeline.micros(simulation.network.queue.now_ns) as f64 / 1e6)); //TR
         let stirred = match input {
             host::Input::Packet(frame, bytes) if frame.to.port() == tcp::PORT => {
                 let tcp = self.tcp.as_mut().expect("only a client that has connected is sent segments");

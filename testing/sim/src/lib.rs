@@ -71,7 +71,6 @@ pub fn simulate_split(world: &World, transit: Transit, out: Option<(&Path, f64)>
         None => Output::none(&scenery),
     };
     let mut simulation = Simulation::new(&scenery, courier, transit, Recorder::new(&scenery, history, &kept));
-for i in 0..world.relays.len() { println!("# {} {}", alibi_client::tr::r(&[scenery.cast.member(scenery.cast.relay(i)).key]), world.relays[i].name); } //TR
     simulation.run()?;
     let Simulation { mut recorder, log, directory, network, .. } = simulation;
 

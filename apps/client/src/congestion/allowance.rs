@@ -217,9 +217,8 @@ impl Allowance {
         self.update(now);
         if queue.is_zero() {
             if self.is_in_force(now) && self.saved < 1.0 {
-                self.per_s += if self.has_sped_up() && self.cut.queue_s > 0.1 { crate::tr::n("gr", 1.0) } else { 1.0 } / self.caution_s.max(LEAST_CAUTION_S);
+                self.per_s += 1.0 / self.caution_s.max(LEAST_CAUTION_S);
             }
-            if self.is_in_force(now) && self.has_sped_up() && self.cut.queue_s > 0.1 { self.per_s = self.per_s.max(crate::tr::n("rs", 0.0) * self.usual_per_s()); }
             self.fade(CAUTION_KEPT, now);
         } else if queue > CROWD_QUEUE {
             self.begin(now);
@@ -259,7 +258,7 @@ impl Allowance {
         let longer_s = (queue.as_secs_f32() - self.cut.queue_s).max(0.0);
         self.cut.queue_s += longer_s;
         self.grow_cautious(longer_s);
-        let least_per_s = FIRST_TIMES * self.usual_per_s() / if crate::tr::k("fl") && self.has_sped_up() && self.cut.queue_s > 0.1 { 1.0 / crate::tr::n("fl", 1.0) } else { 1.0 + self.caution_s / MOST_CAUTION_S };
+        let least_per_s = FIRST_TIMES * self.usual_per_s() / (1.0 + self.caution_s / MOST_CAUTION_S);
         self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s).max(LEAST_PER_S);
     }
 

@@ -57,7 +57,7 @@ impl Lateness {
         if queue > 2 * STEP {
             self.by = self.by.max(queue.min(MOST));
         }
-        self.queued_until = now + crate::tr::n("ql", QUEUE_LASTS as f32) as u32 * queue.min(MOST);
+        self.queued_until = now + QUEUE_LASTS * queue.min(MOST);
     }
 
     /// Until then no circuit is set up, and none is taken for dead because another hop or circuit answers.

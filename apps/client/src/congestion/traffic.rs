@@ -39,7 +39,6 @@ impl Traffic {
 
     /// Takes the time that an answer spent in queues.
     pub fn queued(&mut self, queue: Duration, now: Stamp) {
-if !queue.is_zero() { crate::tr::say(|| format!("Q {}", queue.as_millis())); } //TR
         self.lateness.answered(queue, now);
         self.allowance.answered(queue, now);
     }

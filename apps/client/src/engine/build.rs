@@ -68,20 +68,13 @@ impl Core {
 
     /// Returns whether anything changed.
     fn take_step(&mut self, turn: &mut Turn) -> bool {
-        if let Activity::Drawn { hops, .. } = &self.progress.activity && crate::tr::k("hail") && self.progress.hail.is_none() && self.way.link() == Link::Udp && !self.traffic.allowance.has_met_queue(turn.now) && !self.traffic.may_set_up(turn) && self.standpoint().cut_off && let Some(relay) = hops[0].as_entry(self.is_ipv6_only()) {
-            let nonce = turn.shared.random.random();
-            turn.open(LinkId(nonce), Link::Udp, relay);
-            self.progress.hail = Some(Scouted { relay, nonce, sent: None, answered: false });
-        }
         let next = match &self.progress.activity {
-            Activity::Free if crate::tr::k("late") && self.progress.chooser.is_some() && self.traffic.allowance.is_in_force(turn.now) && !self.traffic.allowance.has_met_queue(turn.now) && !self.traffic.may_set_up(turn) => None,
             Activity::Free => self.next_step(turn),
             Activity::Until(until) => turn.reached(*until).then_some(Activity::Free),
             Activity::Asking { .. } => self.traffic.may_set_up(turn).then(|| self.ask_for_plan(turn)).flatten(),
             Activity::Scouting { challenges, until } => (challenges.iter().all(|challenge| challenge.answered)
                 || turn.reached(*until))
             .then_some(Activity::Free),
-            Activity::Drawn { hops, .. } if crate::tr::k("drop") && self.progress.hail.as_ref().is_some_and(|it| !it.answered && it.sent.is_some_and(|at| at + Duration::from_millis(300) < turn.now)) && self.traffic.may_set_up(turn) => { self.progress.chooser.as_mut().unwrap().suspects.note(hops, 0, turn.now); Some(Activity::Free) }
             Activity::Drawn { .. } => self.traffic.may_set_up(turn).then(|| self.build(turn)).flatten(),
             Activity::Built => None,
         };
@@ -121,7 +114,7 @@ impl Core {
                     Scouted { relay, nonce, sent: None, answered: false }
                 };
                 let challenges = relays.iter().cycle().take(CHALLENGES * relays.len()).map(challenge).collect();
-                Activity::Scouting { challenges, until: turn.after(if crate::tr::k("scout") && self.expects_deaths(turn.now) { self.control().map_or(SCOUT_WAIT, |id| self.circuits[id].wire.timeout().min(SCOUT_WAIT)) } else { SCOUT_WAIT } * self.way.link().first_rtts()) }
+                Activity::Scouting { challenges, until: turn.after(SCOUT_WAIT * self.way.link().first_rtts()) }
             }
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
@@ -169,7 +162,6 @@ impl Core {
             return None;
         }
         let circuit = &mut self.circuits[control];
-        if crate::tr::k("way") && *asks == 0 && circuit.health.is_silent() { return None; }
         let passes_probes = circuit.health.is_fit() && self.traffic.lateness.get().is_zero();
         if *asks > 0 {
             circuit.answer_overdue(turn);
@@ -183,7 +175,6 @@ impl Core {
             return Some(Activity::Free);
         };
         self.traffic.allowance.spend(SET_UP_CELLS);
-crate::tr::say(|| format!("C plan {}", crate::tr::r(&circuit.relays))); //TR
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
@@ -242,9 +233,8 @@ crate::tr::say(|| format!("C plan {}", crate::tr::r(&circuit.relays))); //TR
             self.progress.head_start = HeadStart::Taken(circuit.id());
         }
         let rtts = if remembered.is_some() { 1 } else { 4 };
-        if !(crate::tr::k("dial") && tuning.brisk) { self.dialer.defer(turn.now + rtts * tuning.expected_rtt + dial::STAGGER); }
+        self.dialer.defer(turn.now + rtts * tuning.expected_rtt + dial::STAGGER);
         self.traffic.allowance.spend(SET_UP_CELLS);
-crate::tr::say(|| format!("B {} rtt {} slack {} crowded {} cap {}", crate::tr::r(&circuit.relays), choice.route.rtt_us/1000, choice.route.slack_us, choice.route.crowded, circuit.proving.as_ref().unwrap().cells_per_s)); //TR
         self.circuits.add(Some(circuit));
         Some(Activity::Built)
     }
@@ -296,7 +286,6 @@ crate::tr::say(|| format!("B {} rtt {} slack {} crowded {} cap {}", crate::tr::r
         let Some(circuit) = Some(&mut self.circuits[id]).filter(|circuit| circuit.is_chosen()) else { return };
         let Some(proving) = &mut circuit.proving else { return };
         let slack_us = timings.and_then(|timings| proving.timed(timings, &mut circuit.health.slack));
-crate::tr::say(|| format!("probed {:?} {slack_us:?}", circuit.role)); //TR
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             // One queue that holds up both of her circuits is one failure, and the last of them pays for it.
             let is_doubted =

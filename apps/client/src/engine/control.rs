@@ -41,7 +41,7 @@ impl Core {
             // other relays shows whether the silence is her own link's.
             let has_failed = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
             let is_needed =
-                crate::tr::k("dial") && self.expects_deaths(turn.now) && self.circuits.with_role(Role::Trying).and_then(|it| it.proving.as_ref()).zip(self.progress.chooser.as_ref()).is_some_and(|(it, chooser)| it.hops.iter().any(|hop| chooser.suspects.are_near(hop.place()))) || self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
+                self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
                 self.dial(&self.ranked_bureaus(turn.now), turn);
@@ -61,16 +61,6 @@ impl Core {
             if circuit.role == Role::Spare && !circuit.has_flights() && !awaited && !circuit.is_watched() {
                 circuit.close();
             }
-        }
-    }
-
-    pub(super) fn mind_control(&mut self) {
-        let answers = |id| self.circuits.iter().any(|it| it.id() == id && it.is_open() && !it.health.is_silent());
-        if let Some(control) = self.control().filter(|&control| answers(control))
-            && self.asks_by.replace(control).is_some_and(|before| !answers(before))
-        {
-            self.renewal.rerouted();
-            self.progress.rerouted();
         }
     }
 
@@ -106,7 +96,6 @@ impl Core {
             && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)
         {
             route.expected_rtt += self.traffic.lateness.get();
-crate::tr::say(|| format!("C dial {}", crate::tr::r(&route.hops.iter().map(|h| h.key).collect::<Vec<_>>()))); //TR
             route.brisk = self.expects_deaths(turn.now);
             self.traffic.allowance.spend(SET_UP_CELLS);
             self.dialer.delay(link, 2 * self.traffic.lateness.get());

@@ -91,12 +91,9 @@ impl Core {
                 self.probed(id, timings, turn);
             }
             WireEvent::Pong { hop, rtt } => {
-crate::tr::say(|| format!("pong {hop} {:?}", circuit.role)); //TR
                 // A relay that answers shows that the silence is not her own connection's.
                 self.traffic.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
-                if crate::tr::k("trace") && rtt <= circuit.rtt() { let further = circuit.health.trace(); self.traffic.allowance.spend(further.len() as f32 / 2.0); further.for_each(|hop| circuit.wire.ping(hop)); }
-                if crate::tr::k("pong") && hop == 0 && circuit.proving.as_ref().and_then(|it| it.choice.pings_us[0].or(it.choice.entry_us)).is_some_and(|us| micros(rtt) < us + 15_000) { self.traffic.allowance.heard(); }
                 if let (Role::Trying, Some(proving), Some(chooser)) =
                     (circuit.role, &mut circuit.proving, self.progress.chooser())
                 {
@@ -105,7 +102,7 @@ crate::tr::say(|| format!("pong {hop} {:?}", circuit.role)); //TR
                 if rtt <= circuit.rtt() {
                     self.traffic.lateness.prompt(turn.now);
                 }
-                if let Some(queue) = rtt.checked_sub(circuit.proving.as_ref().filter(|_| crate::tr::k("eq") && hop == 0).and_then(|it| it.choice.pings_us[0].or(it.choice.entry_us)).map_or(circuit.wire.timeout(), |us| circuit.wire.timeout().min(Duration::from_micros(us as u64 + 30_000)))) {
+                if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
                     // The whole circuit has more links to queue at.
                     self.traffic.queued(queue * (circuit.relays.len() as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
@@ -185,7 +182,6 @@ crate::tr::say(|| format!("pong {hop} {:?}", circuit.role)); //TR
     }
 
     fn suspect(&mut self, id: LinkId, hop: usize, turn: &Turn) {
-        if crate::tr::k("lift") && hop < self.circuits[id].relays.len() && self.traffic.lateness.is_quick(turn.now) { self.traffic.allowance.heard(); }
         if let Some((proving, chooser)) = self.circuits[id].proving.as_ref().zip(self.progress.chooser()) {
             chooser.suspects.note(&proving.hops, hop, turn.now);
         }

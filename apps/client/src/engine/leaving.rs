@@ -39,7 +39,6 @@ impl Core {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.traffic.own_link.explains(&service) },
             other => other,
         };
-crate::tr::say(|| format!("L {ending:?} {} {service:?}", crate::tr::r(&self.circuits[id].relays))); //TR
         tracing::debug!(?ending, ?service, "leaving a circuit");
         self.progress.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
         if ending != Ending::Closed {

@@ -33,7 +33,6 @@ impl Offers {
 
     /// Refuses one that was taken from those that wait.
     pub fn refuse(&mut self, attempt: &Attempt, cause: Refusal, turn: &mut Turn) {
-crate::tr::say(|| format!("R {:.3} {:.40}", turn.now.at_least_since(attempt.offered).as_secs_f32(), format!("{cause:?}"))); //TR
         self.backlog.left();
         turn.tell(Event::Refused { tag: attempt.offer.tag, cause });
     }

@@ -40,7 +40,6 @@ impl Core {
             snapshot: owed.snapshot(),
             shard: session.record().shard,
         };
-crate::tr::say(|| format!("S {:.3} {} {:?}", at.at_least_since(flight.attempt.offered).as_secs_f32(), flight.attempt.earlier.is_some(), proving.course.timing())); //TR
         flight.left = Some(Left { owed, first_payload: at, last_payload: at });
         turn.act(Action::Tell(at, sent));
     }
@@ -135,9 +134,7 @@ crate::tr::say(|| format!("S {:.3} {} {:?}", at.at_least_since(flight.attempt.of
         let wanted = replied.is_none() && !self.offers.are_abandoned;
         let again = attempt.again(first_payload, proving.memory, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
-crate::tr::say(|| format!("E {verdict:?} {} {} {:?}", replied.is_some(), retry.is_some(), timings.and_then(|t| slack_us(&proving.course, &t)))); //TR
         turn.tell(Event::Ended { tag, id: claim, verdict, timings, last_payload, cells, retry });
-        if crate::tr::k("pass") && again.is_some() { self.offers.backlog.offered(); }
         again.into_iter().for_each(|attempt| self.offers.wait_again(attempt));
         if !verdict.is_proved() || self.counts.has_stopped(&self.circuits[id].relays) {
             self.heed_counts(turn);

@@ -57,7 +57,6 @@ impl Core {
                 return !is_held;
             }
         };
-crate::tr::say(|| format!("R 0 {:.40}", format!("{cause:?}"))); //TR
         shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
         false
     }
@@ -186,7 +185,6 @@ crate::tr::say(|| format!("R 0 {:.40}", format!("{cause:?}"))); //TR
             None => self.offers.backlog.hold(),
         }
         let blocked = matches!(self.status, Status::Blocked { .. });
-let mut why = String::new(); //TR
         let mut sent = false;
         while let Some(attempt) = self.offers.waiting.pop_front() {
             let (attempt, cause) = match &ready {
@@ -209,20 +207,18 @@ let mut why = String::new(); //TR
             let patience = if is_retry {
                 PATIENCE
             } else if attempt.is_message() && self.traffic.allowance.refuses_excess(turn.now) {
-                EXCESS_PATIENCE * crate::tr::n("ep", 1.0) as u32
+                EXCESS_PATIENCE
             } else if blocked && !self.offers.waiting.is_empty() {
                 BLOCKED_PATIENCE
             } else {
                 PATIENCE
             };
             if !hopeless && !turn.reached(attempt.since + patience) {
-if crate::tr::k("T") { let cs = match &cause { Refusal::Plan(p) => format!("{:?}", p.cause), c => format!("{c:?}") }; why = if ready.is_ok() { crate::tr::WHY.get().into() } else { cs.split([' ', '(']).next().unwrap().into() }; } //TR
                 self.offers.waiting.push_front(attempt);
                 break;
             }
             self.offers.refuse(&attempt, cause, turn);
         }
-if crate::tr::k("T") { use crate::routing::progress::Activity as A; let st = |r| self.circuits.with_role(r).map_or("-", |c: &Circuit| if !c.is_open() {"opening"} else if c.health.is_warned() {"warned"} else if c.health.is_silent() {"silent"} else if c.health.is_fit() {"fit"} else {"doubt"}); crate::tr::held(format!("a={} s={} t={} {} {} {why}", st(Role::Active), st(Role::Standby), st(Role::Trying), match self.progress.activity { A::Free => "free", A::Until(_) => "until", A::Asking{..} => "ask", A::Scouting{..} => "scout", A::Drawn{..} => "drawn", A::Built => "built" }, if self.traffic.allowance.is_in_force(turn.now) {"ALLOW"} else {"."})); } //TR
         if ready.is_ok() && self.streams.has_had_any() {
             let flow = self.traffic.pace.flow();
             if std::mem::replace(&mut self.traffic.flow, flow) != flow {
@@ -234,7 +230,6 @@ if crate::tr::k("T") { use crate::routing::progress::Activity as A; let st = |r|
 
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, id: LinkId, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
-crate::tr::WHY.set("clearance"); //TR
         // All else was found in order, so only overdue times can be why there is none.
         let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
             return Some((attempt, Cause::Busy.into()));
@@ -252,14 +247,12 @@ crate::tr::WHY.set("clearance"); //TR
         if !attempt.may_leave(proving.memory, turn.now) {
             return Some((attempt, Refusal::BureauChanged));
         }
-crate::tr::WHY.set("allowance"); //TR
         if attempt.is_message() && !self.traffic.allowance.allows_message(turn) {
             return Some((attempt, Cause::Busy.into()));
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
         let paced = proving.paced_cells(&attempt);
-if crate::tr::k("T") { crate::tr::WHY.set(if self.traffic.pace.allows(paced, &mut circuit.wire, turn) {"backlog"} else {"pace"}); } //TR
         if !self.traffic.pace.allows(paced, &mut circuit.wire, turn)
             || attempt.is_message() && !self.offers.backlog.may_send(gap, turn)
         {

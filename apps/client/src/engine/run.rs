@@ -26,12 +26,6 @@ impl Core {
     pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
             self.progress.scout_answered(datagram, self.way.link(), now);
-            if self.progress.is_hailed(datagram, now) == Some(true) {
-                crate::tr::say(|| "hailed".into()); //TR
-                self.traffic.lateness.prompt(now);
-                self.traffic.last_heard = now;
-                self.traffic.allowance.heard();
-            }
             self.dialer.receive(datagram, now);
             return false;
         };
@@ -60,7 +54,6 @@ impl Core {
             }
             self.check_circuits(turn);
             self.mind_connections(turn);
-            if crate::tr::k("way") { self.mind_control(); }
             self.mind_comeback(now);
             self.choose(turn);
             self.take_back(now);

@@ -55,7 +55,6 @@ pub struct Core {
     pub(super) traffic: Traffic,
 
     pub(super) circuits: Circuits,
-    pub(super) asks_by: Option<LinkId>,
     pub(super) dialer: Dialer,
     pub(super) way: Way,
     /// Whether a circuit has found her bureau silent behind relays that answered, since one last opened there.
@@ -130,7 +129,6 @@ impl Core {
             questions: Questions::default(),
             traffic: Traffic::new(&profile.identity.public(), now),
             circuits: Circuits::default(),
-            asks_by: None,
             dialer,
             way: Way::default(),
             bureau_was_silent: false,

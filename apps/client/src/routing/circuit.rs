@@ -404,8 +404,7 @@ impl Circuit {
         let is_first = self.role == Role::Trying && self.health.probes == 0;
         if self.health.is_due(turn) && (is_first || allowance.take(turn)) {
             let pinged = self.health.probe(timeout, any_heard, turn);
-crate::tr::say(|| format!("C probe {:?} pings {pinged} {} to {}", self.role, crate::tr::r(&self.relays), timeout.as_millis())); //TR
-            if !(crate::tr::k("po") && self.health.suspect() == Some(0) && pinged == 1) { self.wire.probe(turn.now).ok(); }
+            self.wire.probe(turn.now).ok();
             // A ping goes half of the way on average.
             allowance.spend(pinged as f32 / 2.0);
             let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;

@@ -51,7 +51,6 @@ pub struct Health {
     pub probes: u32,
     /// When the next probe leaves. If one is `awaited`, it is overdue then.
     probe_at: Stamp,
-    probed_at: Stamp,
     awaited: bool,
     give_up_at: Stamp,
     silence: Option<Silence>,
@@ -91,8 +90,7 @@ impl Health {
             doubted: now,
             probes: 0,
             probe_at: now,
-            probed_at: now,
-    awaited: false,
+            awaited: false,
             give_up_at: now,
             silence: None,
             heeds_warnings_at: now,
@@ -181,10 +179,6 @@ impl Health {
         self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
     }
 
-    pub fn trace(&mut self) -> std::ops::Range<usize> {
-        self.silence.as_mut().filter(|it| it.pinged > 0).map_or(0..0, |silence| std::mem::replace(&mut silence.pinged, self.relays)..self.relays)
-    }
-
     /// The first relay that has left a ping unanswered.
     pub fn suspect(&self) -> Option<usize> {
         self.silence.as_ref().filter(|silence| silence.answered < silence.overdue).map(|silence| silence.answered)
@@ -255,7 +249,6 @@ impl Health {
     /// Counts a probe that is overdue, and names the first hop that does not answer once the circuit is taken for dead.
     /// Answers are overdue after `timeout`, and anything was last heard at `any_heard`.
     pub fn dead_hop(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Option<usize> {
-        if crate::tr::k("quick") && self.awaited && self.silence.as_ref().is_some_and(|it| any_heard > Some(it.since) && it.witnessed < WITNESSED) { self.probe_at = self.probe_at.min(self.probed_at + timeout); }
         if self.awaited && self.is_due(turn) {
             self.awaited = false;
             let silence = self.fall_silent(turn.now);
@@ -268,7 +261,6 @@ impl Health {
             // Its entry answers through a queue, which a new circuit would have to pass too.
             1.. if any_heard.is_none() => 2 * LONGEST_SILENCE,
             _ if silence.witnessed < WITNESSED || any_heard.is_none() || !is_traced => LONGEST_SILENCE,
-            _ if silence.warned => Duration::from_millis(crate::tr::n("warn", 800.0) as u64),
             answered if answered == self.relays => ENDPOINT_SILENCE,
             _ => LEAST_SILENCE,
         };
@@ -282,7 +274,6 @@ impl Health {
         let doublings = lost.saturating_sub(WITNESSED.into());
         let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
-        self.probed_at = turn.now;
         // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
         // every other client may be asking too, and the entry is the first to show a queue.
         let pinged = match unheard {

@@ -70,7 +70,6 @@ pub struct Progress {
     pub head_start: HeadStart,
     /// Whether a circuit has passed since her destination was last kept.
     pub has_arrived: bool,
-    pub hail: Option<Scouted>,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }
@@ -101,7 +100,6 @@ impl Progress {
     }
 
     pub fn enter(&mut self, activity: Activity) {
-        self.spent.extend(self.hail.take().map(|hail| hail.nonce));
         if let Activity::Scouting { challenges, .. } = std::mem::replace(&mut self.activity, activity) {
             self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
         }
@@ -132,7 +130,7 @@ impl Progress {
     }
 
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let challenges = if let Activity::Scouting { challenges, .. } = &mut self.activity { challenges } else { self.hail.as_mut_slice() };
+        let Activity::Scouting { challenges, .. } = &mut self.activity else { return };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
             let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
             out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
@@ -149,13 +147,6 @@ impl Progress {
             challenge.answered = true;
             chooser.scouted(challenge.relay.address, micros(now.at_most_since(sent) / link.first_rtts()));
         }
-    }
-
-    pub fn is_hailed(&mut self, datagram: &[u8], now: Stamp) -> Option<bool> {
-        let (hail, Activity::Drawn { choice, .. }) = (self.hail.as_mut()?, &self.activity) else { return None };
-        Answer::decode(datagram).filter(|answer| answer.nonce == hail.nonce)?;
-        hail.answered = true;
-        Some(now <= hail.sent? + choice.entry_us.map_or(choice.predicted_rtt() / 2, crate::turn::time) + std::time::Duration::from_millis(15))
     }
 
     pub fn keep(&self, with_plan: bool, turn: &mut Turn) {

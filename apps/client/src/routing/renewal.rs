@@ -139,8 +139,7 @@ impl Renewal {
         }
         // A new circuit's landmarks need not sit out the pause that follows every answer.
         let first_need = is_lacking && self.asks.is_empty() && self.fruitless <= 1 && leases.snapshot().is_some();
-        let is_new_way = crate::tr::k("lease") && self.is_asking() && self.asks.iter().all(|ask| ask.via != via);
-        if leases.is_storing() || !is_new_way && !first_need && !turn.reached(self.quiet_until) {
+        if leases.is_storing() || !first_need && !turn.reached(self.quiet_until) {
             return None;
         }
         let answer_within = if needs.riding && !urgent { REPLY_WAIT } else { Duration::ZERO };

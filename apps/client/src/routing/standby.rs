@@ -54,7 +54,7 @@ impl Search {
         let Some(active) = circuits.with_role(Role::Active) else { return true };
         let standby = circuits.with_role(Role::Standby).map(|standby| &standby.health);
         if let Some(since) = active.health.silent_since() {
-            let overdue = since + if crate::tr::k("early") || crate::tr::k("e2") && active.health.suspect() > Some(0) {1} else {2} * active.wire.timeout();
+            let overdue = since + 2 * active.wire.timeout();
             // If the endpoint has only stalled, it must not come back to a new circuit from each of its clients.
             return !active.health.is_warned() && standby.is_none_or(|it| it.is_silent()) && turn.reached(overdue);
         }
@@ -64,7 +64,7 @@ impl Search {
             && is_affordable
             // In a crowd it would take the place of somebody who has no circuit at all.
             && active.proving.as_ref().is_none_or(|proving| !proving.choice.is_crowded())
-            && sent > crate::tr::n("few", FEW_ROUND_TRIPS as f32) as u64
+            && sent > FEW_ROUND_TRIPS
             && self.next_at.is_some_and(|at| self.tries == 0 && sent > MANY_ROUND_TRIPS || turn.reached(at))
     }
 }

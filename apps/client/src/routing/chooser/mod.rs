@@ -216,7 +216,6 @@ impl Chooser {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
-crate::tr::say(|| format!("P {}", { let p = self.memory.plan.as_ref().unwrap(); p.routes.iter().map(|r| format!("{}/{}", crate::tr::r(&p.hops(r).unwrap().iter().map(|h| h.key).collect::<Vec<_>>()), r.slack_us)).collect::<Vec<_>>().join(" ") })); //TR
                 if self.note_reoffered() && self.usable(standpoint).is_empty() {
                     return self.tries_left = 0;
                 }
@@ -393,7 +392,7 @@ crate::tr::say(|| format!("P {}", { let p = self.memory.plan.as_ref().unwrap(); 
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
-        let relays = self.suspects.ids().filter(|id| crate::tr::k("shun") && self.avoided.iter().all(|it| it.0 != *id)).chain(self.avoided.iter().rev().map(|&(relay, ..)| relay)).take(Request::MOST_SHUNNED);
+        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, ..)| relay);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
@@ -471,7 +470,7 @@ crate::tr::say(|| format!("P {}", { let p = self.memory.plan.as_ref().unwrap(); 
         };
         let best = usable.iter().map(rank).min()?;
         // A new plan is quicker than a try at a route that is likely to be dead.
-        if best.0 && (crate::tr::k("ask") && (best.2 == 0 || crate::tr::k("all")) || !standpoint.cut_off) && self.tries_left < TRIES_PER_PLAN {
+        if best.0 && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
             return None;
         }
         usable.retain(|route| rank(route) == best);
@@ -489,7 +488,7 @@ crate::tr::say(|| format!("P {}", { let p = self.memory.plan.as_ref().unwrap(); 
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, entry_us: self.pings.least_us_to(relays[0]), pings_us, ample },
+            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample },
         })
     }
 
@@ -513,7 +512,6 @@ crate::tr::say(|| format!("P {}", { let p = self.memory.plan.as_ref().unwrap(); 
 
     /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
-crate::tr::say(|| format!("refuse {:?}", refusal.cause)); //TR
         // A moment in which her link or the relays stall gives these too, so the first is checked with new pings.
         let may_pass = matches!(
             refusal.cause,

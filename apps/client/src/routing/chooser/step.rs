@@ -42,7 +42,6 @@ pub struct Choice {
     pub fast_stage: Option<u8>,
     /// Where she reaches its entry.
     pub(super) entry: Peer,
-    pub entry_us: Option<u32>,
     pub pings_us: Hops<Option<u32>>,
     /// Whether it should have had so much slack that lateness is its relays' fault.
     pub(super) ample: bool,

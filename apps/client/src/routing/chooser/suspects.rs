@@ -55,10 +55,6 @@ impl Suspects {
         self.0.iter().any(|suspect| share_a_site(suspect.place, place))
     }
 
-    pub(super) fn ids(&self) -> impl Iterator<Item = alibi_protocol::advice::RelayId> {
-        self.0.iter().map(|suspect| (&suspect.key).into())
-    }
-
     pub fn any(&self) -> bool {
         !self.0.is_empty()
     }
