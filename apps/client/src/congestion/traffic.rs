@@ -37,6 +37,11 @@ impl Traffic {
         (self.lateness.queued_until() <= now).then_some(self.last_heard)
     }
 
+    pub fn heard(&mut self, now: Stamp) {
+        self.last_heard = now;
+        self.allowance.heard();
+    }
+
     /// Takes the time that an answer spent in queues.
     pub fn queued(&mut self, queue: Duration, now: Stamp) {
         self.lateness.answered(queue, now);

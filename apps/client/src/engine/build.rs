@@ -75,7 +75,8 @@ impl Core {
             Activity::Scouting { challenges, until } => (challenges.iter().all(|challenge| challenge.answered)
                 || turn.reached(*until))
             .then_some(Activity::Free),
-            Activity::Drawn { .. } => self.traffic.may_set_up(turn).then(|| self.build(turn)).flatten(),
+            Activity::Drawn { .. } if !self.traffic.may_set_up(turn) => self.hail(turn).and(None),
+            Activity::Drawn { .. } => self.pass_over_silent_entry(turn.now).or_else(|| self.build(turn)),
             Activity::Built => None,
         };
         next.map(|activity| self.progress.enter(activity)).is_some()
@@ -105,16 +106,16 @@ impl Core {
                 request: request.into(),
                 nonce: turn.shared.random.random(),
                 asks: 0,
+                via: None,
                 until: self.progress.ask_at,
             },
             Step::Scout(relays) => {
-                let challenge = |&relay| {
-                    let nonce = turn.shared.random.random();
-                    turn.open(LinkId(nonce), self.way.link(), relay);
-                    Scouted { relay, nonce, sent: None, answered: false }
-                };
+                let challenge = |&relay| Scouted::new(relay, self.way.link(), turn);
                 let challenges = relays.iter().cycle().take(CHALLENGES * relays.len()).map(challenge).collect();
-                Activity::Scouting { challenges, until: turn.after(SCOUT_WAIT * self.way.link().first_rtts()) }
+                // Some of them may have died too, and one that lives answers sooner than a whole circuit does.
+                let control = self.control().filter(|_| self.expects_deaths(turn.now));
+                let wait = control.map_or(SCOUT_WAIT, |id| self.circuits[id].wire.timeout().min(SCOUT_WAIT));
+                Activity::Scouting { challenges, until: turn.after(wait * self.way.link().first_rtts()) }
             }
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
@@ -157,11 +158,15 @@ impl Core {
         // No plan can be checked under a key that she lacks, and that is not the planners' fault.
         let control = self.control().filter(|_| self.renewal.trouble() != Refusal::UnknownSigner)?;
         let standpoint = self.standpoint();
-        let Activity::Asking { request, nonce, asks, until } = &mut self.progress.activity else { return None };
+        let Activity::Asking { request, nonce, asks, via, until } = &mut self.progress.activity else { return None };
         if !turn.reached(*until) {
             return None;
         }
         let circuit = &mut self.circuits[control];
+        // It would use up the allowance that she needs to dial a circuit that answers.
+        if *asks == 0 && circuit.health.is_silent() {
+            return None;
+        }
         let passes_probes = circuit.health.is_fit() && self.traffic.lateness.get().is_zero();
         if *asks > 0 {
             circuit.answer_overdue(turn);
@@ -176,6 +181,7 @@ impl Core {
         };
         self.traffic.allowance.spend(SET_UP_CELLS);
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
+        *via = Some(control);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
     }

@@ -64,6 +64,16 @@ impl Core {
         }
     }
 
+    /// Lets a request for a lease or a plan leave again at once, if its circuit does not answer and another does.
+    pub(super) fn ask_elsewhere(&mut self) {
+        let answering = || self.circuits.iter().filter(|it| it.is_open() && !it.health.is_silent());
+        let has_failed = |id| answering().next().is_some() && answering().all(|it| it.id() != id);
+        if self.renewal.asked_by().is_some_and(has_failed) {
+            self.renewal.ask_again();
+        }
+        self.progress.reroute(has_failed);
+    }
+
     pub(super) fn try_tcp(&mut self, turn: &mut Turn) {
         let is_silent = |control| self.circuits[control].health.is_silent();
         if self.way.link() == Link::Udp && self.way.doubts_udp(turn) && self.control().is_some_and(is_silent) {

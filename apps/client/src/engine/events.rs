@@ -93,7 +93,7 @@ impl Core {
             WireEvent::Pong { hop, rtt } => {
                 // A relay that answers shows that the silence is not her own connection's.
                 self.traffic.last_heard = turn.now;
-                circuit.health.heard_relay(hop);
+                circuit.heard_relay(hop, rtt, &mut self.traffic.allowance, turn.now);
                 if let (Role::Trying, Some(proving), Some(chooser)) =
                     (circuit.role, &mut circuit.proving, self.progress.chooser())
                 {
@@ -238,10 +238,6 @@ impl Core {
         if moves_on {
             self.leave_instance(endpoint, way, turn);
         }
-        if self.control().is_none() {
-            self.renewal.rerouted();
-            self.progress.rerouted();
-        }
     }
 
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
@@ -258,6 +254,9 @@ impl Core {
                 circuit.wire.close();
                 self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if let Some(hop) = circuit.health.suspect() {
+                if circuit.health.is_cut_beyond_entry() {
+                    self.traffic.allowance.heard();
+                }
                 self.suspect(id, hop, turn);
             } else if circuit.is_chosen()
                 && circuit.proving.as_ref().and_then(|it| self.leases.vouch_for(&it.course)) == Some(false)

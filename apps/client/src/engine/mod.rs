@@ -9,6 +9,7 @@ mod claims;
 mod control;
 mod events;
 mod forecast;
+mod hailing;
 mod leasing;
 mod leaving;
 mod offers;

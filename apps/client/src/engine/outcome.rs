@@ -135,7 +135,10 @@ impl Core {
         let again = attempt.again(first_payload, proving.memory, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id: claim, verdict, timings, last_payload, cells, retry });
-        again.into_iter().for_each(|attempt| self.offers.wait_again(attempt));
+        if let Some(attempt) = again {
+            self.offers.wait_again(attempt);
+            self.offers.backlog.offered();
+        }
         if !verdict.is_proved() || self.counts.has_stopped(&self.circuits[id].relays) {
             self.heed_counts(turn);
         }

@@ -26,6 +26,7 @@ impl Core {
     pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
             self.progress.scout_answered(datagram, self.way.link(), now);
+            self.hail_answered(datagram, now);
             self.dialer.receive(datagram, now);
             return false;
         };
@@ -34,8 +35,7 @@ impl Core {
             self.traffic.lateness.prompt(now);
         }
         if taken || prompt {
-            self.traffic.last_heard = now;
-            self.traffic.allowance.heard();
+            self.traffic.heard(now);
         }
         taken
     }
@@ -54,6 +54,7 @@ impl Core {
             }
             self.check_circuits(turn);
             self.mind_connections(turn);
+            self.ask_elsewhere();
             self.mind_comeback(now);
             self.choose(turn);
             self.take_back(now);

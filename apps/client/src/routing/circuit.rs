@@ -387,6 +387,18 @@ impl Circuit {
         self.wire.hold_queries(!(wanted && allowance.take(turn)));
     }
 
+    /// Takes the answer to a ping. Once a silent circuit's entry answers, the hops behind it are asked at once.
+    pub fn heard_relay(&mut self, hop: usize, rtt: Duration, allowance: &mut Allowance, now: Stamp) {
+        let is_prompt = self.proving.as_ref().is_some_and(|proving| proving.choice.is_entry_prompt(rtt));
+        let was_unprobed = self.health.suspect() == Some(0);
+        let further = self.health.heard_relay(hop, is_prompt);
+        if was_unprobed && !further.is_empty() && rtt <= self.wire.timeout() {
+            self.wire.probe(now).ok();
+        }
+        allowance.spend(further.len() as f32 / 2.0);
+        further.for_each(|hop| self.wire.ping(hop));
+    }
+
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
     pub fn probe(
         &mut self,
@@ -404,7 +416,10 @@ impl Circuit {
         let is_first = self.role == Role::Trying && self.health.probes == 0;
         if self.health.is_due(turn) && (is_first || allowance.take(turn)) {
             let pinged = self.health.probe(timeout, any_heard, turn);
-            self.wire.probe(turn.now).ok();
+            // No probe gets past an entry that answers nothing, and in an overload a ping takes a quarter of the packets.
+            if pinged != 1 || self.health.suspect() != Some(0) {
+                self.wire.probe(turn.now).ok();
+            }
             // A ping goes half of the way on average.
             allowance.spend(pinged as f32 / 2.0);
             let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;

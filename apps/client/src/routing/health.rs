@@ -4,6 +4,7 @@
 //! costs the network several round trips, so trouble that others may share is sat out: a delay that keeps changing is a
 //! queue, and silence on every circuit is the client's own connection. A detour's delay does not change.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use alibi_base::Stamp;
@@ -24,7 +25,7 @@ const QUEUED_US: u32 = 20_000;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
+const QUEUE_PATIENCE_S: Range<f32> = 4.0..9.0;
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
@@ -49,7 +50,8 @@ pub struct Health {
     /// When it was last fit, and the probes since.
     doubted: Stamp,
     pub probes: u32,
-    /// When the next probe leaves. If one is `awaited`, it is overdue then.
+    /// When the latest probe left, and when the next does. If one is `awaited`, it is overdue then.
+    probed_at: Stamp,
     probe_at: Stamp,
     awaited: bool,
     give_up_at: Stamp,
@@ -68,6 +70,8 @@ struct Silence {
     overdue: usize,
     /// How many relays, from the entry on, are known to pass cells.
     answered: usize,
+    /// Whether the entry's latest answer met no queue.
+    is_entry_prompt: bool,
 }
 
 /// A circuit whose probes stay late.
@@ -89,6 +93,7 @@ impl Health {
             has_queued: false,
             doubted: now,
             probes: 0,
+            probed_at: now,
             probe_at: now,
             awaited: false,
             give_up_at: now,
@@ -168,6 +173,7 @@ impl Health {
             pinged: 0,
             overdue: 0,
             answered: 0,
+            is_entry_prompt: false,
         })
     }
 
@@ -175,13 +181,25 @@ impl Health {
         (self.last_heard, self.silence) = (now, None);
     }
 
-    pub fn heard_relay(&mut self, hop: usize) {
-        self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
+    /// Takes the answer to a ping, and returns the further relays that are now worth one.
+    pub fn heard_relay(&mut self, hop: usize, is_prompt: bool) -> Range<usize> {
+        let Some(silence) = &mut self.silence else { return 0..0 };
+        silence.answered = silence.answered.max(hop + 1);
+        if hop > 0 || silence.pinged == 0 {
+            return 0..0;
+        }
+        silence.is_entry_prompt = is_prompt;
+        std::mem::replace(&mut silence.pinged, self.relays)..self.relays
     }
 
     /// The first relay that has left a ping unanswered.
     pub fn suspect(&self) -> Option<usize> {
         self.silence.as_ref().filter(|silence| silence.answered < silence.overdue).map(|silence| silence.answered)
+    }
+
+    /// Whether a relay is silent behind an entry that answers as soon as ever, which no overload of the network explains.
+    pub fn is_cut_beyond_entry(&self) -> bool {
+        self.suspect().is_some() && self.silence.as_ref().is_some_and(|silence| silence.is_entry_prompt)
     }
 
     /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
@@ -249,6 +267,12 @@ impl Health {
     /// Counts a probe that is overdue, and names the first hop that does not answer once the circuit is taken for dead.
     /// Answers are overdue after `timeout`, and anything was last heard at `any_heard`.
     pub fn dead_hop(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Option<usize> {
+        // Her waits grew while nothing answered. Now that something has, they would only put off the verdict.
+        if self.awaited
+            && self.silence.as_ref().is_some_and(|it| any_heard > Some(it.since) && it.witnessed < WITNESSED)
+        {
+            self.probe_at = self.probe_at.min(self.probed_at + timeout);
+        }
         if self.awaited && self.is_due(turn) {
             self.awaited = false;
             let silence = self.fall_silent(turn.now);
@@ -273,7 +297,8 @@ impl Health {
         let unheard = self.silent_since().is_some_and(|since| any_heard <= Some(since));
         let doublings = lost.saturating_sub(WITNESSED.into());
         let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
-        (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
+        (self.probes, self.awaited) = (self.probes + 1, true);
+        (self.probed_at, self.probe_at) = (turn.now, turn.after(wait));
         // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
         // every other client may be asking too, and the entry is the first to show a queue.
         let pinged = match unheard {

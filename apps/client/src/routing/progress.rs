@@ -6,7 +6,7 @@ use alibi_onion::{LinkId, Outgoing, Purpose};
 use alibi_protocol::advice::{Goal, Request};
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
-use rand::CryptoRng;
+use rand::{CryptoRng, Rng};
 
 use super::memories::Memories;
 use crate::Refusal;
@@ -24,6 +24,8 @@ pub enum Activity {
         request: Box<Request>,
         nonce: u32,
         asks: u8,
+        /// The circuit by which the latest went.
+        via: Option<LinkId>,
         until: Stamp,
     },
     Scouting {
@@ -56,6 +58,14 @@ pub struct Scouted {
     pub answered: bool,
 }
 
+impl Scouted {
+    pub fn new(relay: Peer, link: Link, turn: &mut Turn) -> Self {
+        let nonce = turn.shared.random.random();
+        turn.open(LinkId(nonce), link, relay);
+        Self { relay, nonce, sent: None, answered: false }
+    }
+}
+
 #[derive(Default)]
 pub struct Progress {
     pub chooser: Option<Box<Chooser>>,
@@ -70,6 +80,8 @@ pub struct Progress {
     pub head_start: HeadStart,
     /// Whether a circuit has passed since her destination was last kept.
     pub has_arrived: bool,
+    /// The challenge to a drawn circuit's entry.
+    pub hail: Option<Scouted>,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }
@@ -100,6 +112,7 @@ impl Progress {
     }
 
     pub fn enter(&mut self, activity: Activity) {
+        self.spent.extend(self.hail.take().map(|hail| hail.nonce));
         if let Activity::Scouting { challenges, .. } = std::mem::replace(&mut self.activity, activity) {
             self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
         }
@@ -118,9 +131,11 @@ impl Progress {
         if let Activity::Drawn { hops, .. } = &self.activity { &hops[..] } else { &[] }
     }
 
-    /// Lets a request whose circuit is gone be made again at once.
-    pub fn rerouted(&mut self) {
-        if let Activity::Asking { asks, until, .. } = &mut self.activity {
+    /// Lets a request be made again at once, if it went by a circuit that `has_failed`.
+    pub fn reroute(&mut self, has_failed: impl Fn(LinkId) -> bool) {
+        if let Activity::Asking { asks, via, until, .. } = &mut self.activity
+            && via.take_if(|via| has_failed(*via)).is_some()
+        {
             (*asks, *until) = (0, Stamp::default());
         }
     }
@@ -130,7 +145,10 @@ impl Progress {
     }
 
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let Activity::Scouting { challenges, .. } = &mut self.activity else { return };
+        let challenges = match &mut self.activity {
+            Activity::Scouting { challenges, .. } => challenges,
+            _ => self.hail.as_mut_slice(),
+        };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
             let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
             out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });

@@ -79,11 +79,9 @@ pub struct Renewal {
 }
 
 impl Renewal {
-    /// Lets a request whose circuit is gone be made again at once.
-    pub fn rerouted(&mut self) {
-        if self.is_asking() {
-            self.ask_again();
-        }
+    /// The circuit by which the latest request went, until an answer comes.
+    pub fn asked_by(&self) -> Option<LinkId> {
+        self.asks.first().map(|ask| ask.via)
     }
 
     /// Lets the next request leave at once.
@@ -93,7 +91,9 @@ impl Renewal {
 
     /// Awaits none of the answers that are on their way.
     pub fn forget_asks(&mut self) {
-        self.rerouted();
+        if self.is_asking() {
+            self.ask_again();
+        }
         self.asks.clear();
     }
 

@@ -392,7 +392,9 @@ impl Chooser {
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
-        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, ..)| relay);
+        let avoided = || self.avoided.iter().rev().map(|&(relay, ..)| relay);
+        let suspects = self.suspects.beyond_entries().filter(|&suspect| avoided().all(|relay| relay != suspect));
+        let relays = avoided().chain(suspects).take(Request::MOST_SHUNNED);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
@@ -470,7 +472,7 @@ impl Chooser {
         };
         let best = usable.iter().map(rank).min()?;
         // A new plan is quicker than a try at a route that is likely to be dead.
-        if best.0 && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
+        if best.0 && self.tries_left < TRIES_PER_PLAN {
             return None;
         }
         usable.retain(|route| rank(route) == best);
@@ -485,10 +487,21 @@ impl Chooser {
         // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
         // A new entry is always pinged, since nobody else can time that link.
         let ping = self.trouble.as_ref().map_or(!ample && !route.crowded, |cause| *cause != Cause::Busy);
-        let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
+        let entry_us = self.pings.least_us_to(relays[0]);
+        let pinged_hops = if ping { relays.len() } else { entry_us.is_none().into() };
         Some(Step::Build {
             hops,
-            choice: Choice { relays, route, pinged_hops, late_stage: None, fast_stage: None, entry, pings_us, ample },
+            choice: Choice {
+                relays,
+                route,
+                pinged_hops,
+                late_stage: None,
+                fast_stage: None,
+                entry,
+                entry_us,
+                pings_us,
+                ample,
+            },
         })
     }
 

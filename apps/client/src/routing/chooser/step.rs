@@ -11,6 +11,8 @@ use crate::routing::chooser::Chooser;
 
 /// With this much slack on top of the queues that its plan expects, a circuit can afford fuller relays.
 const TOLERANT_SLACK_US: u32 = 8_000;
+/// A ping that is no later than this has met no queue that could make a whole circuit seem silent.
+const PROMPT: Duration = Duration::from_millis(15);
 
 /// What a client that wants a circuit should do next.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,6 +44,8 @@ pub struct Choice {
     pub fast_stage: Option<u8>,
     /// Where she reaches its entry.
     pub(super) entry: Peer,
+    /// Her least time to that entry, before this circuit.
+    pub(super) entry_us: Option<u32>,
     pub pings_us: Hops<Option<u32>>,
     /// Whether it should have had so much slack that lateness is its relays' fault.
     pub(super) ample: bool,
@@ -54,6 +58,12 @@ impl Choice {
 
     pub fn predicted_rtt(&self) -> Duration {
         Duration::from_micros(self.route.rtt_us.into())
+    }
+
+    /// Whether a ping to its entry took no longer than usual.
+    pub fn is_entry_prompt(&self, rtt: Duration) -> bool {
+        let usual = self.pings_us[0].or(self.entry_us).unwrap_or(self.route.rtt_us / 2);
+        rtt <= Duration::from_micros(usual.into()) + PROMPT
     }
 
     /// Whether to tell its relays that it can afford longer queues. That hints at the policy, so they are told only in

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::Point;
+use alibi_protocol::advice::RelayId;
 use alibi_records::snapshot::Entry;
 
 /// Relays that claim to be this close may share a site.
@@ -53,6 +54,11 @@ impl Suspects {
 
     pub fn are_near(&self, place: Point) -> bool {
         self.0.iter().any(|suspect| share_a_site(suspect.place, place))
+    }
+
+    /// Those whose silence cannot be her own link's.
+    pub(super) fn beyond_entries(&self) -> impl Iterator<Item = RelayId> {
+        self.0.iter().filter(|suspect| !suspect.was_entry).map(|suspect| RelayId::from(&suspect.key))
     }
 
     pub fn any(&self) -> bool {
