@@ -6,6 +6,7 @@ mod causes;
 mod clock;
 mod clocks;
 mod connections;
+mod deaths;
 mod entries;
 mod exposure;
 mod history;

@@ -50,9 +50,9 @@ fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_no_change_of_circui
     }
 }
 
-fn passing_queue_costs_a_circuit(&seed: &u64) -> bool {
+fn passing_queue_costs_a_circuit(seed: u64, ms: RangeInclusive<u64>) -> bool {
     let mut sim = working(seed);
-    sim.slow = Some((ENDPOINT, 30..=150));
+    sim.slow = Some((ENDPOINT, ms));
     offer_each_half_second(&mut sim, 5);
     sim.slow = None;
     offer_each_half_second(&mut sim, 10);
@@ -62,14 +62,14 @@ fn passing_queue_costs_a_circuit(&seed: &u64) -> bool {
 #[test]
 fn of_thousands_of_passing_queues_only_one_as_steady_as_a_detour_costs_a_circuit() {
     // Four times in a row agree by chance about once in these, and nothing then tells the queue from a detour.
-    let changed: Vec<_> = (200..3_200).filter(passing_queue_costs_a_circuit).collect();
+    let changed: Vec<_> = (200..3_200).filter(|&seed| passing_queue_costs_a_circuit(seed, 30..=150)).collect();
     assert!(changed.len() <= 1, "{changed:?}");
 }
 
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_no_passing_queue_costs_a_circuit() {
-    assert!(!passing_queue_costs_a_circuit(&2362), "a known issue: four times that agree by chance look like a detour");
+    assert!(!passing_queue_costs_a_circuit(2362, 40..=41), "a known issue: four times that agree look like a detour");
 }
 
 #[test]
