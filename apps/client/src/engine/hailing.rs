@@ -14,7 +14,9 @@ use crate::turn::Turn;
 
 impl Core {
     pub(super) fn hail(&mut self, turn: &mut Turn) -> Option<()> {
-        let is_in_doubt = self.circuits[self.control()?].health.suspect() == Some(0)
+        let circuit = &self.circuits[self.control()?];
+        let is_in_doubt = circuit.health.suspect() == Some(0)
+            && circuit.is_worth_hurrying()
             && !self.traffic.allowance.has_met_queue(turn.now);
         if is_in_doubt && self.progress.hail.is_none() && self.way.link() == Link::Udp {
             let entry = self.progress.drawn().first()?.as_entry(self.is_ipv6_only())?;

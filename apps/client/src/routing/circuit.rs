@@ -274,6 +274,11 @@ impl Circuit {
         matches!(self.role, Role::Active | Role::Standby | Role::Trying)
     }
 
+    /// Whether to spend cells on finding out soon why it is silent. In a crowd, each would have somebody shed.
+    pub fn is_worth_hurrying(&self) -> bool {
+        self.is_chosen() && self.proving.as_ref().is_some_and(|proving| !proving.choice.is_crowded())
+    }
+
     pub fn has_flights(&self) -> bool {
         self.proving.as_ref().is_some_and(|proving| !proving.flights.is_empty())
     }
@@ -391,7 +396,8 @@ impl Circuit {
     pub fn heard_relay(&mut self, hop: usize, rtt: Duration, allowance: &mut Allowance, now: Stamp) {
         let is_prompt = self.proving.as_ref().is_some_and(|proving| proving.choice.is_entry_prompt(rtt));
         let was_unprobed = self.health.suspect() == Some(0);
-        let further = self.health.heard_relay(hop, is_prompt);
+        self.health.heard_relay(hop);
+        let further = if hop == 0 && self.is_worth_hurrying() { self.health.heard_entry(is_prompt) } else { 0..0 };
         if was_unprobed && !further.is_empty() && rtt <= self.wire.timeout() {
             self.wire.probe(now).ok();
         }

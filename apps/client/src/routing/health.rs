@@ -181,13 +181,13 @@ impl Health {
         (self.last_heard, self.silence) = (now, None);
     }
 
-    /// Takes the answer to a ping, and returns the further relays that are now worth one.
-    pub fn heard_relay(&mut self, hop: usize, is_prompt: bool) -> Range<usize> {
-        let Some(silence) = &mut self.silence else { return 0..0 };
-        silence.answered = silence.answered.max(hop + 1);
-        if hop > 0 || silence.pinged == 0 {
-            return 0..0;
-        }
+    pub fn heard_relay(&mut self, hop: usize) {
+        self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
+    }
+
+    /// Takes the entry's answer to a ping, and returns the further relays that are now worth one.
+    pub fn heard_entry(&mut self, is_prompt: bool) -> Range<usize> {
+        let Some(silence) = self.silence.as_mut().filter(|silence| silence.pinged > 0) else { return 0..0 };
         silence.is_entry_prompt = is_prompt;
         std::mem::replace(&mut silence.pinged, self.relays)..self.relays
     }
