@@ -4,7 +4,7 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use alibi_base::{Home, codec};
+use alibi_base::{Home, checksummed, codec};
 use alibi_directory::Seen;
 use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
 use alibi_log::calls::Latest;
@@ -208,7 +208,7 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_anchor_has_restarted
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("sacked");
-    network.send("ana", "harbour", "hello").ok();
+    network.prove("ana", "harbour", "hello");
     let replicas = network.keep_directory_disks();
     ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -264,7 +264,8 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
     let has_an_id = |seen: Seen| (!seen.orders.is_empty()).then_some(()).ok_or(());
     eventually("the folder to know the directory's history, though it has given no order", || {
         network.run(&["admin", "members"]).ok();
-        has_an_id(codec::decode_prefix(&orders()[1..]).unwrap().0)
+        let record = orders().split_off(checksummed::header(4).len());
+        has_an_id(codec::decode_prefix(checksummed::take(&mut &record[..]).unwrap()).unwrap().0)
     });
     let invitation = network.invite("ana");
     let replicas = network.keep_directory_disks();
@@ -387,7 +388,7 @@ fn volunteers_are_called_back_after_a_restore_and_status_names_those_that_have_n
     network.start_volunteer(0);
     network.survey(&ANCHORS);
     network.await_status("7 volunteer relays");
-    network.send("ana", "harbour", "through restarted relays").ok();
+    network.prove("ana", "harbour", "through restarted relays");
 }
 
 #[test]
