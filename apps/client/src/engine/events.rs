@@ -93,7 +93,7 @@ impl Core {
             WireEvent::Pong { hop, rtt } => {
                 // A relay that answers shows that the silence is not her own connection's.
                 self.traffic.last_heard = turn.now;
-                circuit.heard_relay(hop, rtt, &mut self.traffic.allowance, turn.now);
+                circuit.heard_relay(hop, rtt, turn.now);
                 if let (Role::Trying, Some(proving), Some(chooser)) =
                     (circuit.role, &mut circuit.proving, self.progress.chooser())
                 {

@@ -274,7 +274,7 @@ impl Circuit {
         matches!(self.role, Role::Active | Role::Standby | Role::Trying)
     }
 
-    /// Whether to spend cells on finding out soon why it is silent. In a crowd, each would have somebody shed.
+    /// Whether to replace it as soon as a relay is seen to be dead. In a crowd, each such cell would have somebody shed.
     pub fn is_worth_hurrying(&self) -> bool {
         self.is_chosen() && self.proving.as_ref().is_some_and(|proving| !proving.choice.is_crowded())
     }
@@ -392,17 +392,14 @@ impl Circuit {
         self.wire.hold_queries(!(wanted && allowance.take(turn)));
     }
 
-    /// Takes the answer to a ping. Once a silent circuit's entry answers, the hops behind it are asked at once.
-    pub fn heard_relay(&mut self, hop: usize, rtt: Duration, allowance: &mut Allowance, now: Stamp) {
-        let is_prompt = self.proving.as_ref().is_some_and(|proving| proving.choice.is_entry_prompt(rtt));
-        let was_unprobed = self.health.suspect() == Some(0);
-        self.health.heard_relay(hop);
-        let further = if hop == 0 && self.is_worth_hurrying() { self.health.heard_entry(is_prompt) } else { 0..0 };
-        if was_unprobed && !further.is_empty() && rtt <= self.wire.timeout() {
+    /// Takes the answer to a ping.
+    pub fn heard_relay(&mut self, hop: usize, rtt: Duration, now: Stamp) {
+        // No probe left beside it, since the entry was silent.
+        if self.health.suspect() == Some(0) && rtt <= self.wire.timeout() {
             self.wire.probe(now).ok();
         }
-        allowance.spend(further.len() as f32 / 2.0);
-        further.for_each(|hop| self.wire.ping(hop));
+        let is_prompt = self.proving.as_ref().is_some_and(|proving| proving.choice.is_entry_prompt(rtt));
+        self.health.heard_relay(hop, is_prompt && self.is_worth_hurrying());
     }
 
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.

@@ -4,7 +4,6 @@
 //! costs the network several round trips, so trouble that others may share is sat out: a delay that keeps changing is a
 //! queue, and silence on every circuit is the client's own connection. A detour's delay does not change.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use alibi_base::Stamp;
@@ -25,7 +24,7 @@ const QUEUED_US: u32 = 20_000;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-const QUEUE_PATIENCE_S: Range<f32> = 4.0..9.0;
+const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
@@ -181,15 +180,13 @@ impl Health {
         (self.last_heard, self.silence) = (now, None);
     }
 
-    pub fn heard_relay(&mut self, hop: usize) {
-        self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
-    }
-
-    /// Takes the entry's answer to a ping, and returns the further relays that are now worth one.
-    pub fn heard_entry(&mut self, is_prompt: bool) -> Range<usize> {
-        let Some(silence) = self.silence.as_mut().filter(|silence| silence.pinged > 0) else { return 0..0 };
-        silence.is_entry_prompt = is_prompt;
-        std::mem::replace(&mut silence.pinged, self.relays)..self.relays
+    pub fn heard_relay(&mut self, hop: usize, is_prompt: bool) {
+        if let Some(silence) = &mut self.silence {
+            silence.answered = silence.answered.max(hop + 1);
+            if hop == 0 {
+                silence.is_entry_prompt = is_prompt;
+            }
+        }
     }
 
     /// The first relay that has left a ping unanswered.

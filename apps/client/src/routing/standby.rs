@@ -54,8 +54,7 @@ impl Search {
         let Some(active) = circuits.with_role(Role::Active) else { return true };
         let standby = circuits.with_role(Role::Standby).map(|standby| &standby.health);
         if let Some(since) = active.health.silent_since() {
-            let timeouts = if active.health.is_cut_beyond_entry() { 1 } else { 2 };
-            let overdue = since + timeouts * active.wire.timeout();
+            let overdue = since + 2 * active.wire.timeout();
             // If the endpoint has only stalled, it must not come back to a new circuit from each of its clients.
             return !active.health.is_warned() && standby.is_none_or(|it| it.is_silent()) && turn.reached(overdue);
         }
