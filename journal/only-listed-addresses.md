@@ -44,3 +44,18 @@ Now an address is listed only once that run of the relay has answered there, and
 which is as long as a check takes. So three replicas try, and one is enough. The witnesses, the providers' prefixes and the test for a route are deleted.
 
 **Cost.** A network whose directory has no IPv6 lists no IPv6 address, so a reporter with neither IPv4 nor NAT64 cannot use it. There a relay that has IPv6 is registered 1.2 s later.
+
+## On real processes with public addresses
+
+These ran on the `deployment` tests' internet, with one reporter sending at a time. Most ran once.
+
+| Event | Sends |
+|---|---|
+| A replica is dead, and a relay is replaced | All 12 passed, the slowest in 3.4 s. |
+| The directory is down, and relays start meanwhile | Refused, with the true reason. The first after its return took 1.3 s. |
+| The directory is restored | Refused until the anchors were surveyed, and then passed at once. |
+| A new bureau, a moved bureau, a new landmark, restarted volunteers, an entry by TCP | All passed, the slowest in 3.2 s. |
+| Her volunteers are all replaced, three times over | All passed, the slowest in 1.5 s. |
+| A new `send`, 100 ms away, from start to exit | 0.82 to 0.87 s after the first, and 0.83 to 0.87 s before the rule. |
+| One of just three relays moves to another port | **All failed**, for the 150 s that they were tried. The one send tried before the rule failed too. My guess, untested: she knows only two live relays, and cannot build the circuit that would tell her of more. |
+| A relay's IPv6 is blocked during its first registration | **It had no IPv6 entry** in the 22 s after the block ended. By the code, it registers again after five minutes. |
