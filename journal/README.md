@@ -76,10 +76,12 @@ An entry describes the code as it was then, and later entries replace some earli
 ## The newsroom
 
 - [Sealed items: two seals, and two signatures on an editor's key](sealed-items.md)
+- [What posting costs beside a plain file](the-cost-of-posting.md)
 - [How an editor reaches a bureau, and when an item leaves the outbox](desk-and-outbox.md)
 - [A certificate for each item](certificates-for-items.md)
 - [A page on loopback](a-page-on-loopback.md)
 - [Lending a session to a command](lent-sessions.md)
+- [Counts that outlive a kill](counts-that-outlive-a-kill.md)
 - [Telling a diversion from a stall](shifts.md)
 
 ## Planning, and the share that proves
@@ -98,6 +100,7 @@ An entry describes the code as it was then, and later entries replace some earli
 
 - [The client](client.md)
 - [Keeping her address from the cooperative](entries.md)
+- [A lasting sample of those who have seen her address](a-sample-of-entries.md)
 - [One estimate, one budget and a standby](standby.md)
 - [How long claims gather](claims.md)
 - [Letting claims, notices and leases ride](riding.md)
@@ -117,6 +120,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Queues that are not hers, and stops that the rule never made](queues-that-are-not-hers.md)
 - [Enough circuits for a file](circuits-for-a-file.md)
 - [Hosts behind NAT, and reporters with only IPv6](deployment.md)
+- [Send only to an address that the directory has reached](only-listed-addresses.md)
 
 ## Failures and overload
 
@@ -131,6 +135,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A crowd's packets](shedding.md)
 - [What still holds a client after a death, and where an overload queues](holds-and-queues.md)
 - [Refusing at the door](the-door.md)
+- [What a client waits for after a death](holds-after-a-death.md)
 - [A flood of set-ups](a-flood-of-set-ups.md)
 
 ## Speed and scale
