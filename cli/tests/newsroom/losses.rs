@@ -117,6 +117,8 @@ fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_u
     let (mut room, inbox) = (Newsroom::start(), format!("{}:7801", own_ip()));
     room.network.spawn("former", &["inbox", "--folder", "former", "--listen", &inbox]);
     add_endpoint(&mut room.network, "former", &format!("services.inbox.address = {inbox:?}"));
+    // If she had not heard of it, she would take it to have left, and find the reply.
+    room.succeed("send note --home ana --bureau former");
     find_a_reply_from_an_old_home(&room);
 }
 
