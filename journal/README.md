@@ -156,6 +156,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What the operator can see](what-the-operator-can-see.md)
 - [A tutorial that a test can run on a machine that stalls](the-tutorial.md)
 - [Upgrades and versions](upgrades.md)
+- [Installing and upgrading by the manual](upgrading-by-the-manual.md)
 - [One checksummed file format, and where migrations live](file-format.md)
 
 ## The lab
