@@ -338,7 +338,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::AddWitnesses { new, .. } if folder.network.witnesses.is_none() => {
             to_start(&session(folder)?.add_first_witnesses(&new).await?);
-            println!("Copy network.toml to every replica of the directory and the log before you start it.");
+            println!("Copy network.toml into the home of each of your nodes before you start it.");
         }
         Action::AddWitnesses { new, wait } => change_witnesses(session(folder)?, None, &new, wait).await?,
         Action::FoundWitnesses { new } => {
