@@ -28,6 +28,7 @@ pub use admission::Admission;
 pub use carrier::{Carrier, Heard};
 pub use config::{Caps, Config, Settings};
 pub use hook::{Controls, Hook};
+pub use next_hops::NextHops;
 pub use status::Status;
 pub use uplink::caller_at;
 

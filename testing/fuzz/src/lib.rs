@@ -2,6 +2,7 @@
 //!
 //! A target hands what parses to the code that would act on it, and panics if a rule is broken.
 
+mod addresses;
 mod call;
 mod certificates;
 mod checksummed;
@@ -61,6 +62,7 @@ pub const TARGETS: &[Target] = &[
         },
     },
     Target { name: "registration", run: messages::registration, seeds: samples::registrations },
+    Target { name: "addresses", run: addresses::follow, seeds: addresses::seeds },
     Target { name: "messages-to-endpoint", run: messages::to_endpoint, seeds: samples::ups },
     Target { name: "messages-to-client", run: messages::to_client, seeds: samples::downs },
     Target {
