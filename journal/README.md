@@ -152,7 +152,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Ten times the load](ten-times.md)
 - [The uneven world at full size](uneven-world.md)
 - [Two questions for real machines](power-and-hosts.md)
-- [What 0.2.0 and 0.3.0 measured](earlier-figures.md)
+- [What earlier versions measured](earlier-figures.md)
 - [What 0.4.0 measured](figures-of-stages.md)
 
 ## Running a network

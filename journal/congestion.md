@@ -97,6 +97,6 @@ The backlog stays. Taking out the allowance was not tried. [Its own entry](storm
   Under `echo` the window was three RTTs, and a file of 4 MB went 30% Unproved behind 2 Mbit/s. A smaller one gave 7% to 26%, since each new try at the policer cost 3% to 5%.
   Waiting 30 s and not 8 for that try, and rising more gently, gave 3% to 9% in four runs.
 - Under `echo` at 0.6 Mbit/s, with 15 ms of slack, a real upload had 18% of TCP's goodput with 25% Unproved, and the download did not finish.
-- Other real runs under `own` were worse than [the table](../docs/performance.md#bulk-beside-tcp): 48% and 53% at 25 Mbit/s with 2% loss, and 63% and 67% at 150 Mbit/s.
+- Other real runs under `own` were worse than [earlier-figures.md](earlier-figures.md#bulk-beside-tcp): 48% and 53% at 25 Mbit/s with 2% loss, and 63% and 67% at 150 Mbit/s.
 - A first forecast said 45 s where 27 s remained. Only that one was checked on real processes.
 - Two senders on one bottleneck were not measured.

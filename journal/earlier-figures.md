@@ -1,6 +1,6 @@
-# What 0.2.0 and 0.3.0 measured
+# What earlier versions measured
 
-These runs were not repeated for 0.4.0, whose client, proof and log differ. They are the only evidence so far about an hour's run, many machines,
+The first sections are of 0.2.0 and 0.3.0. Those runs were not repeated for 0.4.0, whose client, proof and log differ. They were then the only evidence about an hour's run, many machines,
 planning's cost and the commands' times. The lab's clients then batched their writes, which no reporter's did. "Wire" is the simulated Earth, and
 `--herding` has since been removed. On seeds 431 to 433, 0.3.0 proved and saved about 23,900 a second in `fenwater`; `69f82d8` did 1,332 to 1,889 on seeds 311 to 313.
 
@@ -147,3 +147,210 @@ A receipt takes 62.5 bytes, where the aim is 96. The margin is thin: etcd once r
 | From Sydney, never CN | 240 ms | 1.35 s | 0.50 s | 20 MB in 10.3 s, all Proved | 243 ms |
 
 From Madrid the proof leaves 7 ms to spare, so any longer stall of the host spoils the pieces in flight.
+
+## What 0.5.0 and early builds of 0.7.0 measured
+
+The next section, bulk beside TCP and the archive are of early builds of 0.7.0. The rest is 0.5.0's, where a † marks an earlier build of that release.
+The proof, the wire and the witnesses have changed since. Figures in bold missed their aim.
+
+### An early build against 0.6.0
+
+`bench/world.py fenwater-uneven --seed 9671 --duration-s 10 --warmup-s 50`, on real processes and 32 cores, three runs of each in turn. 0.7.0 wrote the world
+for both (`--written-by`). About 33,400 round trips a second are offered. No run had a false proof or a lost receipt.
+
+| | Aim | 0.6.0 | 0.7.0, at `ab58a609` |
+|---|---|---|---|
+| Proved and saved a second | about 24,000 | 3,311; 1,853; 11,936 | **20,777**; 26,566; 24,166 |
+| Of offers, in % | | 9.9; 5.6; 35.8 | 62.3; 79.6; 72.4 |
+| CPU a round trip, in µs | a third of 0.6.0's | 3,791; misread; 1,137 | **765; 577; 680** |
+| Reply overhead in s at p99 | 0.02 | 10.5; 15.6; 9.5 | **2.5; 0.085; 0.24** |
+| Reply to saved in s at p99 | | 10.0; 27.0; 8.1 | 4.2; 2.1; 3.4 |
+| CPU-seconds that the machine waited for its host | | 219; 69; 1 | 75; 1; 113 |
+
+Each program's best run is the one in which the host left the machine alone. Those two differ by 2.2 times in proofs, and by half in CPU.
+Each release runs in its own lab, so part of the gain is that this one gives [fewer cores to the simulated Earth](earth-share.md). [The journal](uneven-world.md) has more of each run.
+
+With 128 landmarks, `alibi lab sim` proves 37.5% to the named bureau, of a ceiling of 42.0%. That is one run at scale 1 and half load, on seed 41.
+At scale 0.1, two simulated seeds prove 22.4% and 28.1% to the named bureau, against 22.3% and 26.8% with 0.6.0. [The journal](stage-graph.md) has the runs.
+
+`bench/commands.py distances` times a [new command](../docs/circuits.md#a-new-command). From Sydney to Paris, at an RTT of 0.26 s, `alibi send` takes 0.85 s, and 0.6.0's takes 1.76 s.
+Each is the median of 21, in development builds. `bench/smoke` runs every benchmark at a tiny size, to show that each works.
+
+### Round trips Proved and saved
+
+```sh
+bench/world.py fenwater-unthrottled --pings DIR --seed N --duration-s 20 --warmup-s 50    # also --any-bureau
+bench/world.py fenwater --seed N --duration-s 20 --warmup-s 30
+```
+
+One 32-core machine runs 6,064 relay processes and 30,000 clients, who offer 33,334 round trips a second, and also the simulated Earth and the judge.
+Nothing was tuned on these seeds, but the landmarks' sites were chosen on the same set of pings. No run had a false proof or a lost receipt.
+
+#### On measured pings, with last miles and loss
+
+| `fenwater-unthrottled` | Aim | Seed 8111 | Seed 8112 | 7011, any bureau † |
+|---|---|---|---|---|
+| Proved and saved a second | | 11,462 | 11,937 | 19,864 |
+| Never-once: share and ceiling, in % | | 33.2, 36.7 | 34.5, 36.8 | 52.3, 57.7 |
+| Never-twice, likewise | | 45.8, 55.7 | 48.0, 54.0 | 98.0, 100 |
+| Reply overhead in ms at p99, with no cell lost | 20 | 12.4 | 11.4 | 16.8 |
+| With lost cells too | | 111 | 117 | 65 |
+| Refused as `Busy`, in % | 0.3 | **0.35** | 0.04 | 0.02 |
+| CPU a round trip over all nodes, in µs | | 819 | 820 | 636 |
+
+Of those sent, 97.5% proved. What [is left of the tail](slowest-replies.md) comes from regions with one entry relay, which is full or hostile.
+
+#### On clean links
+
+On seeds 8101 and 8102, `fenwater` proved and saved 27,720 and 27,586 a second, for **489 and 500 µs** of CPU each. That machine was slow: 0.3.0 took 513 µs for 23,666 a second there.
+A round trip is [1.8 times its floor](roofline.md). On a faster one, three programs ran in turn on seeds 7041 to 7043. `69f82d8` is the first that worked, and overloads this machine.
+
+| | Aim | 0.5.0 † | 0.3.0 | `69f82d8` |
+|---|---|---|---|---|
+| Proved and saved a second | | 27,880; 28,066; 27,682 | 24,029; 22,452; 24,080 | 2,303; 3,475; 3,405 |
+| CPU a round trip, in µs | 450 | 418; 394; 414 | 411; 460; 415 | Over 3,100 |
+| Reply overhead in ms at p99 | | 3.3; 3.0; 3.3 | 4.7; 322; 4.8 | Over 5,500 |
+| Reply to saved in s at p99 | 0.6 | **2.2** | 2.3 to 2.4 | 3.4 to 4.6 |
+
+That is 83% to 84% of offers. Never-twice proves 77% to 78%, and 76% to 81% with 0.3.0, whose entry may be a landmark.
+Claims [gather](claims.md) unless somebody waits for the receipt: saving within 0.6 s takes a seventh more packets at the least, and costs proofs.
+
+`fenwater-meetable` offers 35,000 a second, against an aim of 2 million a minute. An earlier build proved and saved 34,894 on a faster machine. On the slow one, which that load fills, it gave 34,862 and **29,244** on two seeds,
+and this build [only](storms.md#a-machine-that-stays-full) **28,039** and **16,531**.
+
+#### Bulk beside TCP
+
+`bench/links.py` sends a file and fetches one through the proxy, beside TCP with BBR over the same link, with 15 ms of slack. Each row is one run of a
+development build on four cores of a busy machine. The aims are 75% of TCP's goodput, 70% with 0.5% loss, and 60% with 2%.
+
+| Timing | Mbit/s | RTT, ms | Buffer, ms | Loss | Up, of TCP | Unproved | Down, of TCP | Unproved |
+|---|---|---|---|---|---|---|---|---|
+| `own` | 0.8 | 110 | 250 | | 75% | 0.1% | 82% | 0% |
+| `own` | 5 | 170 | 100 | | 86% | 0% | 86% | 0% |
+| `own` | 35 | 22 | 60 | | 76% | 0% | **71%** | 0% |
+| `own` | 130 | 80 | 100 | | **66%** | **0.7%** | 76% | 0.2% |
+| `own` | 12 | 60 | 150 | 0.5% | 75% | **1.6%** | 77% | 1.4% |
+| `own` | 12 | 60 | 150 | 2% | **57%** | 4.2% | 62% | 4.2% |
+| `echo` | 5 | 70 | 100 | | **73%** | **1.5%** | **45%** | **13%** |
+| `echo` | 20 | 40 | 100 | | 76% | 0.4% | **59%** | **0.7%** |
+
+#### Files on a lossy link
+
+`tools/bench-transfer` on 8 cores, seed 7061 †: 50 MB over a 40 ms circuit with 14 ms of slack.
+
+| Loss each way | MB/s | Aim | Bytes Unproved | Aim |
+|---|---|---|---|---|
+| 0.5% | 3.1 | 2 | 1.7% | 4% |
+| 2% | 1.7 | 1 | 4.3% | 12% |
+
+### When machines fail
+
+`bench/world.py deaths --scale 0.7 --seed 8116 --warmup-s 35` scores 120 s. It proved and saved 19,217 a second, no request ran twice, and offers were held 1 ms at p99.
+0.0196% of requests went unanswered, against an aim of 0.02%. Most had left for a dead instance before [the warning](warnings.md) came.
+
+| Offer to saved, in s, for the clients that it hit | p99 | p99.9 |
+|---|---|---|
+| The largest twentieth of the relays die | 4.3 | 6.9 |
+| Two landmarks | 5.3 | 11.9 |
+| A hosting site | 4.1 | 5.9 |
+| A bureau's instance | 3.1 | 4.1 |
+| Both leaders | 2.9 | 6.1 |
+
+That needs a machine with room. At scale 1, before [overload was mended](bugs/full-machine-collapses.md), the slow one was [overloaded and did not recover](storms.md#a-machine-that-stays-full): it gave **6,682** a second, left **0.38%** unanswered, and receipts waited **132 s** at p99. No promise broke.
+
+On eleven machines, with 24 reporters who each ran one `alibi send` after another †, `status` named the cause of every outage. [The journal](promise-check.md#the-second-check-of-050) has them all.
+
+| The longest that any reporter waited; the aim is 3 s, or 5 s where a leader must change | |
+|---|---|
+| The log's leader is cut off from the bureau, the directory or its group, both ways or one | 0.4 to 2.2 s |
+| One replica of five is dead, and two others restart in turn | 2.3 s |
+| A whole shard is down | 1.6 s |
+| A bureau's instance is dead, or restarts while a landmark is dead | 1.1 s |
+| An instance is cut off from the directory | 2.0 s |
+| The leader's host loses power; every host does | Under 1.5 s; 5.1 s |
+
+In the simulator's larger worlds, single clients are held longer: up to **3.8 s** after an instance's death, and **8 s** after a hijack or the largest relays' deaths.
+
+#### Storms
+
+`bench/world.py storms --out DIR`, and then `bench/storms.py DIR`. The rate is back once no later 3 s fall short of 95%.
+
+| Scale 0.13 on 8 cores that are 70% to 80% busy, seed 7101, in the development profile † | Aim | |
+|---|---|---|
+| Back after 45 s without the directory | 5 s | 1 s |
+| After a freeze of 2 s | 5 s | 0 s |
+| After a burst | 5 s | 3 s |
+| Proved in the burst, in times the usual rate | | 1.9 |
+| Its lowest second, of its highest | 85% | **21%** |
+| The longest gap in saving, at scale 0.14 on seed 3 with [four times the load for 30 s](bugs/full-machine-collapses.md) | | 1.1 s |
+
+The burst is 8 times the load. Its first second is lost, since that payload leaves before anybody can see a queue, and [three designs](storms.md) all miss.
+
+| `bench/surge.py WORLD --scale 0.5` on 32 cores, in the development profile: the story's share | 0.5.0 | 0.3.0, which is the aim |
+|---|---|---|
+| `surge`, seeds 8131 and 8132 | 92.5%, 95.6% | 90.0%, 85.7% |
+| `surge-3x`, seed 8133 | 22.2% | 10.7% |
+
+### An hour of 0.5.0
+
+An hour at scale 1 on 13 hosts † sent 95 million round trips, and every promise held. [Memory](memory.md) changed so from its second ten minutes to its last, against an aim of 3%:
+
+| Relays | Endpoints | Directory | Clients | Log | Planners |
+|---|---|---|---|---|---|
+| +0.4% | −3.2% | −12% | **+4.8%** | **+8.1%** | **+5.2%** |
+
+A shard changed its leader in the 12th minute, which raised the earlier figure for clients, endpoints and the log, and so flatters them.
+
+### 0.5.0 against Tor
+
+`bench/relay.sh --tor DIR --rates 20000,0` on 8 cores †: three relays, 1,000 circuits and 400 bytes each way, with Tor 0.4.9.11 at its best setting for each row.
+Receipts' traffic is included, at 2.7 claims a signature, like the shipped client's under load. Each figure is one sitting's median of five runs.
+
+| | Aim | Alibi | Tor | Ratio |
+|---|---|---|---|---|
+| Round trips for each relay CPU-second, saturated | 3 | 121,819; 75,425; 74,240 | 31,262; 18,224; 19,469 | 3.9; 4.1; 3.8 |
+| The same at 20,000 a second | | 13,300; 14,400 | 11,800; 13,600 | 1.1 |
+| p99 at 20,000 a second, in ms | | 0.74; 0.47 | 2.79; 1.40 | |
+| Resident MiB | | 7 to 10 | 45 to 74 | |
+
+Below saturation, both mostly pay for being woken. A client that awaits each receipt sends more cells for a round trip, which lowers the ratio.
+
+### 0.5.0 against etcd
+
+`bench/log.sh ETCD --mixes fenwater --seed 721` on 8 cores, which also ran the load †: three replicas with fsync, and etcd 3.4.23. It ran three times, at 2.9 claims a signature.
+
+| | Aim | Alibi | etcd | Ratio |
+|---|---|---|---|---|
+| Saved for each CPU-second, against single puts | 10 | 99,000 to 107,000 | 6,000 to 6,900 | 15.4 to 16.4 |
+| Against transactions of 128 puts | | | | 5.8 to 6.2 |
+
+One shard saves 450,000 to 484,000 a second, and a receipt takes 40 to 47 bytes. Checking signatures is the largest cost, and these figures need AVX-512, which a build inside the
+checkout enables. For `cargo install --git`, set `RUSTFLAGS='--cfg curve25519_dalek_backend="avx512"'`.
+
+### A large log
+
+`alibi audit` of 10,000 receipts on 8 cores, five times each with and without dates †. [The journal](large-log.md) has the method. The aims are 1 s, and twice the smaller log's time.
+
+| Receipts in the log | Cold | Warm |
+|---|---|---|
+| 20 million | 0.56 to 0.65 s | 0.46 to 0.53 s |
+| 200 million | 0.70 to 0.85 s | 0.45 to 0.56 s |
+
+| Filling a replica with 8 GB from another machine | Taking the full load | A full shard of 150 GB would take | Closed |
+|---|---|---|---|
+| Side by side | 108 MB/s | 23 minutes | 110 MB/s |
+| 100 ms apart | 46 MB/s | 54 minutes | 60 MB/s |
+
+Without an [archive](../docs/archive.md), the operator must add a shard every 31 hours at full load to keep within that.
+With one, a replica that was set to keep 0.5 GB held 0.43 GB of a log of 70 million receipts. On four shared cores and a development build, that audit took 2.1 to 2.4 s. [The journal](archive.md) has the rest.
+
+### Faults in 0.5.0
+
+| Check | Size | Found |
+|---|---|---|
+| [The search](../docs/simulator.md#the-search-for-false-proofs), in the simulator, where pauses are simulated too | 19 worlds; 1.9 million round trips; 171,729 truly detoured | No false proof, and no other broken promise |
+| [The promise check](../tools/promise-check/README.md), with real processes and 7 real power losses | 1.4 million receipts saved; 1,181 round trips truly detoured; 125,974 rechecked by a second program | No broken promise |
+| Real commands on eleven machines † | 112,409 sends, through 20 outages and real power losses | No broken promise |
+| Real commands, under 114 faults of replicas and 9 restores † | 17,095 sends | No objection |
+
+[The journal](figures-of-stages.md) has what stages gain, and worlds that were not run again for this release.

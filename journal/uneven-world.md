@@ -41,7 +41,7 @@ An endpoint still costs about 200 µs a round trip, against 33 when it is busy a
 ## After the Earth's new share and the door
 
 The question was whether [refusing at the door](the-door.md) had cost proofs, as it does in a simulated burst. 0.6.0 and `ab58a609` ran in turn on seed 9671, which nothing was tuned on.
-[docs/performance.md](../docs/performance.md#against-060) has the command and the headline figures. The median of 24,166 is level with the 22,745 and 24,066 from before the door, so the door was not run alone.
+[earlier-figures.md](earlier-figures.md#an-early-build-against-060) has the command and the headline figures. The median of 24,166 is level with the 22,745 and 24,066 from before the door, so the door was not run alone.
 Those two had another seed and no link-time optimisation, so a small loss could hide in that. Replies were 5 to 7 s late at p99 then.
 
 | `ab58a609` | First run | Second | Third |
@@ -61,6 +61,25 @@ The share of packets that are payload was not kept for these runs.
 
 0.6.0's second run reported 585 µs a round trip. Its meters gave the clients 2 CPU-seconds and the runner none, against about 34 and 10 in its other runs, while the whole machine used as much CPU as in those.
 That figure is therefore left out as misread. The cause was not looked for.
+
+## For the release
+
+0.6.0 and `efe2a4f7` ran in turn on three new seeds. [The manual](../docs/performance.md#against-060) has the command and the headline figures of all six runs.
+
+| `efe2a4f7`, with 0.6.0 in brackets | Seed 9911 | 9912 | 9913 |
+|---|---|---|---|
+| `Busy`, in % | 9.7 (31.4) | 0.09 (24.3) | 0.13 (18.3) |
+| Held in ms at p99 | 1,704 (9,241) | 103 (9,568) | 83 (8,716) |
+| Never-twice Proved and saved, in % | 49.4 (8.6) | 66.3 (17.6) | 66.4 (21.0) |
+| The Earth's mean lateness, in µs | 7,639 (291) | 22 (46) | 17 (200) |
+| Round trips truly detoured | 680 (69) | 305 (140) | 360 (230) |
+
+In the worst run the Earth itself fell behind, by far more than 0.6.0's did under a longer wait for the host. Its smaller share of the cores may leave it too little room. That was not tested.
+
+The measured pings and `fenwater` were to follow, but the build took 12 minutes and left no time. `deaths` and etcd were not started.
+Four benchmarks of `8ae3249e` began on another machine, at a load average of 64 to 156, with a time limit of 94 s. Only `distances` finished.
+`bench/links.py` finished two links of six, and the relay against Tor printed no row. `tools/bench-newsroom 1000 3` did not reach its comparison:
+a note took 0.15 s by `send` and 0.39 s by `post`, and a reply of 100 MB took 7.7 s to leave and 23 s to fetch, with 15 of 3,326 round trips Unproved.
 
 ## An earlier comparison, on the even world
 
