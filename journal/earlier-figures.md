@@ -150,7 +150,7 @@ From Madrid the proof leaves 7 ms to spare, so any longer stall of the host spoi
 
 ## What 0.5.0 and early builds of 0.7.0 measured
 
-The next section, bulk beside TCP and the archive are of early builds of 0.7.0. The rest is 0.5.0's, where a † marks an earlier build of that release.
+The next section, bulk beside TCP, the archive and posting are of early builds of 0.7.0. The rest is 0.5.0's, where a † marks an earlier build of that release.
 The proof, the wire and the witnesses have changed since. Figures in bold missed their aim.
 
 ### An early build against 0.6.0
@@ -354,3 +354,20 @@ With one, a replica that was set to keep 0.5 GB held 0.43 GB of a log of 70 mill
 | Real commands, under 114 faults of replicas and 9 restores † | 17,095 sends | No objection |
 
 [The journal](figures-of-stages.md) has what stages gain, and worlds that were not run again for this release.
+
+### Posting by command, in an early build of 0.7.0
+
+These are from one run of `tools/bench-newsroom 1000 1`, with a development build and the demo's whole network on four cores. Its circuit carried 4.8 MB/s. No command took over 47 MB of memory.
+
+| Command | A note | 100 MB | 1 GB in one file | 1 GB in 10,000 files |
+|---|---|---|---|---|
+| `send-file` | | | 206 s | |
+| `post` | 0.8 s | | 210 s | 208 s |
+| `desk fetch` | 0.3 s | | 10 s | 12 s |
+| `desk reply` | 0.2 s | 6.3 s | | |
+| `replies` | 0.2 s | 21 s | | |
+
+### Posting through the page, in an early build of 0.7.0
+
+Where `send-file` took 18 s for 1 GB, posting it through the page took 23 s as one file, and 25 s as 10,000. The program used about 100 MB of memory.
+The browser must first hand over every byte, so on a link of over about 30 MB/s, use `alibi post`. These figures are from one run of a development build, on four busy cores.
