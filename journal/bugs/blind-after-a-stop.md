@@ -8,8 +8,8 @@ Case: `clocks/blind-after-a-stop`.
 
 **Cause.** A stop wiped each circuit's baseline, and the next payload became the new one.
 
-**Fix.** [The rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses), which keeps no baseline for never-once.
+**Fix.** [The rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses), which keeps no baseline for never-once.
 
 **Tests.** `a_stop_that_was_seen_does_not_hide_the_next`.
 
-**Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
+**Cost.** It shares [the rule's cost](../stopped-clocks.md#what-the-rule-costs).

@@ -1,12 +1,12 @@
 # Both ends' clocks stop around one round trip
 
-**Found by** the argument for [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses). It is mended for all but short stops, and those that no third clock is in reach to see.
+**Found by** the argument for [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses). It is mended for all but short stops, and those that no third clock is in reach to see.
 
 **How it showed.** A round trip of 136 ms by Beijing was Proved as never CN, with a time of 57 ms, when her process and an unsteady bureau's were both paused for 75 ms. That was on real processes, with the pause hidden from their clocks.
 
 **Cause.** Every reading at both ends is then that of a sound round trip.
 
-**Fix.** The endpoint [has the directory's replicas check its clock](../docs/proof.md#both-ends-at-once), and her verdict waits for that. The same round trip is now `timed_out`, and her proxy's connection goes on by a new circuit.
+**Fix.** The endpoint [has the directory's replicas check its clock](../../docs/proof.md#both-ends-at-once), and her verdict waits for that. The same round trip is now `timed_out`, and her proxy's connection goes on by a new circuit.
 The check comes before she signs, so a verdict is still signed once, and a receipt has no new field.
 
 **Tests.** `a_stop_of_both_ends_that_is_longer_than_a_call_to_the_directory_hides_no_detour`, `a_stop_of_both_ends_does_not_prolong_a_lease_and_costs_only_a_circuit` and `a_far_directory_delays_verdicts_and_costs_no_proof` in the client,

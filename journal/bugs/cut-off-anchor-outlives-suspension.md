@@ -1,6 +1,6 @@
 # After a restore, an anchor that was cut off before its suspension was listed again
 
-**Found by** the work on 0.5.0's restores, as [restores.md](restores.md) records.
+**Found by** the work on 0.5.0's restores, as [restores.md](../restores.md) records.
 
 **It showed** by reading: a running anchor cleared itself by its own last view, until another spoke.
 

@@ -2,7 +2,7 @@
 
 Case: `clocks/dead-bureau-locks-out-confirm`.
 
-**Found by** the second independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses).
+**Found by** the second independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses).
 
 **It showed** as a refusal to send after a restart, however often she confirmed.
 

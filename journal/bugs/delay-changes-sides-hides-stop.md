@@ -1,6 +1,6 @@
 # Delay that changed sides hid a stop on a never-twice leg
 
-**Found by** the argument for [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses), and then shown in the client's tests. It has no case on real processes.
+**Found by** the argument for [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses), and then shown in the client's tests. It has no case on real processes.
 
 **It showed** as a never-twice proof although one country had carried both legs. The leg's end was stopped during the detour, and the relays moved as much delay from one direction to the other.
 

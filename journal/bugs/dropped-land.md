@@ -1,6 +1,6 @@
 # The third border set dropped spots that other maps call land
 
-Found by the check of 0.5.0's promises against two maps that are not the set's inputs ([promise-check.md](promise-check.md)). It has no case.
+Found by the check of 0.5.0's promises against two maps that are not the set's inputs ([promise-check.md](../promise-check.md)). It has no case.
 
 **How it showed.** Six spots at sea were within the second set's regions and in none of the third's: 15.25,41.29; 41.01,139.03; −53.95,−38.95; 17.35,−102.94; 26.23,−79.72; 21.2,−91.98.
 

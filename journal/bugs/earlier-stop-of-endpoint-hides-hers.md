@@ -2,7 +2,7 @@
 
 Case: `clocks/earlier-stop-of-endpoint-hides-hers`.
 
-**Found by** the independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
+**Found by** the independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
 
 **It showed** as a request by way of Beijing that was Proved, 5 s and three round trips after a pause of the endpoint.
 

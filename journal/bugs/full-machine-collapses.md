@@ -1,6 +1,6 @@
 # A full machine collapsed, and stayed so
 
-**Found by** the benchmarks of 0.5.0 ([storms](storms.md), [claims](claims.md)). `deaths` at scale 1 on 24 cores saved nothing in its two scored minutes, and receipts waited 50 s with no fault at all.
+**Found by** the benchmarks of 0.5.0 ([storms](../storms.md), [claims](../claims.md)). `deaths` at scale 1 on 24 cores saved nothing in its two scored minutes, and receipts waited 50 s with no fault at all.
 
 ## The lab's part
 

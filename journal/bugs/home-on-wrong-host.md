@@ -1,6 +1,6 @@
 # A landmark or endpoint on the wrong host did not say so
 
-**Found by** [the work on NAT](deployment.md).
+**Found by** [the work on NAT](../deployment.md).
 
 **It showed** as a node that starts, and only seems unreachable.
 

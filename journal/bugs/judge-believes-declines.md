@@ -4,7 +4,7 @@
 
 **It showed** when an endpoint called a detoured request declined, and answered it. A straight copy came later, and only that was judged.
 
-**Cause.** The wire cannot see an end's replay window, so it [must be told](copies.md#fourth-rule-the-first-that-the-end-did-not-decline), and it never checked what it was told.
+**Cause.** The wire cannot see an end's replay window, so it [must be told](../copies.md#fourth-rule-the-first-that-the-end-did-not-decline), and it never checked what it was told.
 
 **Fix.** It checks the word against the deed. An endpoint's first reply cell, and a client's handing on of the reply, show that the end had every cell. If it had by then declined all that had come of one, their ways are judged too.
 

@@ -1,6 +1,6 @@
 # A killed client lost the claims of round trips that it had called Proved
 
-It has no case, and comes from [claims.md](claims.md).
+It has no case, and comes from [claims.md](../claims.md).
 
 **Found by** the work on gathering claims, and listed as a bug for 0.6.0.
 

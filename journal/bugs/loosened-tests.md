@@ -1,6 +1,6 @@
 # Tests that had been loosened
 
-**Found by** the independent checks of each release, in [promise-check.md](promise-check.md).
+**Found by** the independent checks of each release, in [promise-check.md](../promise-check.md).
 
 | Test | Cause | Now |
 |---|---|---|
@@ -36,4 +36,4 @@ Having the standby wait for one more probe of the circuit in use changed nothing
 ## Not changed
 
 - **The rolling upgrade allows two Unproved attempts.** A message may be sent three times, each with its own receipt, so the old test refused right behaviour. Exit 0 still needs exactly one receipt.
-- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. The judge now [checks that word](judge-believes-declines.md) against when the end acts.
+- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](../copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. The judge now [checks that word](judge-believes-declines.md) against when the end acts.

@@ -2,7 +2,7 @@
 
 Cases: `clocks/nap-spoils-later-round-trips`, `clocks/nap-spoils-later-round-trips+late-lease`.
 
-**Found by** the independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
+**Found by** the independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
 
 **It showed** as five sound round trips that were `too_slow` after a sleep of 2 s, and one after a lease that came late.
 

@@ -1,6 +1,6 @@
 # A directory on old disks gave leases until an anchor that saw more reached it
 
-**Found by** the work on 0.5.0's restores, as [restores.md](restores.md) records.
+**Found by** the work on 0.5.0's restores, as [restores.md](../restores.md) records.
 
 **It showed** when every replica was put on an old disk without a restore, and the first bureau to reach it had lost its own disk or missed the news. A revoked reporter's message was Proved, and a suspended anchor was listed.
 

@@ -1,6 +1,6 @@
 # A directory replica with no majority gave old snapshots to any node
 
-**Found by** the work on [stale rosters](stale-rosters.md).
+**Found by** the work on [stale rosters](../stale-rosters.md).
 
 **It showed** by reading: a node that had been revoked meanwhile was still answered.
 

@@ -2,7 +2,7 @@
 
 Case: `clocks/one-quick-cell-hides-stop`.
 
-**Found by** the independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
+**Found by** the independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses), before its release.
 
 **It showed** as an entry leg by way of New York that was Proved, after a notice had come 70 ms quicker than any answer.
 

@@ -2,7 +2,7 @@
 
 Cases: `sender/other-bureaus-old-lead-hides-stop`, `sender/other-bureaus-old-lead-hides-stop+pauses`.
 
-**Found by** the second independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses).
+**Found by** the second independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses).
 
 **It showed** as a proof from a disc of 25 km, two hours after she confirmed.
 

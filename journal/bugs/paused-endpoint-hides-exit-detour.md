@@ -8,10 +8,10 @@ Case: `clocks/paused-endpoint-hides-exit-detour`.
 
 **Cause.** The endpoint times the exit leg, and nothing looked at its clock.
 
-**Fix.** [The rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses). Her clock times a pair of cells around the exit leg's exchanges, and what that exceeds the circuit's quickest pair by is added to the leg. The endpoint's does the same for her leg.
+**Fix.** [The rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses). Her clock times a pair of cells around the exit leg's exchanges, and what that exceeds the circuit's quickest pair by is added to the leg. The endpoint's does the same for her leg.
 
 **Tests.** `no_stop_of_either_end_hides_a_detour_at_any_moment_whichever_way_it_goes_and_however_long_it_lasts`.
 
-**Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
+**Cost.** It shares [the rule's cost](../stopped-clocks.md#what-the-rule-costs).
 
 **Later.** Delay that moved from one direction to the other [still hid part of a stop](delay-changes-sides-hides-stop.md).

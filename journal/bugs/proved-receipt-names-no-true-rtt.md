@@ -2,7 +2,7 @@
 
 Case: `clocks/proved-receipt-names-no-true-rtt`.
 
-**Found by** the second independent test of [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses).
+**Found by** the second independent test of [the rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses).
 
 **It showed** after a pause of the endpoint, in receipts that were rightly Proved by their stages.
 

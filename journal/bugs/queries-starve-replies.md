@@ -1,6 +1,6 @@
 # Queries starved a circuit's replies
 
-**Found by** the simulator. `deaths` at scale 0.05 left 0.74%, 0.89% and 0.78% unanswered on seeds 1 to 3, where seed 1 had left 0.005% before the [new pace](congestion.md).
+**Found by** the simulator. `deaths` at scale 0.05 left 0.74%, 0.89% and 0.78% unanswered on seeds 1 to 3, where seed 1 had left 0.005% before the [new pace](../congestion.md).
 The report put most of that beside the leaders' death, which was a wrong lead. On seeds 2 and 3, 96% of it belonged to one or two busy clients, who got no reply for up to a minute.
 
 **Cause.** Others' queues had cut such a client's pace to about 23 cells a second. The endpoint counted every cell without payload against that pace. Once a few replies were late, she asked after each.

@@ -1,6 +1,6 @@
 # Refused for 26 s after the network was back
 
-**Found by** the independent check of 0.5.0's proxy, and traced in [dead-routes.md](dead-routes.md#the-proxys-refusals).
+**Found by** the independent check of 0.5.0's proxy, and traced in [dead-routes.md](../dead-routes.md#the-proxys-refusals).
 
 **Cause.** While every node was down, each try at a circuit added to her debt, and put its relays out of use for 30 s. The wait that this earned ran on after her bootstrap circuit had opened again.
 

@@ -12,13 +12,13 @@ The exit passes on the room of the middle's stamp unread. It could blank that wh
 - With that barred too, it can hold or drop cells in a pattern. A relay that forwards can always do so, and cover traffic at a fixed rate would only turn that into loss, which the bureau sees as well.
 - The exit can do all the same, and 0.5.0's exits, which must keep working, would not blank anything.
 
-This is the case that [the promises](../docs/promises.md#who-learns-what) leave out: someone at both ends of a circuit.
+This is the case that [the promises](../../docs/promises.md#who-learns-what) leave out: someone at both ends of a circuit.
 
 ## The warning
 
 An entry that knows when an instance died sees a cell come just then. Without warnings it would learn the same a little later. Every cell from the endpoint passes it, and those stop at that moment;
 her next request or lease goes unanswered, and she builds another circuit. To hide that, an honest relay further on would have to answer for the dead instance at a fixed rate, and she would have to
 go on sending into the dead circuit and to build new ones at fixed times, for every circuit and all its life. 0.5.0's relays send no such cells.
-Dropping warnings would cost requests ([warnings.md](warnings.md)) and hide nothing.
+Dropping warnings would cost requests ([warnings.md](../warnings.md)) and hide nothing.
 
 **Tests.** `known_issue_a_hostile_middle_cannot_signal_to_the_endpoint` and `known_issue_an_entry_cannot_tell_that_its_client_is_warned` are expected to fail.

@@ -7,4 +7,4 @@ If she kept one entry for good, a hostile entry could hold her, and spoil circui
 But it went far beyond three entries, and [that was mended](../a-sample-of-entries.md).
 
 **Slack.** In a crowd she tells her relays that she has 8 ms to spare. Without that flag, a relay still learns it by adding 8 ms and seeing whether she stays, since she must leave a circuit that cannot prove.
-Taking the flag out would hide it only from a relay that does not try, and [costs a crowd 7% of its goodput](shedding.md#tolerant-circuits).
+Taking the flag out would hide it only from a relay that does not try, and [costs a crowd 7% of its goodput](../shedding.md#tolerant-circuits).

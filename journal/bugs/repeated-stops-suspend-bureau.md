@@ -1,6 +1,6 @@
 # Repeated stops of a landmark's clock suspended an honest bureau
 
-**Found by** the simulator's `hostile` world at scale 0.05, seed 1, as [survey.md](survey.md) records.
+**Found by** the simulator's `hostile` world at scale 0.05, seed 1, as [survey.md](../survey.md) records.
 
 **It showed** as the loss of a bureau for the rest of the run.
 

@@ -1,6 +1,6 @@
 # An audit passed after a whole shard went back
 
-Cases: `restore/shard-newer-than-backup`, and the gap that [restores.md](restores.md) left open. The independent test of 0.5.0's operator's tools found the first.
+Cases: `restore/shard-newer-than-backup`, and the gap that [restores.md](../restores.md) left open. The independent test of 0.5.0's operator's tools found the first.
 
 **How it showed.** All of a shard's replicas started on old disks, or on the empty ones that `admin add` had written. It served, and a new editor's audit passed on what was left.
 

@@ -8,10 +8,10 @@ Case: `clocks/known-34-shifted-delay-is-a-stop`.
 
 **Cause.** Three pairs that were shifted alike counted as a stop, and so did two endpoints' dates that were 2 s apart.
 
-**Fix.** [The rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses). `suspended` only names a round trip that did not prove anyway, and only if a cell came sooner than her clock can account for. No two endpoints' dates are compared for it.
+**Fix.** [The rule of two clocks](../stopped-clocks.md#one-rule-in-place-of-the-guesses). `suspended` only names a round trip that did not prove anyway, and only if a cell came sooner than her clock can account for. No two endpoints' dates are compared for it.
 
 **Tests.** `neither_a_leap_of_her_date_nor_delay_that_changes_sides_costs_a_proof`.
 
-**Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
+**Cost.** It shares [the rule's cost](../stopped-clocks.md#what-the-rule-costs).
 
 **Left.** At the moment of the shift, one pair has both slow ways, and counts. Under never-twice the circuit is then left.

@@ -1,6 +1,6 @@
 # A restart a few hundred kilometres away often went unseen
 
-**Found by** the measurements in [moved-anchors.md](moved-anchors.md).
+**Found by** the measurements in [moved-anchors.md](../moved-anchors.md).
 
 **It showed** in 92%, 50%, 22% and 4% of restarts 100, 200, 300 and 500 km away.
 

@@ -1,6 +1,6 @@
 # Nothing noticed a stop of a steady anchor's clock
 
-**Found by** the simulator's hand-made worlds, as [simulator.md](simulator.md) records.
+**Found by** the simulator's hand-made worlds, as [simulator.md](../simulator.md) records.
 
 **It showed** with a landmark that was wrongly called steady, and whose clock stopped for 4 ms in every 40. Of 688 detoured round trips, 428 were Proved, and it went on.
 

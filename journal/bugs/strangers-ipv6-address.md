@@ -1,6 +1,6 @@
 # A volunteer can list a stranger's IPv6 address
 
-**Found by** [the work on IPv6](deployment.md#ipv6).
+**Found by** [the work on IPv6](../deployment.md#ipv6).
 
 **It showed** as set-up packets from reporters who have only IPv6, at the stranger's address.
 

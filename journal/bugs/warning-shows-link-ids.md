@@ -1,6 +1,6 @@
 # A warning showed link ids, and hints at her instance
 
-There is no case; it was noted in [warnings.md](warnings.md)'s design.
+There is no case; it was noted in [warnings.md](../warnings.md)'s design.
 
 **Found by** the check of the promises.
 

@@ -1,6 +1,6 @@
 # Behind jitter, the honest witness alone was sometimes suspended
 
-**Found by** the independent check of the survey in 0.5.0, as [survey.md](survey.md) records.
+**Found by** the independent check of the survey in 0.5.0, as [survey.md](../survey.md) records.
 
 **It showed** in 4 of 400 runs with an anchor 66 km off.
 
