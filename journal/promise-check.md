@@ -586,3 +586,22 @@ These were read, not run. None was removed, and the judge is unchanged.
 | A refused client may ask 11 times in ten minutes, where it was 9 | Looser, since those waits now only double. A new test bounds them from the other side. |
 | One that stays fast is allowed all of it in 15 s, not 30; commands are timed before an instance knows that it is cut off; clients leave it before their leases end | Stricter |
 | Fixtures of the client's simulator, the endpoint's callers and the planner's supply | As strict |
+
+## The check of 0.7.0
+
+It ran once each, on development builds and twelve overloaded cores. It found no false proof and no loss. The first three rows are from half an hour before `bb12d9ad`, and the rest from that commit.
+**These runs came before the last fixes.**
+
+| Run, and seed | Faults | Record |
+|---|---|---|
+| The black box with three instances, 7105 | 30 of replicas, 10 of witnesses, 12 of instances, 2 of every node | 2,404 sends, 1,835 Proved and saved |
+| `stored.py`, 8102 | 27 of replicas, 9 of witnesses, 10 of stores, 6 restores | An item was called stored 339 times |
+| `stand_ins.py`, 8103 | 13 shards stopped | 27 receipts in two shards |
+| An archive in two folders, by a script that is not in this repository, 8201 | 10 of replicas, 9 of stores | All 1,629 saved receipts were read back, also from the backup alone; 256 objects |
+| `hostile --virtual` and `stages` at scale 0.01, 8301 and 8302 | Their own | 13,753 sent; 134 detoured under `echo` and 209 under `own`; 8,586 Proved, 757 of them on four to six relays |
+| Reporters with only TCP, whose apps get killed, 8401 | 74 messages arrived over a link that held one way for 160 ms | None of those was Proved; 124 others were, under both timings |
+
+The last run objected once. Of 27 stories that lacked a receipt, one's audit did not name an unclosed session. Its output and exit code were not kept. On the same disks that audit later failed, and named the session.
+Sixteen audits shared one home, so that one may have ended in an error. That was not shown.
+
+An earlier run of seed 7105 timed out, and this one took 953 s. Why its audits are slow was not found. Not checked: partitions and real power losses.
