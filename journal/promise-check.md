@@ -605,3 +605,9 @@ The last run objected once. Of 27 stories that lacked a receipt, one's audit did
 Sixteen audits shared one home, so that one may have ended in an error. That was not shown.
 
 An earlier run of seed 7105 timed out, and this one took 953 s. Why its audits are slow was not found. Not checked: partitions and real power losses.
+
+## The second pass for 0.7.0, which is incomplete
+
+By mistake this pass ran 9d427fc2, which lacks the last changes to the client's ledger and to the archive. So the promises were not checked from outside after the last fix.
+Restores, stores, the archive, the `stages` world and six worlds of `lab search` held. The case of a newly added bureau failed: one of three first tries was refused, on overloaded cores.
+The seeded search ran on c2475b5e, and 23 of its 24 runs held. On seed 985012 a relay's registrations never resumed. Neither failure was traced.
