@@ -122,12 +122,15 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     }
     let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
     eventually("the landmark names the new addresses", || {
-        let told = alibi_client::find_hosts(&invited, &reporter.network.snapshot_keys).unwrap();
+        let told = alibi_client::find_hosts(&invited, None, &reporter.network.snapshot_keys).unwrap();
         told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
     });
-    let unsigned = alibi_client::find_hosts(&invited, &[]).unwrap_err();
+    let never_there = alibi_proof::Policy::new(["FR".parse().unwrap()], false);
+    let hidden = alibi_client::find_hosts(&invited, Some(&never_there), &reporter.network.snapshot_keys);
+    assert!(hidden.unwrap_err().to_string().contains("a region that you forbid"));
+    let unsigned = alibi_client::find_hosts(&invited, None, &[]).unwrap_err();
     assert_eq!(unsigned.downcast_ref(), Some(&alibi_client::Refusal::UnknownSigner));
-    reporter.find_hosts().unwrap();
+    reporter.find_hosts(None).unwrap();
     network.prove("ana", "harbour", "hello");
 
     // She knows of no instance that is left.

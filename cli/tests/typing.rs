@@ -1,8 +1,9 @@
-//! A command line that the shell has split in the wrong place sends nothing.
+//! A command line that the shell has split in the wrong place sends nothing, and nor does one that names her key.
 
 mod common;
 
 use std::fs::{self, File};
+use std::process::Stdio;
 
 use common::{FAR, Network, Ran};
 
@@ -64,4 +65,56 @@ fn an_area_is_read_only_once_and_settings_shows_where_it_lies() {
     assert!(first.contains("°S"), "{first}");
     assert_ne!(save(&["join", &network.invite("ana again")], 24), first);
     assert_eq!(save(&["settings"], 14), first);
+}
+
+#[test]
+fn no_command_sends_her_key_or_a_part_of_her_policy_or_less_than_she_gave() {
+    let network = Network::start();
+    let invitation = network.invite("ana");
+    network.run(&["join", &invitation, "--home", "ana", "--never", "FR"]).fails(1, "a region that you forbid");
+    network.run(&["join", &invitation, "--home", "ana", "--never", FAR]).ok();
+    let key = fs::read_to_string(network.path("ana/identity.key")).unwrap();
+    let area = r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#;
+    ["old", "Iran"].iter().for_each(|name| fs::create_dir(network.path(name)).unwrap());
+    let archive = format!("a header{key}and more");
+    for (name, text) in [("old/home.tar", &*archive), ("a.geojson", area), ("b.geojson", area), ("Iran/note", "hello")]
+    {
+        fs::write(network.path(name), text).unwrap();
+    }
+    let run = |command: &str, typed: &str, input: Stdio| {
+        let line = format!("{command} --home ana --story harbour {typed}");
+        Ran::from(network.command(&Vec::from_iter(line.split(' '))).stdin(input).output().unwrap())
+    };
+    let file = |name| Stdio::from(File::open(network.path(name)).unwrap());
+    for command in ["post --later", "send-file"] {
+        for (typed, cause) in [
+            ("ana/identity.key", "identity.key: it is your secret key"),
+            ("a.geojson old", "home.tar: it is your secret key"),
+            ("--never-area a.geojson b.geojson Iran/note", "another area's file"),
+            ("--never China Iran", "the rest of the list"),
+            ("/dev/stdin", "nothing came from it"),
+        ] {
+            run(command, typed, std::io::pipe().unwrap().0.into()).fails(2, cause);
+        }
+    }
+    run("send", "-", file("ana/identity.key")).fails(2, "your secret key");
+    run("post --later", "-m -", file("ana/identity.key")).fails(2, "your secret key");
+    run("post --later", "a.geojson", file("Iran/note")).fails(2, "would not be sent");
+    run("post --later", "-m --never-twice", Stdio::null()).fails(2, "looks like an option");
+    for typed in ["--never-area a.geojson Iran/note", "--never-area a.geojson -- b.geojson", "-m -point"] {
+        run("post --later", typed, Stdio::null()).ok();
+    }
+    network.run(&["desk", "reply", "--home", "edna", "abcdef", "a.geojson", "b.geojson"]).fails(2, "names a file");
+}
+
+#[test]
+fn names_that_read_the_same_are_one_persons() {
+    let network = Network::start();
+    for (number, name) in ["Zo\u{eb}", "Zoe\u{308}", "\u{200e}Zo\u{eb} "].iter().enumerate() {
+        network.run(&["admin", "add-editor", name, "--story", "harbour", "--out", &number.to_string()]).ok();
+        network.invite(name);
+    }
+    network.run(&["admin", "revoke", "Zo\u{eb}"]).ok();
+    let members = network.run(&["admin", "members"]).ok();
+    assert!(!members.contains("Zo"), "{members}");
 }

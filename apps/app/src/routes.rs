@@ -80,7 +80,8 @@ async fn join(door: State, Json(asked): Json<Joining>) -> Answer<()> {
     blocking(move || {
         let mut invitation: Invitation = asked.invitation.parse()?;
         if asked.via_landmark {
-            invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
+            invitation.contacts =
+                alibi_client::find_hosts(&invitation.contacts, None, &invitation.network.snapshot_keys)?;
         }
         let key = door.office().ok().map(|office| office.reporter()).transpose()?.map(|reporter| reporter.identity);
         alibi_client::join_with(door.home.clone(), key, &invitation, |saved| Ok(saved.clone()), |_| Ok(()))?;
@@ -166,7 +167,11 @@ async fn resume(door: State) -> Answer<()> {
 
 async fn find_hosts(door: State) -> Answer<()> {
     let office = door.office()?;
-    blocking(move || office.reporter()?.find_hosts().map(|()| office.hurry())).await
+    blocking(move || {
+        let reporter = office.reporter()?;
+        reporter.find_hosts(reporter.settings.hidden_from()).map(|()| office.hurry())
+    })
+    .await
 }
 
 /// The file goes from its seal to the browser, and touches no disk on the way.

@@ -23,6 +23,8 @@ pub struct Profile {
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
+    /// Her consent to start through a relay in a forbidden region, which then sees her address. It gets no payload.
+    pub start_anywhere: bool,
     /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
     pub purpose: Purpose,
     /// The count that she gave, if any.
@@ -43,6 +45,13 @@ pub enum Bureaus {
     /// The default. On measured pings it proves about twice as many round trips as one bureau.
     Any,
     Named(BTreeSet<String>),
+}
+
+impl Profile {
+    /// The policy in whose regions no relay may see her address.
+    pub fn hidden_from(&self) -> Option<Policy> {
+        (!self.start_anywhere).then(|| self.policy.clone())
+    }
 }
 
 impl Bureaus {

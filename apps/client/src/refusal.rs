@@ -16,7 +16,7 @@ pub enum Refusal {
     #[error(
         "none of the volunteers' relays that you know answers. This network may be down, or want you to sign in. If it \
          blocks UDP and TCP alike, try another, such as a phone's hotspot. If none answers there either, `alibi join` \
-         with a new invitation finds new ones, and keeps your key"
+         with a new invitation finds new ones, and keeps your key. Any in your forbidden regions are not tried"
     )]
     NoRelayAnswers,
     #[error(
@@ -81,6 +81,12 @@ pub enum Refusal {
     TooLarge,
     #[error("the session is closed")]
     Closed,
+    #[error(
+        "every volunteer's relay that you know is in a region that you forbid, and would see your address. A new \
+         invitation may name others. Or --start-anywhere, given to `alibi settings` or `alibi join`, lets one see your \
+         address, though none of your payload"
+    )]
+    OnlyForbiddenRelays,
 }
 
 impl Refusal {

@@ -7,7 +7,7 @@ use alibi_base::{BadInput, PublicKey};
 use alibi_directory::calls::Extract;
 use alibi_directory::surveys::Boot;
 use alibi_directory::{Admin, Ledger, Order, View};
-use alibi_records::roster::{Member, Role, Roster, names_key};
+use alibi_records::roster::{Member, Role, Roster, is_called};
 use alibi_rpc::Node;
 use anyhow::{Context, ensure};
 
@@ -152,7 +152,8 @@ impl Session {
 
 /// The members with this name, or whose keys start so: at least one.
 pub(crate) fn find(roster: &Roster, who: &str) -> Result<Vec<Member>, BadInput> {
-    let named = |member: &&Member| member.name == who || names_key(who, &member.key);
+    let is_called = is_called(who);
+    let named = |member: &&Member| is_called(&member.key, &member.name);
     // No other command may undo a disowning.
     let present = roster.members().filter(|member| !matches!(member.role, Role::Disowned { .. }));
     let found: Vec<Member> = present.filter(named).cloned().collect();

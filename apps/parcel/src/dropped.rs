@@ -9,7 +9,7 @@ use anyhow::ensure;
 
 use crate::names::{self, FILES};
 use crate::pack::{Packable, Sealer, too_large};
-use crate::sources::{IS_OWN_KEY, check_message, nothing_given, too_many};
+use crate::sources::{check_message, nothing_given, too_many};
 use crate::{MAX_FILES_BYTES, MOST_ENTRIES};
 
 /// A message and files that fit one parcel.
@@ -18,7 +18,7 @@ pub struct Dropped<R> {
     /// Each one's path in the parcel, and its size.
     files: Vec<(String, u64)>,
     bytes: R,
-    own_key: Option<Vec<u8>>,
+    home: Home,
 }
 
 impl<R> Dropped<R> {
@@ -37,20 +37,19 @@ impl<R> Dropped<R> {
         if names::folders_for(files.iter().map(|(path, _)| path.as_str())).is_none() {
             return Err(BadInput::new("the files' paths are too long; pack their folder into an archive"));
         }
-        Ok(Self { message, files, bytes, own_key: std::fs::read(home.identity_path()).ok() })
+        Ok(Self { message, files, bytes, home: home.clone() })
     }
 }
 
 impl<R: Read> Packable for Dropped<R> {
+    fn home(&self) -> &Home {
+        &self.home
+    }
+
     fn feed(mut self, seal: &mut Sealer<'_>) -> anyhow::Result<String> {
         for (path, size) in self.files {
             let (shown, mut bytes) = (Path::new(&path[FILES.len() + 1..]), (&mut self.bytes).take(size));
-            let mut start = Vec::new();
-            if let Some(key) = self.own_key.as_ref().filter(|key| key.len() as u64 == size) {
-                bytes.read_to_end(&mut start)?;
-                ensure!(start != *key, files::blame(shown, IS_OWN_KEY));
-            }
-            let sealed = seal(&path, shown, &mut start.chain(bytes))?;
+            let sealed = seal(&path, shown, &mut bytes)?;
             ensure!(sealed == size, files::blame(shown, "not all of it came; add it again"));
         }
         ensure!(self.bytes.read(&mut [0])? == 0, BadInput::new("a file has grown since it was added; add it again"));

@@ -1,6 +1,7 @@
 //! The names that a parcel's files may have. The sender makes hers fit, and the recipient refuses any that does not.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 
 use crate::{MAX_PATHS_BYTES, MOST_ENTRIES};
 
@@ -19,6 +20,12 @@ fn is_unsafe(letter: char) -> bool {
 
 fn is_plain(name: &str) -> bool {
     !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME_BYTES && !name.contains(is_unsafe)
+}
+
+/// Each byte that is not UTF-8 is written as in a URL, so that the recipient can still work the name out.
+pub fn name_as_text(name: &OsStr) -> String {
+    let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("%{byte:02X}")));
+    name.as_encoded_bytes().utf8_chunks().map(|chunk| chunk.valid().to_owned() + &escaped(chunk.invalid())).collect()
 }
 
 /// The plain name that is nearest to this one and not yet `taken`, as `photo (2).jpg` is to `photo.jpg`.

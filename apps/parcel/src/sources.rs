@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, files};
 
-use crate::names::{self, FILES, MAX_PATH_BYTES};
+use crate::names::{self, FILES, MAX_PATH_BYTES, name_as_text};
 use crate::pack::{Packable, Sealer, too_large};
 use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MAX_PATHS_BYTES, MOST_ENTRIES};
 
@@ -16,17 +16,18 @@ pub struct Sources {
     pub(crate) message: String,
     /// Each one's path in the parcel, and on this machine.
     pub(crate) files: Vec<(String, PathBuf)>,
+    home: Home,
 }
 
+#[derive(Default)]
 struct Walk {
     files: Vec<(String, PathBuf)>,
-    own_key: Option<(u64, u64)>,
     entries: usize,
     bytes: u64,
     paths_bytes: usize,
 }
 
-pub(crate) const IS_OWN_KEY: &str = "it is your secret key, which must never leave this machine";
+pub const EMPTY_PIPE: &str = "nothing came from it; did the command before it fail?";
 
 pub(crate) fn too_many() -> BadInput {
     BadInput(format!("an item holds at most {MOST_ENTRIES} files and folders; send them as several"))
@@ -43,9 +44,15 @@ pub(crate) fn check_message(message: &[u8]) -> Result<(), BadInput> {
 }
 
 impl Packable for Sources {
+    fn home(&self) -> &Home {
+        &self.home
+    }
+
     fn feed(self, seal: &mut Sealer<'_>) -> anyhow::Result<String> {
         for (path, source) in &self.files {
-            seal(path, source, &mut File::open(source).map_err(|why| files::blame(source, why))?)?;
+            let mut file = File::open(source).map_err(|why| files::blame(source, why))?;
+            let size = seal(path, source, &mut file)?;
+            anyhow::ensure!(size > 0 || file.metadata()?.is_file(), files::blame(source, EMPTY_PIPE));
         }
         Ok(self.message)
     }
@@ -62,13 +69,11 @@ impl Sources {
         check_message(&message)?;
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
-        let own_key = home.identity_path().metadata().ok().map(|key| (key.dev(), key.ino()));
-        let (mut walk, mut taken) =
-            (Walk { files: Vec::new(), own_key, entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+        let (mut walk, mut taken) = (Walk::default(), HashSet::new());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
-            let name = names::take(&named.file_name().unwrap_or_default().to_string_lossy(), &mut taken);
+            let name = names::take(&name_as_text(named.file_name().unwrap_or_default()), &mut taken);
             let (about, before) = (path.metadata().map_err(blame)?, walk.files.len());
             walk.add(format!("{FILES}/{name}"), path, &about, about.file_type().is_fifo())?;
             if walk.files.len() == before {
@@ -78,7 +83,7 @@ impl Sources {
         if message.is_empty() && walk.files.is_empty() {
             return Err(nothing_given());
         }
-        Ok(Self { message, files: walk.files })
+        Ok(Self { message, files: walk.files, home: home.clone() })
     }
 }
 
@@ -96,8 +101,6 @@ impl Walk {
             "it is a link, which may lead to something that you do not mean to send; remove it, or put a copy in its place"
         } else if !about.is_file() && !is_named_pipe {
             "it is neither a plain file nor a folder"
-        } else if self.own_key == Some((about.dev(), about.ino())) {
-            IS_OWN_KEY
         } else if self.paths_bytes + inside.len() > MAX_PATHS_BYTES {
             "the files' paths are too long together; send them as several items"
         } else {
@@ -114,7 +117,7 @@ impl Walk {
         let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         entries.iter().try_for_each(|entry| {
-            let (path, name) = (entry.path(), names::take(&entry.file_name().to_string_lossy(), &mut taken));
+            let (path, name) = (entry.path(), names::take(&name_as_text(&entry.file_name()), &mut taken));
             let about = entry.metadata().map_err(|why| files::blame(&path, why))?;
             self.add(format!("{inside}/{name}"), &path, &about, false)
         })

@@ -48,9 +48,9 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
             &large,
         ),
         (b"photos/..\\up\n\x1b[2J", "photos/.._up__[2J", b"third"),
-        (b"photos/caf\xe8", "photos/caf\u{fffd}", b"fourth"),
-        (b"photos/caf\xe9", "photos/caf\u{fffd} (2)", b"fifth"),
-        (&long, &format!("photos/{}.jpg", "\u{fffd}".repeat(83)), b"sixth"),
+        (b"photos/caf\xe8", "photos/caf%E8", b"fourth"),
+        (b"photos/caf\xe9", "photos/caf%E9", b"fifth"),
+        (&long, &format!("photos/{}%F.jpg", "%FF".repeat(83)), b"sixth"),
     ];
     sent.iter().for_each(|(path, _, bytes)| write(folder, OsStr::from_bytes(path), bytes));
     let (sources, mut parcel) = (gather(folder, &["a.txt", "other/a.txt", "photos/deep/.."]).unwrap(), Vec::new());
@@ -77,7 +77,7 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
 fn what_she_may_not_mean_to_send_is_refused_by_name() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    write(folder, "home/identity.key", b"secret");
+    write(folder, "home/identity.key", person(1).key_file().as_bytes());
     ["linked", "empty"].iter().for_each(|name| fs::create_dir(folder.join(name)).unwrap());
     std::os::unix::fs::symlink(folder.join("home"), folder.join("linked/link")).unwrap();
     File::create(folder.join("huge")).unwrap().set_len(MAX_FILES_BYTES + 1).unwrap();
@@ -89,7 +89,8 @@ fn what_she_may_not_mean_to_send_is_refused_by_name() {
         ("huge", "at most 7950000000 bytes"),
         ("/dev/null", "neither a plain file"),
     ] {
-        let why = gather(folder, &[path]).err().unwrap();
+        let packed = |sources| pack(sources, "harbour", &person(1), Vec::new()).map_err(|why| why.to_string());
+        let why = gather(folder, &[path]).and_then(packed).err().unwrap();
         assert!(why.contains(words), "{why}");
     }
     const { assert!(MAX_FILES_BYTES + MAX_FILES_BYTES / 4000 + MAX_COVER_BYTES < alibi_protocol::upload::MAX_FILE_BYTES) };

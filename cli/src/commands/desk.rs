@@ -61,6 +61,7 @@ pub enum Task {
         /// Its id, at least the first 6 digits of that, or its folder
         item: String,
         /// Text of up to 1 MB, or `-` to read it from standard input
+        #[arg(value_parser = letters::not_a_path)]
         text: String,
         /// Files or folders to go with it
         #[arg(value_name = "PATH")]

@@ -97,9 +97,9 @@ impl PolicyArgs {
             .max_by_key(|list| list.len())
     }
 
-    /// Whether this argument of the command line ends with the name of an area's file.
-    pub fn has_area_in(&self, argument: &str) -> bool {
-        self.never_area.iter().any(|path| argument.ends_with(&*path.to_string_lossy()))
+    /// The area's file with whose name this argument of the command line ends.
+    pub fn area_in(&self, argument: &str) -> Option<&std::path::Path> {
+        self.never_area.iter().map(PathBuf::as_path).find(|path| argument.ends_with(&*path.to_string_lossy()))
     }
 
     /// The options as typed: equal to the default when none was given.

@@ -7,14 +7,39 @@ use alibi_base::{BadInput, Home};
 use alibi_parcel::{MAX_MESSAGE_BYTES, Sources};
 use indicatif::{DecimalBytes, HumanCount};
 
+use super::strays;
+
 /// The message is on standard input if it is `-`, or if nothing at all was given.
 pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<Sources, BadInput> {
     let mut bytes = message.unwrap_or_default().as_bytes().to_vec();
     if message == Some("-") || message.is_none() && paths.is_empty() {
         bytes.clear();
         stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(BadInput::new)?;
+    } else if strays::has_input_beside(paths, false).map_err(BadInput::new)? {
+        return Err(BadInput::new(
+            "the file on standard input would not be sent: give - as the message, or name that file beside the others",
+        ));
     }
     Sources::gather(bytes, paths, home)
+}
+
+/// A message may begin with a hyphen, but a missing one must not be made up of the option after it.
+pub fn not_an_option(text: &str) -> Result<String, String> {
+    let is_option = text.strip_prefix("--").is_some_and(|name| name.chars().next().is_none_or(char::is_alphabetic));
+    match is_option && !strays::words_before(text).is_empty() {
+        true => Err("that looks like an option; if it is the message, write --message=TEXT".into()),
+        false => Ok(text.into()),
+    }
+}
+
+/// For a text that stands before paths, and so may be the first of them.
+pub fn not_a_path(text: &str) -> Result<String, String> {
+    match !strays::words_before(text).is_empty() && text != "." && PathBuf::from(text).exists() {
+        true => {
+            Err("that names a file: give the text first, or '' for none. If it is the text, put -- before it".into())
+        }
+        false => Ok(text.into()),
+    }
 }
 
 /// One line of somebody else's words, with nothing in it that works a terminal.

@@ -15,3 +15,4 @@ pub mod receipts;
 pub mod relay;
 pub mod reporter;
 pub mod service;
+mod strays;

@@ -260,6 +260,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Invite { names: Some(file), .. } => {
             let (text, mut out) = (files::read_text(&file)?, io::stdout());
             let names = alibi_operator::names_in(&text).map_err(|why| files::blame(&file, why))?;
+            let names = Vec::from_iter(names.iter().map(String::as_str));
             session(folder)?.invite(&names, |name, invitation| writeln!(out, "{name}\t{invitation}")).await?
         }
         Action::Invite { name, .. } => {

@@ -233,6 +233,12 @@ impl Roster {
     }
 }
 
+/// Whether a member is the one whom the operator typed: by a name that reads the same, or by her key.
+pub fn is_called(typed: &str) -> impl Fn(&PublicKey, &str) -> bool {
+    let read = crate::receipts::story_key(typed);
+    move |key, name| crate::receipts::story_key(name) == read || names_key(typed, key)
+}
+
 /// Whether the text is enough of the key's first hex digits.
 pub fn names_key(text: &str, key: &PublicKey) -> bool {
     let digits = key.0.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|it| b"0123456789abcdef"[usize::from(it)]);

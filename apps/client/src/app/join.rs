@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_proof::Policy;
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     join_with(home, None, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
 }
 
-/// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set her
+/// As [`join`]. `change` is given the saved settings, more than once, and returns the new ones. `set_up` may set her
 /// town, and the home is complete only after it has. `key` is that of a locked home.
 pub fn join_with(
     home: Home,
@@ -36,8 +37,18 @@ pub fn join_with(
     }
     // Of two at once, the second then finds a complete home, and not one that it may give another key.
     let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
-    let mut reporter =
-        if home.config_path().exists() { join_again(home, key, invitation)? } else { make_home(home, invitation)? };
+    let saved = if Reporter::is_at(&home) && home.config_path().exists() {
+        read(&home.config_path())?
+    } else {
+        Settings::default()
+    };
+    let settings = change(&saved)?;
+    let hidden_from = settings.hidden_from();
+    let mut reporter = if home.config_path().exists() {
+        join_again(home, key, invitation, hidden_from)?
+    } else {
+        make_home(home, invitation, hidden_from)?
+    };
     set_up(&reporter)?;
     // The settings come last, since they are what marks the home as complete.
     reporter.change_settings(change)?;
@@ -49,13 +60,13 @@ fn take_new(home: &Home) -> anyhow::Result<File> {
     Ok(files::take_turn(&home.path().join("joining"))?)
 }
 
-fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Policy>) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
     if !home.identity_path().exists() {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
-    redeem(&identity, invitation, &invitation.contacts, &invitation.network.snapshot_keys)?;
+    redeem(&identity, invitation, &invitation.contacts, hidden_from, &invitation.network.snapshot_keys)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -66,7 +77,12 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
 
 /// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
 /// network's present hosts: it must not enrol a key that was revoked.
-fn join_again(home: Home, key: Option<Identity>, invitation: &Invitation) -> anyhow::Result<Reporter> {
+fn join_again(
+    home: Home,
+    key: Option<Identity>,
+    invitation: &Invitation,
+    hidden_from: Option<&Policy>,
+) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
         |it: &Reporter| it.network.snapshot_keys.iter().any(|key| invitation.network.snapshot_keys.contains(key));
@@ -84,11 +100,11 @@ fn join_again(home: Home, key: Option<Identity>, invitation: &Invitation) -> any
         contacts = Contacts { volunteers: contacts.volunteers, ..known };
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
-    match knock(&contacts, &[], reporter.identity.clone(), None)? {
+    match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&reporter.identity, invitation, &contacts, &[])?
+            redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(cause) => return Err(cause.into()),
@@ -100,13 +116,16 @@ fn redeem(
     identity: &Identity,
     invitation: &Invitation,
     contacts: &Contacts,
+    hidden_from: Option<&Policy>,
     sign_keys: &[PublicKey],
 ) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let outcome = match knock(contacts, sign_keys, guest, Some(redemption))? {
+    let outcome = match knock(contacts, hidden_from, sign_keys, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, sign_keys, identity.clone(), None)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => {
+            knock(contacts, hidden_from, sign_keys, identity.clone(), None)?
+        }
         called => called,
     };
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {

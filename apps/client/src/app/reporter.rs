@@ -41,10 +41,17 @@ pub struct Settings {
     pub stop_after: Option<u32>,
     /// Her statement that nothing pauses, snapshots or migrates this machine while it runs.
     pub steady: Option<bool>,
+    /// See [`Profile::start_anywhere`].
+    pub start_anywhere: Option<bool>,
     pub policy: Option<Policy>,
 }
 
 impl Settings {
+    /// As [`Profile::hidden_from`].
+    pub fn hidden_from(&self) -> Option<&Policy> {
+        self.policy.as_ref().filter(|_| self.start_anywhere != Some(true))
+    }
+
     /// These where they say something, and `saved` elsewhere.
     pub fn over(self, saved: &Self) -> Self {
         Self {
@@ -52,6 +59,7 @@ impl Settings {
             max_unproved: self.max_unproved.or(saved.max_unproved),
             stop_after: self.stop_after.or(saved.stop_after),
             steady: self.steady.or(saved.steady),
+            start_anywhere: self.start_anywhere.or(saved.start_anywhere),
             policy: self.policy.or_else(|| saved.policy.clone()),
         }
     }
@@ -190,7 +198,7 @@ impl Reporter {
 
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.
     pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
-        let Settings { bureau, max_unproved, stop_after, steady, policy } = chosen.over(&self.settings);
+        let Settings { bureau, max_unproved, stop_after, steady, start_anywhere, policy } = chosen.over(&self.settings);
         let policy = policy.ok_or_else(|| {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
@@ -204,6 +212,7 @@ impl Reporter {
             bureaus,
             contacts: self.contacts.clone(),
             policy,
+            start_anywhere: start_anywhere == Some(true),
             max_unproved,
             stop_after,
             story,

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::PublicKey;
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_proof::Policy;
 use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
@@ -13,6 +14,7 @@ use anyhow::ensure;
 use super::reporter::contacts_path;
 use crate::platform::address;
 use crate::platform::nat64::{self, Prefix};
+use crate::routing::dial::outside;
 use crate::{Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
@@ -22,9 +24,18 @@ const ROUNDS: usize = 30;
 const AWAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
-pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::Result<Contacts> {
+pub fn find_hosts(
+    contacts: &Contacts,
+    hidden_from: Option<&Policy>,
+    snapshot_keys: &[PublicKey],
+) -> anyhow::Result<Contacts> {
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
-    let landmarks = Vec::from_iter(contacts.landmarks.iter().map(|(landmark, _)| landmark.address));
+    let allowed = outside(hidden_from, contacts.landmarks.iter().copied());
+    ensure!(
+        !allowed.is_empty(),
+        "every landmark that you know is in a region that you forbid; ask the operator for a new invitation"
+    );
+    let landmarks = Vec::from_iter(allowed.iter().map(|(landmark, _)| landmark.address));
     let is_reachable = landmarks.iter().any(|&landmark| address::toward(landmark) == landmark);
     let prefix = (!is_reachable).then(Prefix::find).flatten();
     ensure!(
@@ -75,9 +86,9 @@ impl Reporter {
     }
 
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
-    pub fn find_hosts(&self) -> anyhow::Result<()> {
+    pub fn find_hosts(&self, hidden_from: Option<&Policy>) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
-        let mut found = find_hosts(&known, &self.network.snapshot_keys)?;
+        let mut found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
         // The landmark may be cut off from the directory, and know less than she does.
         let named =
             found.volunteers.iter().map(|(relay, _)| relay.key).chain(found.bureaus.iter().map(|it| it.peer.key));

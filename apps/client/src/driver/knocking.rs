@@ -7,6 +7,7 @@ use alibi_base::{Identity, PublicKey};
 use alibi_net::clock;
 use alibi_net::tcp::{self, Heard};
 use alibi_net::udp::Socket;
+use alibi_proof::Policy;
 use alibi_protocol::{Contacts, Redemption};
 use anyhow::Context;
 use rand::SeedableRng;
@@ -24,6 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(12);
 /// Returns whether the key was let in. If her bureaus are silent, she follows volunteers' signs that one of these keys has signed.
 pub fn knock(
     contacts: &Contacts,
+    hidden_from: Option<&Policy>,
     snapshot_keys: &[PublicKey],
     identity: Identity,
     redemption: Option<Redemption>,
@@ -33,7 +35,14 @@ pub fn knock(
     let mut transport = Transport::new(Socket::bind_everywhere(0)?)?;
     transport.nat64.prefix = (lacks_ipv4 && relay.is_ipv4()).then(Prefix::find).flatten();
     let ipv6_only = lacks_ipv4 && transport.nat64.prefix.is_none();
-    let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + PATIENCE);
+    let mut knock = Knock::new(
+        identity,
+        Arc::new(contacts.clone()),
+        hidden_from.cloned(),
+        redemption,
+        ipv6_only,
+        clock::now() + PATIENCE,
+    );
     let shared = &mut DriverState::new(snapshot_keys.to_vec(), StdRng::from_os_rng());
     shared.has_tcp = tcp::is_carried();
     loop {

@@ -120,7 +120,7 @@ impl Core {
     /// `address` is the one that the machine sends from, if it has any.
     pub fn new(profile: Profile, kept: &Kept, address: Option<IpAddr>, now: Stamp, shared: &mut DriverState) -> Self {
         let cached = recall(kept, Slot::Contacts).or_else(|| released::contacts(kept));
-        let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
+        let mut dialer = Dialer::new(profile.contacts.clone(), cached, profile.hidden_from(), dial::STAGGER);
         dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
         if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {

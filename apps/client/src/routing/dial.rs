@@ -1,6 +1,7 @@
 //! Bootstrap circuits: payload-free, through cached or invited relays, built on identity keys alone.
 //!
 //! The entry is always a volunteer. A landmark may be the middle or the exit, where it does not see her address.
+//! So may a relay in a forbidden region, if no other will do.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -87,6 +88,9 @@ impl Lane {
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
+    hidden_from: Option<Policy>,
+    /// The volunteers outside that policy's regions. No packet goes to any other relay.
+    doors: Vec<Contact>,
     /// The name of every bureau that she has heard of. Contacts leave out one that is down.
     pub names: BTreeSet<String>,
     /// The wait before a second circuit races the first.
@@ -113,12 +117,19 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
+    pub fn new(
+        invited: Arc<Contacts>,
+        cached: Option<Contacts>,
+        hidden_from: Option<Policy>,
+        stagger: Duration,
+    ) -> Self {
         let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
-        Self {
+        let mut dialer = Self {
             names: bureaus.map(|bureau| bureau.name.clone()).collect(),
             invited,
             cached,
+            hidden_from,
+            doors: Vec::new(),
             stagger,
             lanes: Default::default(),
             calling_since: None,
@@ -130,12 +141,25 @@ impl Dialer {
             unvouched_since: None,
             sought_until: Stamp::default(),
             is_cut_off: false,
-        }
+        };
+        dialer.find_doors();
+        dialer
+    }
+
+    pub fn hide_from(&mut self, policy: Option<Policy>) {
+        self.hidden_from = policy;
+        self.lanes.iter_mut().for_each(|lane| lane.roll_call.is_outdated = true);
+        self.find_doors();
+    }
+
+    fn find_doors(&mut self) {
+        self.doors = outside(self.hidden_from.as_ref(), self.volunteers());
     }
 
     pub fn cache(&mut self, contacts: Contacts) {
         self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
         self.cached = Some(contacts);
+        self.find_doors();
         (self.stale, self.is_current) = (false, true);
     }
 
@@ -212,7 +236,7 @@ impl Dialer {
         racing: impl Iterator<Item = &'a [PublicKey]>,
         turn: &mut Turn,
     ) -> Option<Route> {
-        let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
+        let volunteers = of_family(self.doors.iter().copied(), call.ipv6_only);
         let (cached, lane) = (&self.cached, &mut self.lanes[link as usize]);
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
@@ -278,11 +302,11 @@ impl Dialer {
             (way_m + penalty_m + outdated_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M))
                 as u64
         };
-        let entry = entries(&self.cached, &self.invited, call.ipv6_only)
+        let entry = of_family(self.doors.iter().copied(), call.ipv6_only)
             .filter(|(relay, _)| !lane.roll_call.is_absent(&relay.key))
             .min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
         // Beyond the entry, relays reach each other in the family that the cooperative uses.
-        let mut relays: Vec<_> = entries(&self.cached, &self.invited, bureau.peer.address.is_ipv6()).collect();
+        let mut relays: Vec<_> = of_family(self.volunteers(), bureau.peer.address.is_ipv6()).collect();
         relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
         relays.retain(|(relay, _)| relay.key != entry.0.key && !lane.roll_call.is_absent(&relay.key));
         relays.sort_by_cached_key(cost_m);
@@ -335,11 +359,16 @@ impl Dialer {
         }
     }
 
-    /// The cause, if she knows no volunteer in her family of addresses.
+    fn volunteers(&self) -> impl Iterator<Item = Contact> {
+        known(&self.cached, &self.invited, |contacts| &contacts.volunteers)
+    }
+
+    /// The cause, if she knows no volunteer that she may call in her family of addresses.
     pub fn out_of_reach(&self, ipv6_only: bool) -> Option<Refusal> {
-        let knows = |ipv6| entries(&self.cached, &self.invited, ipv6).next().is_some();
+        let knows = |ipv6| of_family(self.doors.iter().copied(), ipv6).next().is_some();
         (!knows(ipv6_only)).then(|| match ipv6_only {
-            _ if !knows(!ipv6_only) => Refusal::NoVolunteerKnown,
+            _ if self.volunteers().next().is_none() => Refusal::NoVolunteerKnown,
+            _ if self.doors.is_empty() => Refusal::OnlyForbiddenRelays,
             true => Refusal::NoIpv6Relay,
             false => Refusal::NoIpv6Route,
         })
@@ -361,9 +390,15 @@ impl Dialer {
     }
 }
 
-/// The volunteers that have an address of one family.
-fn entries<'a>(cached: &'a Option<Contacts>, invited: &'a Contacts, ipv6: bool) -> impl Iterator<Item = Contact> + 'a {
-    known(cached, invited, |contacts| &contacts.volunteers).filter(move |(relay, _)| relay.address.is_ipv6() == ipv6)
+/// The relays that claim to be in none of the policy's regions.
+pub fn outside(policy: Option<&Policy>, relays: impl Iterator<Item = Contact>) -> Vec<Contact> {
+    let regions = policy.and_then(|policy| Borders::current().regions(policy).ok());
+    relays.filter(|&(_, place)| regions.as_ref().is_none_or(|regions| !regions.touches(place.into()))).collect()
+}
+
+/// Those that have an address of one family.
+fn of_family(relays: impl Iterator<Item = Contact>, ipv6: bool) -> impl Iterator<Item = Contact> {
+    relays.filter(move |(relay, _)| relay.address.is_ipv6() == ipv6)
 }
 
 /// The relays of one kind. If the cached contacts name a relay, theirs is the last word on it.

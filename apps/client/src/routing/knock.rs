@@ -36,11 +36,12 @@ impl Knock {
     pub fn new(
         identity: Identity,
         contacts: Arc<Contacts>,
+        hidden_from: Option<Policy>,
         redemption: Option<Redemption>,
         ipv6_only: bool,
         until: Stamp,
     ) -> Self {
-        let (dialer, circuits) = (Dialer::new(contacts, None, STAGGER), Vec::new());
+        let (dialer, circuits) = (Dialer::new(contacts, None, hidden_from, STAGGER), Vec::new());
         Self {
             identity,
             redemption,

@@ -24,7 +24,7 @@ pub struct Post {
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Text of up to 1 MB. With `-`, or with no path either, it is read from standard input
-    #[arg(long, short, value_name = "TEXT")]
+    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true, value_parser = letters::not_an_option)]
     message: Option<String>,
     /// Only seal it into your outbox; nothing is sent now
     #[arg(long)]
@@ -80,7 +80,7 @@ pub struct Replies {
 
 /// Writes the item's id to standard output, and the rest to standard error.
 pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
-    let ((reporter, profile), json) = (asked.session.profile()?, &asked.json);
+    let ((reporter, profile), json) = (asked.session.profile_for(&asked.paths)?, &asked.json);
     let (outbox, sources) =
         (Outbox::of(&reporter), letters::gather(asked.message.as_deref(), &asked.paths, &reporter.home)?);
     let item = outbox.post(sources, &profile).context("nothing was posted")?;

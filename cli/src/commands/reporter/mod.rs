@@ -135,12 +135,19 @@ impl SettingsArgs {
             max_unproved: self.max_unproved,
             stop_after: self.stop_after,
             steady: None,
+            start_anywhere: None,
             policy: self.policy.given(saved)?,
         })
     }
 }
 
 impl SessionArgs {
+    /// For a command that sends these paths.
+    fn profile_for(&self, paths: &[PathBuf]) -> Result<(Reporter, alibi_client::Profile), BadInput> {
+        super::strays::check_paths(paths, &self.settings.policy.parts)?;
+        self.profile()
+    }
+
     pub fn profile(&self) -> Result<(Reporter, alibi_client::Profile), BadInput> {
         let reporter = self.home.reporter()?;
         let given = self.settings.given(&reporter.settings)?;

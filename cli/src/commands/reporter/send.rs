@@ -50,7 +50,7 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
     asked.json.note(json!({ "timing": profile.timing }));
     let request = Request::Message {
         service: asked.service.clone(),
-        body: message::read(asked.message.as_deref(), &asked.session.settings.policy.parts)?,
+        body: message::read(asked.message.as_deref(), &asked.session.settings.policy.parts, &reporter)?,
     };
     let attempt = async |reporter: &Reporter, profile: Profile| {
         let outcome = send(reporter, profile.clone(), request.clone(), &asked.json).await;

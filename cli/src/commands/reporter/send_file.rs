@@ -53,7 +53,7 @@ impl Accept {
 
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
-    let (reporter, mut profile) = asked.session.profile()?;
+    let (reporter, mut profile) = asked.session.profile_for(&asked.paths)?;
     let upload = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));

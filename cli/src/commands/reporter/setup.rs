@@ -59,11 +59,21 @@ pub struct Defaults {
     /// Take that statement back
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
+    /// Let a relay in a forbidden region see your address, if you know no other to start from. It gets no payload
+    #[arg(long)]
+    start_anywhere: bool,
+    /// Take that consent back
+    #[arg(long, conflicts_with = "start_anywhere")]
+    no_start_anywhere: bool,
 }
 
 impl Defaults {
     fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
-        Ok(Settings { steady: (self.steady || self.no_steady).then_some(self.steady), ..self.settings.given(saved)? })
+        Ok(Settings {
+            steady: (self.steady || self.no_steady).then_some(self.steady),
+            start_anywhere: (self.start_anywhere || self.no_start_anywhere).then_some(self.start_anywhere),
+            ..self.settings.given(saved)?
+        })
     }
 }
 
@@ -89,7 +99,8 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
     let mut joined = alibi_client::join_with(home.clone(), key.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
-        invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
+        invitation.contacts =
+            alibi_client::find_hosts(&invitation.contacts, settings.hidden_from(), &invitation.network.snapshot_keys)?;
         joined = alibi_client::join_with(home, key, &invitation, change, set_up);
     }
     let reporter = joined?;
@@ -156,7 +167,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
         }
         reporter.change_settings(|saved| Ok(asked.given(saved)?.over(saved)))?;
     }
-    let Settings { bureau, max_unproved, stop_after, steady, policy } = &reporter.settings;
+    let Settings { bureau, max_unproved, stop_after, steady, start_anywhere, policy } = &reporter.settings;
     let bureau = bureau.clone().unwrap_or_else(|| Bureaus::Any.to_string());
     writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
@@ -165,6 +176,9 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;
     if let Some(count) = stop_after {
         writeln!(stdout(), "Unproved round trips that stop a session: {count}")?;
+    }
+    if *start_anywhere == Some(true) {
+        writeln!(stdout(), "Start anywhere: a relay in a forbidden region may see your address")?;
     }
     if *steady == Some(true) {
         writeln!(stdout(), "Steady: you have stated that nothing pauses, snapshots or migrates this machine")?;

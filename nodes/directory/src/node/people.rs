@@ -2,7 +2,7 @@
 
 use alibi_base::PublicKey;
 use alibi_records::credential::Admission;
-use alibi_records::roster::{Member, Role, names_key};
+use alibi_records::roster::{Member, Role, is_called};
 use alibi_replica::Unavailable;
 use tokio::task::spawn_blocking;
 
@@ -51,7 +51,7 @@ impl Server {
     async fn find_reporters(self, _: PublicKey, FindReporters(who): FindReporters) -> Result<Vec<Member>, Unavailable> {
         self.replica.read(|_| ()).await?;
         let search = move || {
-            let is_named = |key: &PublicKey, name: &str| name == who || names_key(&who, key);
+            let is_named = is_called(&who);
             Table::search(|read| self.replica.local(|state| read(state.reporters.table())), is_named)
         };
         spawn_blocking(search).await.unwrap_or(Err(Unavailable::CatchingUp))

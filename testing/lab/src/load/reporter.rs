@@ -48,6 +48,7 @@ impl Reporter {
             story: None,
             item: None,
             purpose: Default::default(),
+            start_anywhere: false,
             local_ip: Some(Private(self.address.into())),
         }
     }

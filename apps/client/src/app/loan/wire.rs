@@ -73,7 +73,7 @@ pub enum Told {
 impl Terms {
     /// `None` if the session must be the command's alone: its record names an item, or she has set it a count.
     pub fn of(profile: &Profile) -> Option<Self> {
-        // The key, town and contacts are those of her home.
+        // The key, town, contacts and consent are those of her home.
         let Profile {
             timing,
             bureaus,
@@ -87,6 +87,7 @@ impl Terms {
             identity: _,
             hint: _,
             contacts: _,
+            start_anywhere: _,
         } = profile.clone()
         else {
             return None;

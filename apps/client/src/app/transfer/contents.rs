@@ -1,13 +1,13 @@
 //! What one upload sends: a file, what a pipe gave, or a tar archive of several. Any part of it can be read again.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{BadInput, Home, files};
-use alibi_parcel::Sources;
+use alibi_base::{BadInput, Home, Identity, files};
+use alibi_parcel::{EMPTY_PIPE, OwnKey, Sources, name_as_text};
 use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest, measure};
 use alibi_stream::keyed::Key;
 
@@ -29,31 +29,34 @@ enum Part {
     /// An archive may have more files than a process can keep open.
     Path(PathBuf),
     /// What came from a pipe, in a file with no name. Its key never reaches a disk.
-    Spooled(File, Key),
+    Spooled(PathBuf, File, Key),
 }
 
 impl Contents {
-    /// Reads all of it, for its hash. A pipe's bytes wait in the folder `spool`.
-    pub fn read(paths: &[PathBuf], home: &Home, spool: &Path) -> Result<(Self, Manifest), BadInput> {
+    /// Reads all of it, for its hash and to see that it lacks her `key`. A pipe's bytes wait in the folder `spool`.
+    pub fn read(paths: &[PathBuf], home: &Home, key: &Identity, spool: &Path) -> Result<(Self, Manifest), BadInput> {
         let paths = Vec::from_iter(paths.iter().map(|path| if path == DASH { STDIN.into() } else { path.clone() }));
         let mut contents = Self::default();
         let name = match &paths[..] {
             [path] if !path.is_dir() => {
                 contents.add_alone(path, spool).map_err(|why| files::blame(path, why))?;
-                path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+                name_as_text(path.file_name().unwrap_or_default())
             }
             _ => contents.add_archive(&Sources::gather(Vec::new(), &paths, home)?, paths.len() == 1, spool)?,
         };
         if contents.size() > MAX_FILE_BYTES {
             return Err(files::blame(&paths[0], format!("one upload holds at most {MAX_FILE_BYTES} bytes; split it")));
         }
-        let (size, sha256) = measure(Reader(&contents, 0)).map_err(|why| files::blame(&paths[0], why))?;
+        let mut reader = Reader { contents: &contents, offset: 0, path: &paths[0] };
+        let measured = measure(OwnKey::new(key, home).guard(&mut reader));
+        let (size, sha256) =
+            measured.map_err(|why| why.downcast().unwrap_or_else(|why| files::blame(reader.path, why)))?;
         Ok((contents, Manifest { name, size, sha256 }))
     }
 
     pub fn read_exact_at(&self, mut bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
         while !bytes.is_empty() {
-            let place = self.0.partition_point(|(end, _)| *end <= offset);
+            let place = self.place_of(offset);
             let (end, part) = self.0.get(place).ok_or(io::ErrorKind::UnexpectedEof)?;
             let within = offset - self.0[..place].last().map_or(0, |(start, _)| *start);
             let (own, rest) = bytes.split_at_mut((end - offset).min(bytes.len() as u64) as usize);
@@ -64,11 +67,15 @@ impl Contents {
                 Part::Path(path) => File::open(path)
                     .and_then(|file| file.read_exact_at(own, within))
                     .map_err(|why| io::Error::other(files::blame(path, why)))?,
-                Part::Spooled(file, key) => file.read_exact_at(own, within).map(|()| key.apply(within, own))?,
+                Part::Spooled(_, file, key) => file.read_exact_at(own, within).map(|()| key.apply(within, own))?,
             }
             (offset, bytes) = (offset + own.len() as u64, rest);
         }
         Ok(())
+    }
+
+    fn place_of(&self, offset: u64) -> usize {
+        self.0.partition_point(|(end, _)| *end <= offset)
     }
 
     fn size(&self) -> u64 {
@@ -82,9 +89,9 @@ impl Contents {
     fn add_alone(&mut self, path: &Path, spool: &Path) -> io::Result<()> {
         // Standard input may be a socket, or a file of which some is read already.
         let part = match (path != STDIN).then(|| path.metadata()).transpose()? {
-            None => drain(io::stdin().as_fd().try_clone_to_owned()?.into(), spool)?,
-            Some(about) if about.is_file() => (about.len(), Part::File(File::open(path)?)),
-            Some(about) if about.file_type().is_fifo() => drain(File::open(path)?, spool)?,
+            None => drain(io::stdin().as_fd().try_clone_to_owned()?.into(), path, spool)?,
+            Some(about) if is_as_long_as_said(path, &about)? => (about.len(), Part::File(File::open(path)?)),
+            Some(about) if about.is_file() || about.file_type().is_fifo() => drain(File::open(path)?, path, spool)?,
             Some(_) => return Err(io::Error::other("it is not a plain file, a folder or a pipe")),
         };
         self.add(part);
@@ -103,8 +110,11 @@ impl Contents {
 
     fn add_entry(&mut self, inside: &str, path: &Path, spool: &Path) -> io::Result<()> {
         let about = path.metadata()?;
-        let (size, part) =
-            if about.is_file() { (about.len(), Part::Path(path.into())) } else { drain(File::open(path)?, spool)? };
+        let (size, part) = if is_as_long_as_said(path, &about)? {
+            (about.len(), Part::Path(path.into()))
+        } else {
+            drain(File::open(path)?, path, spool)?
+        };
         let (mut header, mut archive) = (tar::Header::new_gnu(), tar::Builder::new(Vec::new()));
         header.set_size(size);
         header.set_mode(0o644);
@@ -120,16 +130,21 @@ impl Contents {
     }
 }
 
+/// Some file systems give a file's size as 0. Such a file is read as a pipe is.
+fn is_as_long_as_said(path: &Path, about: &Metadata) -> io::Result<bool> {
+    Ok(about.is_file() && File::open(path)?.read_at(&mut [0], about.len())? == 0)
+}
+
 /// Reads a pipe to its end, or to just past the limit.
-fn drain(pipe: File, spool: &Path) -> io::Result<(u64, Part)> {
+fn drain(pipe: File, path: &Path, spool: &Path) -> io::Result<(u64, Part)> {
     let no_room = |why| io::Error::other(format!("its bytes cannot wait in {}: {why}", spool.display()));
     let mut pipe = BufReader::with_capacity(1 << 16, pipe.take(MAX_FILE_BYTES + 1));
     let (mut file, key, mut size) = (tempfile::tempfile_in(spool).map_err(no_room)?, Key::fresh(), 0);
     loop {
         let mut bytes = pipe.fill_buf()?.to_vec();
         match (bytes.len(), size) {
-            (0, 0) => return Err(io::Error::other("nothing came from it; did the command before it fail?")),
-            (0, _) => return Ok((size, Part::Spooled(file, key))),
+            (0, 0) => return Err(io::Error::other(EMPTY_PIPE)),
+            (0, _) => return Ok((size, Part::Spooled(path.into(), file, key))),
             (count, _) => pipe.consume(count),
         }
         key.apply(size, &mut bytes);
@@ -138,13 +153,23 @@ fn drain(pipe: File, spool: &Path) -> io::Result<(u64, Part)> {
     }
 }
 
-struct Reader<'a>(&'a Contents, u64);
+/// Reads from one part at a time.
+struct Reader<'a> {
+    contents: &'a Contents,
+    offset: u64,
+    /// The file to blame for what was last read.
+    path: &'a Path,
+}
 
 impl Read for Reader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = (self.0.size() - self.1).min(buffer.len() as u64);
-        self.0.read_exact_at(&mut buffer[..count as usize], self.1)?;
-        self.1 += count;
+        let Some((end, part)) = self.contents.0.get(self.contents.place_of(self.offset)) else { return Ok(0) };
+        if let Part::Path(path) | Part::Spooled(path, ..) = part {
+            self.path = path;
+        }
+        let count = (end - self.offset).min(buffer.len() as u64);
+        self.contents.read_exact_at(&mut buffer[..count as usize], self.offset)?;
+        self.offset += count;
         Ok(count as usize)
     }
 }
@@ -159,7 +184,8 @@ mod tests {
     /// Its name, and its bytes as they are read in pieces from the last to the first.
     fn read(folder: &Path, paths: &[&str]) -> Result<(String, Vec<u8>), BadInput> {
         let paths = Vec::from_iter(paths.iter().map(|path| folder.join(path)));
-        let (contents, manifest) = Contents::read(&paths, &Home::new(folder.join("home")), folder)?;
+        let (contents, manifest) =
+            Contents::read(&paths, &Home::new(folder.join("home")), &Identity::from_seed([1; 32]), folder)?;
         let mut bytes = vec![1; manifest.size as usize];
         for (place, piece) in bytes.chunks_mut(333).enumerate().rev() {
             contents.read_exact_at(piece, 333 * place as u64).unwrap();
@@ -192,6 +218,14 @@ mod tests {
         assert!(name == "photos.tar" && unpack(&archive) == files);
         File::open(folder.path().join("photos/b")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         assert!(read(folder.path(), &["photos/año/.."]).unwrap() == (name, archive));
+    }
+
+    #[test]
+    fn a_file_whose_size_reads_as_nothing_is_sent_whole() {
+        let (folder, path) = (tempfile::tempdir().unwrap(), "/proc/version");
+        let text = fs::read_to_string(path).unwrap();
+        assert_eq!(read(folder.path(), &[path]).unwrap().1, text.as_bytes());
+        assert_eq!(unpack(&read(folder.path(), &[path, path]).unwrap().1)[1].1, text);
     }
 
     #[test]

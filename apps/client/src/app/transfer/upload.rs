@@ -74,7 +74,8 @@ impl Upload {
         profile: &mut Profile,
         service: String,
     ) -> anyhow::Result<Self> {
-        let (contents, manifest) = Contents::read(paths, &reporter.home, &record::folder(&reporter.home)?)?;
+        let (contents, manifest) =
+            Contents::read(paths, &reporter.home, &reporter.identity, &record::folder(&reporter.home)?)?;
         let seed = reporter.identity.seed();
         let untagged = profile.item.is_none().then(|| Untagged::find(reporter, profile, &service, &manifest));
         let mut untagged = untagged.transpose()?.unwrap_or_default();

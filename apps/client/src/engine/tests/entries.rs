@@ -8,7 +8,7 @@ use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::snapshot::Kind;
 
 use super::history::Trip;
-use super::sim::{ENDPOINT, LANDMARK, RELAYS, Sim, place};
+use super::sim::{ENDPOINT, LANDMARK, RELAYS, Sim, address, place};
 use crate::Refusal;
 use crate::platform::store::Slot;
 
@@ -158,4 +158,31 @@ fn a_circuit_that_is_lost_just_before_she_gives_up_is_no_reason_to_ask_a_landmar
             assert!(!is_false, "{cause:?} for a loss of {:?} at {lost_ms} ms", sim.dead);
         }
     }
+}
+
+fn with_volunteers_in_a_forbidden_country(seed: u64, count: usize, start_anywhere: bool) -> Sim {
+    Sim::new(seed, |profile| {
+        let volunteers = Arc::make_mut(&mut profile.contacts).volunteers.iter_mut();
+        let abroad = volunteers.filter(|(relay, _)| (0..count).any(|node| address(node) == relay.address));
+        abroad.for_each(|(_, claimed)| *claimed = place("39.9,116.4"));
+        profile.start_anywhere = start_anywhere;
+    })
+}
+
+#[test]
+fn no_silence_makes_her_call_a_relay_in_a_forbidden_country() {
+    for seed in 0..4 {
+        let mut sim = with_volunteers_in_a_forbidden_country(seed, 6, false);
+        sim.dead = (if seed % 2 == 0 { ENDPOINT } else { 6 }..=ENDPOINT).collect();
+        assert!(sim.try_one().refused.is_some());
+        sim.run_s(120);
+        assert!(!sim.shown_to.is_empty() && sim.shown_to.iter().all(|&node| node >= 6), "{:?}", sim.shown_to);
+    }
+}
+
+#[test]
+fn with_no_other_relay_she_starts_in_a_forbidden_country_only_if_she_agrees() {
+    let mut sim = with_volunteers_in_a_forbidden_country(1, RELAYS, false);
+    assert!(sim.try_one().refused == Some(Refusal::OnlyForbiddenRelays) && sim.shown_to.is_empty());
+    assert!(with_volunteers_in_a_forbidden_country(1, RELAYS, true).try_one().is_proved());
 }

@@ -186,6 +186,7 @@ impl Sim {
             bureaus: crate::Bureaus::one("paris"),
             contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
             policy: Policy::new(["CN".parse().unwrap()], false),
+            start_anywhere: false,
             max_unproved: Some(3),
             stop_after: None,
             story: None,

@@ -1,0 +1,69 @@
+//! Words and input that may not be what their sender meant to send. Every command that sends has these guards.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{Seek, stdin};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use alibi_base::BadInput;
+use alibi_places::{parse_countries, possible_meanings};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::explain::PolicyArgs;
+
+/// Time for a program that has nothing for the pipe to close it.
+const PIPE_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// What stands just before each place where this word was typed. A word after `--` is taken as it is, and has none.
+pub fn words_before(word: impl AsRef<OsStr>) -> Vec<String> {
+    let arguments = Vec::from_iter(std::env::args_os().take_while(|argument| argument != "--"));
+    let pairs = arguments.array_windows().filter(|[_, argument]| argument == word.as_ref());
+    pairs.map(|[before, _]| before.to_string_lossy().into()).collect()
+}
+
+/// Without quotes, the shell hands over the end of an option's value as something to send. Says if this may be that.
+pub fn as_policy(word: &Path, policy: &PolicyArgs, is_like: impl Fn(&Path) -> bool) -> Option<String> {
+    let (before, text) = (words_before(word), word.to_string_lossy());
+    let names_countries =
+        || !possible_meanings(&text).is_empty() || parse_countries(&text).is_ok_and(|named| !named.is_empty());
+    let may_go_on =
+        |list: &&str| names_countries() || list.ends_with(',') || parse_countries(&format!("{list} {text}")).is_ok();
+    let list = before.iter().filter_map(|before| policy.list_in(before)).find(may_go_on);
+    let is_area = before.iter().filter_map(|before| policy.area_in(before)).any(is_like);
+    list.map(|list| format!("{text:?} may be the rest of the list {list:?}"))
+        .or_else(|| is_area.then(|| format!("{text:?} may be another area's file")))
+}
+
+/// Refuses a path that may have been meant as part of the policy.
+pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInput> {
+    let arguments = Vec::from_iter(std::env::args_os());
+    let is_policy = |word: &str| policy.list_in(word).is_some() || policy.area_in(word).is_some();
+    let followers = arguments.array_windows().filter(|[before, _]| is_policy(&before.to_string_lossy()));
+    let mut followers = followers.filter_map(|[_, word]| paths.iter().find(|path| path.as_os_str() == word));
+    let ending = |path: &Path| path.extension().map(OsStr::to_ascii_lowercase);
+    let doubt = followers.find_map(|path| {
+        let is_json = ending(path).is_some_and(|ending| ending == "geojson" || ending == "json");
+        as_policy(path, policy, |area| !path.is_dir() && (is_json || ending(area) == ending(path)))
+    });
+    let advice = "put an option's words in quotes, give each area its own --never-area, or put -- before what you send";
+    doubt.map_or(Ok(()), |doubt| Err(BadInput(format!("{doubt}, and not something to send: {advice}"))))
+}
+
+/// Whether standard input has something that none of these paths would read.
+///
+/// A pipe, or a file that has been read from, may be feeding a loop around this command. So a pipe counts only if asked,
+/// and then unless it has ended with nothing in it.
+pub fn has_input_beside(paths: &[PathBuf], even_in_a_pipe: bool) -> std::io::Result<bool> {
+    let mut input = File::from(stdin().as_fd().try_clone_to_owned()?);
+    let about = input.metadata()?;
+    if paths.iter().flat_map(|path| path.metadata()).any(|it| (it.dev(), it.ino()) == (about.dev(), about.ino())) {
+        return Ok(false);
+    }
+    if (about.file_type().is_fifo() || about.file_type().is_socket()) && even_in_a_pipe {
+        let is_ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PIPE_PATIENCE))? > 0;
+        return Ok(!is_ready || rustix::io::ioctl_fionread(&input)? > 0);
+    }
+    Ok(about.is_file() && about.len() > 0 && input.stream_position()? == 0)
+}
