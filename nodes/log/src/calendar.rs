@@ -17,8 +17,8 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long the others' word for this replica's own date lasts, while they give no other.
 const BORNE_OUT_FOR: Duration = Duration::from_secs(60);
-/// A clock this near to midnight bears out both days, so that two replicas that are a little apart can carry a shard.
-const SLACK: Duration = Duration::from_secs(3600);
+/// Clocks this near to each other agree although midnight lies between them, so that two sound replicas can carry a shard.
+const SLACK: Duration = Duration::from_secs(120);
 
 /// Asks a replica for its wall clock.
 #[derive(Serialize, Deserialize)]
@@ -102,14 +102,15 @@ fn day_of(wall: Duration) -> Day {
     Day::of(SystemTime::UNIX_EPOCH + wall)
 }
 
-/// The day that most clocks show, of those that a majority of the voters' clocks is within `slack` of.
+/// The day that a majority of the voters' clocks show, or else the latest of a majority that are within `slack` of each other.
 fn borne_out(clocks: &[Duration], voters: usize, slack: Duration) -> Option<Day> {
-    let near = |day: Day, slack: Duration| {
-        let days = |clock: &Duration| day_of(clock.saturating_sub(slack))..=day_of(*clock + slack);
-        clocks.iter().filter(|clock| days(clock).contains(&day)).count()
+    let within = |slack: Duration| {
+        let bears_out = |one: Duration, other: Duration| day_of(one) == day_of(other) || one.abs_diff(other) <= slack;
+        let has_majority =
+            |one: &&Duration| 2 * clocks.iter().filter(|other| bears_out(**one, **other)).count() > voters;
+        clocks.iter().filter(has_majority).map(|clock| day_of(*clock)).max()
     };
-    let days = clocks.iter().map(|clock| day_of(*clock)).filter(|day| 2 * near(*day, slack) > voters);
-    days.max_by_key(|day| (near(*day, Duration::ZERO), *day))
+    within(Duration::ZERO).or_else(|| within(slack))
 }
 
 #[cfg(test)]
@@ -127,5 +128,9 @@ mod tests {
         assert_eq!(of_three(&[500, 15_000]), None);
         assert_eq!(of_three(&[14_399, 14_401]), Some(10));
         assert_eq!(of_three(&[14_398, 14_399, 14_401]), Some(9));
+        // At 00:20, beside a clock that is a day, or half an hour, slow. Then at 23:40, beside one that is as fast.
+        for apart in [[14_420, 12_980], [14_420, 14_390], [14_380, 15_820], [14_380, 14_410]] {
+            assert_eq!(of_three(&apart), None, "{apart:?}");
+        }
     }
 }
