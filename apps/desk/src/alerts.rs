@@ -14,7 +14,8 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 const MOST_KEPT: usize = 1_000;
-/// A diverted client tries circuit after circuit. Its shifts within this time make one alert.
+/// A diverted client tries circuit after circuit. Its shifts within this time make one alert. The log keeps no time of
+/// day, so only a desk that was watching can tell that they were.
 const ONE_EVENT_MS: u64 = 60_000;
 const PROGRAM_TIME: Duration = Duration::from_secs(30);
 
@@ -91,7 +92,7 @@ impl Alerts {
     /// Returns whether it is news.
     pub fn add(&mut self, alert: Alert) -> bool {
         let covers = |Kept { alert: known, is_cleared, .. }: &Kept| {
-            let is_recent = known.is_live == alert.is_live && known.seen_ms.abs_diff(alert.seen_ms) < ONE_EVENT_MS;
+            let is_recent = known.is_live && alert.is_live && known.seen_ms.abs_diff(alert.seen_ms) < ONE_EVENT_MS;
             known.id == alert.id
                 || is_recent && !is_cleared && (known.sender_key, &known.story) == (alert.sender_key, &alert.story)
         };
@@ -125,5 +126,11 @@ mod tests {
         assert_eq!(each.map(|alert| alerts.add(alert)), [true, false, true, true, false]);
         alerts.change(Hash([4; 32]), |kept| kept.is_cleared = true);
         assert_eq!([alert(4, 1, 61), alert(5, 1, 61)].map(|alert| alerts.add(alert)), [false, true]);
+    }
+
+    #[test]
+    fn shifts_that_a_desk_missed_are_each_an_alert_since_they_may_be_hours_apart() {
+        let mut alerts = Alerts::default();
+        assert_eq!([1, 2, 1].map(|id| alerts.add(Alert { is_live: false, ..alert(id, 1, 0) })), [true, true, false]);
     }
 }

@@ -44,8 +44,8 @@ pub struct State {
     kept: Kept,
     stories: Stories,
     names: BTreeMap<PublicKey, String>,
-    /// The shards that were read to their ends a moment ago, so that what they tell of next is new.
-    current: BTreeSet<u16>,
+    /// When each shard that answers was last read to its end. If that was a moment ago, what it tells of next is new.
+    current: BTreeMap<u16, u64>,
     troubles: BTreeMap<Part, String>,
 }
 
@@ -138,7 +138,7 @@ impl Watch {
     }
 
     async fn learn_names(&self, shards: &Shards, activity: &Activity) {
-        let keys = activity.shifts.keys().chain(activity.latest.keys()).map(|(_, key)| *key);
+        let keys = activity.shifts.iter().map(|(byline, _)| byline).chain(activity.latest.keys()).map(|(_, key)| *key);
         let unknown = BTreeSet::from_iter(keys.filter(|key| !self.state.borrow().names.contains_key(key)));
         if !unknown.is_empty()
             && let Ok(Ok(told)) = timeout(NAME_TIME, newsroom(shards, unknown.into_iter().collect())).await
@@ -151,7 +151,10 @@ impl Watch {
         let (now_ms, mut has_alert) = (unix_ms(SystemTime::now()), false);
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
-            let is_live = current.contains(&shard);
+            // A desk that was paused, or asleep, was not watching.
+            let is_live = current
+                .get(&shard)
+                .is_some_and(|at_ms| Duration::from_millis(now_ms.abs_diff(*at_ms)) < 2 * ANSWER_TIME);
             for ((_, key), found) in &activity.shifts {
                 has_alert |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
             }
@@ -161,7 +164,7 @@ impl Watch {
                     stories.show(story, Reporter::new(name(key), context, times_us, &self.geometry, now_ms));
                 }
             }
-            current.extend(activity.is_last.then_some(shard));
+            current.extend(activity.is_last.then_some((shard, now_ms)));
             kept.read.insert(shard, (epoch.into(), activity.next));
         });
         if activity.has_delivery {

@@ -14,7 +14,10 @@ const STORY: &str = "$(touch made) <img src=x>";
 
 /// Saves a session whose second and fourth round trips are late. Only the second is in the shift, which is saved twice.
 async fn shift(room: &Newsroom, story: &str, during_us: u32) -> ClaimId {
-    let mut reporter = room.reporter(story, never(&["RU"])).await;
+    shift_of(room, room.reporter(story, never(&["RU"])).await, during_us).await
+}
+
+async fn shift_of(room: &Newsroom, mut reporter: Reporter, during_us: u32) -> ClaimId {
     let shift = Shift { stage: 1, before_us: 6_000, during_us, seqs: 1..2 };
     let shift = Signed { run: Run::shift(&reporter.identity, reporter.context().hash(), shift), ..reporter.open() };
     let claims = reporter.run(room.snapshot, [true, false, true, false]);
@@ -91,4 +94,15 @@ async fn an_audit_names_the_largest_shift_first_and_its_page_ranks_their_receipt
         page.click(&format!("#rows tr:nth-child({row})"));
         page.shows("#facts", &id.to_string());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_desk_raises_each_of_one_reporters_diversions_that_it_missed() {
+    let room = Newsroom::start().await;
+    let first = room.reporter("harbour", never(&["RU"])).await;
+    let second = room.session(first.identity.clone(), 0, "harbour", never(&["RU"]));
+    shift_of(&room, first, 40_000).await;
+    shift_of(&room, second, 50_000).await;
+    let _running = desk(&room, "editor");
+    assert_eq!(alerts_until(&room, "editor", 50_000).await.len(), 2);
 }

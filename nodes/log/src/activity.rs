@@ -2,6 +2,7 @@
 //!
 //! It is the log's bare word, for watching. An audit is what checks it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -47,8 +48,8 @@ pub struct Activity {
     pub counts: BTreeMap<Option<String>, [u64; 2]>,
     /// Each byline's latest round trip that has times.
     pub latest: BTreeMap<Byline, (Context, Vec<u32>)>,
-    /// Each byline's first shift.
-    pub shifts: BTreeMap<Byline, (Context, Day, Shift)>,
+    /// Every shift, in the log's order.
+    pub shifts: Vec<(Byline, (Context, Day, Shift))>,
     /// Whether a sender has said that an item is stored.
     pub has_delivery: bool,
     pub next: u64,
@@ -66,9 +67,7 @@ impl Activity {
         }
         let latest = stored.body.claims().iter().rev().find_map(|claim| claim.measured.ok());
         match (&stored.body, latest) {
-            (Body::Shift(shift), _) if self.shifts.len() < MOST_SHIFTS => {
-                self.shifts.entry(byline).or_insert_with(|| (context.clone(), day, shift.clone()));
-            }
+            (Body::Shift(shift), _) => self.shifts.push((byline, (context.clone(), day, shift.clone()))),
             (_, Some(Times::Stages(timings))) if has_room(&self.latest, &byline, MOST_CIRCUITS) => {
                 self.latest.insert(byline, (context.clone(), timings.stages.to_vec()));
             }
@@ -93,11 +92,18 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
         // A search starts at a tile's first leaf.
         let (_share, began, mut leaf, mut found) =
             (share, Instant::now(), from - from % TILE_LEAVES, Activity::default());
-        while leaf.max(from) < size && began.elapsed() < READING_TIME {
-            leaf =
-                view.find(|at, _| at >= from, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
+        // The reply ends before the first shift that it has no room for.
+        let (shifts, end) = (Cell::new(0), Cell::new(size));
+        let is_wanted = |at: u64, body: &Body| {
+            if at >= from && matches!(body, Body::Shift(_)) && shifts.replace(shifts.get() + 1) == MOST_SHIFTS {
+                end.set(at);
+            }
+            (from..end.get()).contains(&at)
+        };
+        while leaf.max(from) < end.get() && began.elapsed() < READING_TIME {
+            leaf = view.find(is_wanted, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
         }
-        let next = leaf.max(from).min(size);
+        let next = leaf.max(from).min(end.get());
         Ok(Activity { next, is_last: next == size, ..found })
     };
     log.with_view(size, search).await
