@@ -64,15 +64,16 @@ function standingOf({ state, is_offline }, isFetched, isLeaving) {
 }
 
 /** @param {Facts} facts */
-function drawFacts({ content_proved, unproved_round_trips, is_count_whole }) {
+function drawFacts({ content, unproved_round_trips, is_count_whole }) {
   const isClean = is_count_whole && unproved_round_trips === 0;
   const badges = el("div", { className: "row facts" },
     el("span", { className: "quiet" }, "As judged at delivery:"),
-    content_proved ? badge("good", "All content Proved") : badge("bad", "Not all content is known to be Proved"),
+    content === "proved" ? badge("good", "All content Proved")
+      : badge("bad", content === "not_known" ? "Not all content is known to be Proved" : "Content NOT all Proved"),
     badge(isClean ? "good" : "warn", `${is_count_whole ? "" : "At least "}${count(unproved_round_trips, "Unproved round trip")}`));
   const meaning = why("What this means",
     "a Proved round trip was too quick to have passed through a country that you avoid. An Unproved one was late or lost, so it may have. A weak connection does that, and so would a detour",
-    content_proved
+    content === "proved"
       ? "nothing that an Unproved round trip carried could be read. The proof ends at the bureau"
       : "the item was sealed all the way, but some of it may have passed through such a country",
     "a proof falls if the network's operator later disowns a machine that timed it. This page does not learn of that, but your editor's does");

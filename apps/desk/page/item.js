@@ -5,7 +5,7 @@ import { byId, call, count, el, size, when } from "../../web/page/web.js";
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
- *   facts: {content_proved: boolean, attempts: Attempts} | null, flaw: string | null}} Item
+ *   facts: {content: "proved" | "not_known" | "not_proved", attempts: Attempts} | null, flaw: string | null}} Item
  * @typedef {{path: string, size: number}} Listed
  * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, policy?: string | null, replied_ms: number[]}} Opened
  */
@@ -30,7 +30,8 @@ export function factsOf({ facts, flaw }, isBrief = false) {
   const isOpen = unclosed || missing || is_partial || is_unanswered;
   const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
   return [
-    facts.content_proved ? badge("good", "All content Proved") : badge("bad", "Content NOT all Proved"),
+    facts.content === "proved" ? badge("good", "All content Proved")
+      : badge("bad", facts.content === "not_known" ? "Content NOT KNOWN to be Proved" : "Content NOT all Proved"),
     badge(unproved || isOpen ? "warn" : "", isOpen ? `${trips}, and others may have no receipt` : trips),
   ];
 }

@@ -8,7 +8,7 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::Checkpoint;
+use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::folder::Folder;
+use crate::memory::Memory;
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// A replica waits 10 s for a cosigner.
@@ -30,6 +31,7 @@ const OPEN_DAYS: u16 = 30;
 pub struct Certifier<'a> {
     shards: &'a Shards,
     network: &'a Network,
+    memory: &'a Memory,
     /// No other item then waits for the log.
     has_failed: AtomicBool,
     /// Every item was stored before this wait began, so all share it.
@@ -40,10 +42,11 @@ pub struct Certifier<'a> {
 
 impl<'a> Certifier<'a> {
     /// Call it once the bureaus have listed their items.
-    pub fn new(shards: &'a Shards, network: &'a Network) -> Self {
+    pub fn new(shards: &'a Shards, network: &'a Network, memory: &'a Memory) -> Self {
         Self {
             shards,
             network,
+            memory,
             has_failed: AtomicBool::new(false),
             closed_by: Instant::now() + CLOSING_TIME,
             cosigned: OnceCell::new(),
@@ -56,6 +59,12 @@ impl<'a> Certifier<'a> {
     pub async fn certify(&self, folder: &Folder) -> anyhow::Result<Option<Word>> {
         let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
         let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
+        // It is still evidence of the attempts that it counts, which the log may since have pruned.
+        let set_aside = |Word { given_on, attempts, .. }: &Word| {
+            let aside = folder.path.join(format!("outdated-certificate-{given_on}-{}.json", attempts.sessions));
+            std::fs::rename(&path, aside).with_context(|| path.display().to_string())
+        };
+        word.take_if(|word| self.memory.outdates(word)).iter().try_for_each(set_aside)?;
         let write = |certificate: &Certificate| {
             files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())
         };
@@ -73,7 +82,13 @@ impl<'a> Certifier<'a> {
             && let Some((certificate, newer)) =
                 self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
-            write(&self.footing(&newer).await.into_iter().fold(certificate, Certificate::with))?;
+            let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
+            if fuller.is_some_and(|word| !shows_more(&newer, word)) {
+                break;
+            }
+            let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
+            fuller.into_iter().try_for_each(set_aside)?;
+            write(&certificate)?;
             if is_final(word.insert(newer)) || Instant::now() >= patience {
                 break;
             }
@@ -84,7 +99,8 @@ impl<'a> Certifier<'a> {
 
     async fn ask(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
-        let call = Vouch { client: listing.statement.sender, item: listing.statement.item };
+        let (client, item) = (listing.statement.sender, listing.statement.item);
+        let call = Vouch { client, item, known: self.memory.attempts_at(ItemMark::new(&client, item)) };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,
@@ -115,6 +131,55 @@ impl<'a> Certifier<'a> {
     }
 }
 
+/// Whether `one` shows anything that `other` does not. A later word may show less, after a prune or a revocation.
+fn shows_more(one: &Word, other: &Word) -> bool {
+    let shown = |word: &Word| {
+        let Attempts { sessions, unclosed, proved, unproved, is_exposed, .. } = word.attempts;
+        [
+            sessions,
+            sessions - unclosed,
+            proved + unproved,
+            unproved,
+            is_exposed.into(),
+            word.sender_name.is_some().into(),
+        ]
+    };
+    std::iter::zip(shown(one), shown(other)).any(|(one, other)| one > other)
+}
+
 fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
     Some(folder.check(certificate).ok()?.word.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::PublicKey;
+    use alibi_records::receipts::{Day, ItemTag};
+
+    use super::*;
+
+    #[test]
+    fn a_word_given_after_a_prune_or_a_revocation_shows_less_than_the_one_before() {
+        let word = |attempts, name: Option<&str>| Word {
+            sender: PublicKey([1; 32]),
+            sender_name: name.map(String::from),
+            item: ItemTag([2; 16]),
+            story: None,
+            first_day: Day(1),
+            last_day: Day(1),
+            given_on: Day(2),
+            policy: Default::default(),
+            content_proved: false,
+            attempts,
+            circuits: Vec::new(),
+            left_out: 0,
+            rests_on: None,
+        };
+        let open = Attempts { sessions: 2, unclosed: 1, proved: 5, unproved: 3, ..Attempts::default() };
+        let kept = word(open, Some("ana"));
+        let compare = |newer| (shows_more(&newer, &kept), shows_more(&kept, &newer));
+        assert_eq!(compare(word(Attempts { unproved: 0, is_partial: true, ..open }, Some("ana"))), (false, true));
+        assert_eq!(compare(word(open, None)), (false, true));
+        assert_eq!(compare(word(Attempts { unclosed: 0, ..open }, Some("ana"))), (true, false));
+    }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use alibi_base::files;
 use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Label, Search, Shelf};
 use alibi_records::roster::Role;
+use alibi_verify::Certificate;
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -46,6 +47,8 @@ pub struct Fetched {
     #[serde(skip)]
     pub folder: PathBuf,
     pub is_new: bool,
+    /// Whether this fetch has changed the facts of an item that she had.
+    pub is_changed: bool,
     /// `None` if it has no certificate that holds.
     pub facts: Option<Facts>,
     /// Why the certificate that it has does not hold.
@@ -55,7 +58,7 @@ pub struct Fetched {
 impl Fetched {
     pub(crate) fn new(item: Item, folder: Folder, is_new: bool, facts: Option<anyhow::Result<Facts>>) -> Self {
         let flaw = facts.as_ref().and_then(|facts| facts.as_ref().err()).map(|why| format!("{why:#}"));
-        Self { item, folder: folder.path, is_new, facts: facts.and_then(Result::ok), flaw }
+        Self { item, folder: folder.path, is_new, is_changed: false, facts: facts.and_then(Result::ok), flaw }
     }
 }
 
@@ -119,33 +122,41 @@ impl Desk {
         wanted.extend(only_here.filter(|id| self.record(*id).is_some()).map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
-        let certifier = &Certifier::new(&shards, &self.network);
+        let certifier = &Certifier::new(&shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let (taken, folder) = (taker.take(id, &copies).await, Folder::new(self, out, id));
-            (id, stock.confirm(&taken, &copies).await, certifier.certify(&folder).await, taken, folder)
+            let before = folder.certificate();
+            (id, stock.confirm(&taken, &copies).await, before, certifier.certify(&folder).await, taken, folder)
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
-        while let Some((id, confirmed, word, taken, folder)) = takes.next().await {
+        let mut others = Vec::new();
+        while let Some((id, confirmed, before, word, taken, folder)) = takes.next().await {
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
             );
             let word = word.with_context(|| format!("the certificate of {id} is left to the next fetch"));
-            let word = word.map_err(|why| report.troubles.push(why)).unwrap_or_default();
+            let word = word.map_err(|why| report.troubles.push(why)).unwrap_or_else(|()| folder.word());
             match taken {
                 Ok(Taken::Hers { record, is_new }) => {
+                    let attempts = |it: Certificate| Some(folder.check(&it).ok()?.word.attempts);
+                    let is_changed = !is_new
+                        && before != folder.certificate()
+                        && before.and_then(attempts) != word.as_ref().map(|word| word.attempts);
                     let facts = word.map(|word| folder.facts(&word));
-                    let fetched = Fetched::new(record.item, folder, is_new, facts);
+                    let fetched = Fetched { is_changed, ..Fetched::new(record.item, folder, is_new, facts) };
                     is_new.then(|| tell(&fetched));
                     report.items.push(fetched);
                 }
                 Ok(Taken::Others(files)) => {
-                    memory.others.extend(files);
+                    others.extend(files);
                     report.for_others += 1;
                 }
                 Err(_) if memory.dismissed.contains(&id) => {}
                 Err(why) => report.unfetched.push(Unfetched { id, why }),
             }
         }
+        drop(takes);
+        memory.others.extend(others);
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
 
         report.absent = stock.absent(&memory, taker);

@@ -5,7 +5,7 @@ use std::path::{Component, Path, PathBuf};
 
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
-use alibi_records::receipts::Attempts;
+use alibi_records::receipts::{Attempts, Content};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Certified, Uncertified, heed_disowned};
 use anyhow::{Context, ensure};
@@ -18,6 +18,8 @@ const FAILS: &str = "The certificate FAILS";
 /// What an item's certificate says of it.
 #[derive(Debug, Clone, Copy, Serialize)]
 pub struct Facts {
+    pub content: Content,
+    /// Whether that is Proved.
     pub content_proved: bool,
     pub attempts: Attempts,
 }
@@ -51,10 +53,15 @@ impl Folder {
         Some(certificate.check(&self.desk.network, None)?).filter(is_own).ok_or(Uncertified::OtherItem)
     }
 
+    /// That of its certificate, if it has one that holds.
+    pub fn word(&self) -> Option<Word> {
+        Some(self.check(&self.certificate()?).ok()?.word.clone())
+    }
+
     /// The facts of a word that was checked, unless the operator has disowned an anchor that it rests on.
     pub fn facts(&self, word: &Word) -> anyhow::Result<Facts> {
         heed_disowned(word, self.desk.disowned()?.as_ref()).context(FAILS)?;
-        Ok(Facts { content_proved: word.content_proved, attempts: word.attempts })
+        Ok(Facts { content: word.content(), content_proved: word.content().is_proved(), attempts: word.attempts })
     }
 
     /// Checks its certificate as `alibi verify` does, and lends it.
@@ -70,7 +77,10 @@ impl Folder {
         self.certified(|certified, facts| {
             let found = certified.find(name, measured, &self.path)?.context("It FAILS")?;
             let path = found.context("It FAILS: it is none of the item's files, or not the one of that name")?;
-            ensure!(facts.content_proved, "It FAILS: it is the item's, but not all of the content was Proved");
+            ensure!(
+                facts.content_proved,
+                "It FAILS: it is the item's, but not all of the content is shown to be Proved"
+            );
             Ok(path)
         })?
     }

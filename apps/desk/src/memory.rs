@@ -6,6 +6,8 @@ use alibi_log::deliveries::{Delivery, ReadDeliveries};
 use alibi_log::{Filter, Shards};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
+use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId};
+use alibi_records::word::Word;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +20,12 @@ const FILE: &str = "memory.json";
 pub struct Memory {
     /// Hers, when she read the log.
     stories: Option<Vec<String>>,
-    /// For each shard, its epoch and where to read on.
+    /// For each shard, its epoch and where to read on. Release 0.7.0 took no attempts from what it had `read`.
+    #[serde(default, rename = "read_for_attempts")]
     read: BTreeMap<u16, (String, u64)>,
+    /// Each item's sessions, with the day of the latest opening.
+    #[serde(default)]
+    attempts: BTreeMap<ItemMark, BTreeMap<SessionId, Day>>,
     /// The latest delivery of each item.
     pub delivered: BTreeMap<ItemId, Delivery>,
     /// Sound parcels that are sealed only to others.
@@ -38,7 +44,19 @@ impl Memory {
         write_json(&desk.data.join(FILE), self)
     }
 
-    /// Learns of every delivery that the log saved before this call. A shard that fails holds up no other.
+    pub fn attempts_at(&self, item: ItemMark) -> Vec<SessionId> {
+        self.attempts.get(&item).into_iter().flat_map(BTreeMap::keys).copied().take(MOST_ATTEMPTS).collect()
+    }
+
+    /// Whether the log has shown an attempt that this word does not count.
+    pub fn outdates(&self, word: &Word) -> bool {
+        self.attempts.get(&ItemMark::new(&word.sender, word.item)).is_some_and(|known| {
+            let is_later = |day: &Day| *day > word.given_on.max(word.last_day);
+            known.len().min(MOST_ATTEMPTS) as u64 > word.attempts.sessions || known.values().any(is_later)
+        })
+    }
+
+    /// Learns of every attempt and delivery that the log saved before this call. A shard that fails holds up no other.
     pub async fn read_on(&mut self, shards: &Shards, stories: Option<&[String]>) -> anyhow::Result<()> {
         if self.stories.as_deref() != stories {
             (self.stories, self.read) = (stories.map(Vec::from), BTreeMap::new());
@@ -50,12 +68,16 @@ impl Memory {
             self.read.insert(shard, kept.unwrap_or((epoch, 0)));
         }
         let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
-        let delivered = &std::sync::Mutex::new(&mut self.delivered);
+        let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.attempts));
         let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from))| async move {
             loop {
                 let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone(), from: *from }).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
-                delivered.lock().expect("nothing panics").extend(by_id);
+                let (delivered, attempts) = &mut *learned.lock().expect("nothing panics");
+                delivered.extend(by_id);
+                for ((item, session), day) in found.attempts {
+                    attempts.entry(item).or_default().insert(session, day);
+                }
                 *from = found.next;
                 if found.is_last {
                     return Ok(());

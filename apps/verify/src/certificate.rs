@@ -10,7 +10,7 @@ use alibi_base::{BadInput, Hash, files};
 use alibi_proof::{Borders, Reason};
 use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
-use alibi_records::receipts::{Attempts, Checkpoint, Cosigners, Link};
+use alibi_records::receipts::{Attempts, Checkpoint, Content, Cosigners, Day, Link};
 use alibi_records::word::{KeyStart, SignedWord, Word, Worst};
 use alibi_records::{Disowned, Network};
 use serde::de::DeserializeOwned;
@@ -69,6 +69,8 @@ pub enum Uncertified {
     NotCosigned(String),
     #[error("it rests on {0}")]
     Disowned(String),
+    #[error("it does not list all of its anchors, and so may rest on {0}")]
+    MayBeDisowned(String),
 }
 
 impl Listing {
@@ -137,8 +139,12 @@ impl Certificate {
 
 /// Fails if the log's word rests on an anchor that the operator has disowned, perhaps after the word was given.
 pub fn heed_disowned(word: &Word, disowned: Option<&Disowned>) -> Result<(), Uncertified> {
-    let rests_on = |key: &_| word.rests_on.as_ref().is_none_or(|all| all.contains(&KeyStart::of(key)));
-    disowned.and_then(|list| list.find(word.last_day, rests_on)).map(Uncertified::Disowned).map_or(Ok(()), Err)
+    let objection = disowned.and_then(|list| match word.anchors() {
+        Some(all) => list.find(word.last_day, |key| all.contains(&KeyStart::of(key))).map(Uncertified::Disowned),
+        // A session may send on the day after its last record.
+        None => list.find(Day(word.last_day.0.saturating_add(1)), |_| true).map(Uncertified::MayBeDisowned),
+    });
+    objection.map_or(Ok(()), Err)
 }
 
 /// Redoes the inequality, under the borders of its day and under the newest.
@@ -184,7 +190,11 @@ impl Certified<'_> {
 
 /// Both facts about an item, in a few words.
 pub fn describe_facts(content_proved: bool, attempts: &Attempts) -> String {
-    let content = if content_proved { "all content Proved" } else { "content NOT all Proved" };
+    let content = match attempts.content().given(content_proved) {
+        Content::Proved => "all content Proved",
+        Content::NotKnown => "content NOT KNOWN to be Proved",
+        Content::NotProved => "content NOT all Proved",
+    };
     let rest = if attempts.is_counted() { "" } else { ", and others may have no receipt" };
     format!("{content}; {} round trips Unproved{rest}", attempts.unproved)
 }
@@ -199,7 +209,7 @@ impl fmt::Display for Certified<'_> {
         writeln!(f, "Sent       {first_day} to {last_day}")?;
         writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
-        writeln!(f, "Verdict    {}", describe_facts(self.word.content_proved, attempts))?;
+        writeln!(f, "Verdict    {}", describe_facts(self.word.content().is_proved(), attempts))?;
         for Worst { way, receipts, slowest, .. } in &self.word.circuits {
             let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });
             writeln!(

@@ -56,6 +56,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether a whole session may be lacking, with no trace in the others.
+    pub(crate) fn may_hide_receipts(self) -> bool {
+        matches!(self, Self::Rewritten | Self::Pruned | Self::Restored | Self::NewWitnesses | Self::NoSnapshot)
+    }
+
     pub fn headline(self) -> &'static str {
         match self {
             Self::Rewritten => "The log has rewritten history that this editor saw",
@@ -107,7 +112,7 @@ pub struct Report {
     pub shifted: BTreeMap<Hash, Vec<Shift>>,
     /// How many of the Unproved exposed no content, since they carried pieces of items whose keys never left.
     pub keyed: BTreeMap<Miss, u64>,
-    /// The files and other items that sessions name, and those with no receipt that may have exposed content.
+    /// The files and other items that sessions name, and those whose content is shown to be Proved in those sessions.
     pub items: u64,
     pub items_with_content_proved: u64,
     pub sessions: u64,
@@ -185,6 +190,9 @@ impl fmt::Display for Report {
         if self.items > 0 {
             let (items, proved, keyed) = (self.items, self.items_with_content_proved, self.keyed.values().sum::<u64>());
             writeln!(f, "Items      {items}, and all the content of {proved} went by Proved round trips")?;
+            if self.scope.from.or(self.scope.to).is_some() {
+                writeln!(f, "           That leaves out any attempt at them on other days")?;
+            }
             if keyed > 0 {
                 writeln!(
                     f,

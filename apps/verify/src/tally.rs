@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Context, Day, Filter, ItemMark, SessionId, Shift, UNKNOWN_COUNT, same_story,
+    Body, Circuit, Claim, ClaimId, Content, Context, Day, Filter, ItemMark, SessionId, Shift, UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
 
@@ -49,8 +49,6 @@ struct Failure {
 struct Session {
     reporter: PublicKey,
     item: Option<ItemMark>,
-    /// Whether a piece whose key left met the policy asked for, and any other did no harm under it.
-    keys_suffice: bool,
     receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
@@ -152,17 +150,7 @@ impl Tally {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
             let (receipts, counts, opened, has_receipts) = Default::default();
             let item = circuit.context().session.attempt().map(|(item, _)| item);
-            let (own, asked) = (&circuit.context().policy, self.assessor.policy(circuit));
-            let keys_suffice = own.covers(asked) && !own.never_twice;
-            Session {
-                reporter: circuit.context().session.client,
-                item,
-                keys_suffice,
-                receipts,
-                counts,
-                opened,
-                has_receipts,
-            }
+            Session { reporter: circuit.context().session.client, item, receipts, counts, opened, has_receipts }
         })
     }
 
@@ -210,13 +198,16 @@ impl Tally {
                 Some(_) => {}
             }
         }
+        let is_log_whole = !report.faults.keys().any(|fault| fault.may_hide_receipts());
         let mut items = BTreeMap::new();
         for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
-            *items.entry(item).or_insert(true) &= (session.keys_suffice || session.is_whole())
-                && session.receipts.counts().all(|(kind, _)| kind.leaves_content_proved());
+            let (content, has_proof) = items.entry(item).or_insert((Content::Proved, false));
+            *content = session.content().min(*content);
+            *has_proof |= session.receipts.counts().any(|(kind, _)| kind.is_proved);
         }
+        let is_proved = |(content, has_proof): &&(Content, bool)| content.given(*has_proof && is_log_whole).is_proved();
         report.items = items.len() as u64;
-        report.items_with_content_proved = items.into_values().map(u64::from).sum();
+        report.items_with_content_proved = items.values().filter(is_proved).count() as u64;
         report.sessions = sessions.len() as u64;
         report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
         if report.receipts() == 0 {
@@ -285,8 +276,9 @@ impl Session {
         self.receipts.numbers().last().map(|range| *range.end()).max(counted)
     }
 
-    fn is_whole(&self) -> bool {
-        self.counts.first().is_some_and(|&count| self.last() < Some(count)) && self.gaps().is_empty()
+    fn content(&self) -> Content {
+        let is_whole = self.counts.first().is_some_and(|&count| self.last() < Some(count)) && self.gaps().is_empty();
+        Content::of(self.receipts.counts().any(|(kind, _)| !kind.leaves_content_proved()), is_whole)
     }
 
     /// The first and last number of each stretch that has no receipt.

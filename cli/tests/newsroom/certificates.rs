@@ -23,7 +23,10 @@ fn a_certificate_is_small_and_holds_offline_for_its_own_files_alone() {
         room.tend_outbox();
         let (fetched, audit) = (room.fetch("edna"), room.until("audit --home edna", |told| told["error"].is_null()));
         let facts = Vec::from_iter(fetched["items"].as_array().unwrap().iter().map(|item| &item["facts"]));
-        assert!(facts.len() == 2 && facts.iter().all(|facts| facts["content_proved"] == true), "{fetched}");
+        assert!(facts.len() == 2 && facts.iter().all(|facts| facts["content"] != "not_proved"), "{fetched}");
+        if facts.iter().any(|facts| facts["content_proved"] != true) {
+            return Err((fetched, audit));
+        }
         let proved: u64 = facts.iter().map(|facts| facts["attempts"]["proved"].as_u64().unwrap()).sum();
         let is_alike =
             audit["report"]["items"] == 2 && (13..=audit["report"]["proved"].as_u64().unwrap()).contains(&proved);
@@ -80,6 +83,27 @@ fn a_desk_shows_no_facts_on_the_word_of_another_items_certificate_or_of_a_disown
     }
     room.run_until("desk fetch --home edna --out edna-items", |ran| ran.out.matches("certificate FAILS").count() == 2);
     room.run(&format!("verify edna-items/{one}/certificate.json --network edna/network.toml")).fails(1, "has disowned");
+}
+
+#[test]
+fn a_later_attempt_reopens_a_certificate() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    let entry = room.path(&format!("ana/outbox/{item}/entry.toml"));
+    let waiting = fs::read(&entry).unwrap();
+    room.tend_outbox();
+    let fetched = room.until("desk fetch --home edna --out edna-items", |told| {
+        room.run("doctor --home ana");
+        told["items"][0]["facts"]["content_proved"] == true
+    });
+    let attempts = |told: &Value| told["items"][0]["facts"]["attempts"]["sessions"].as_u64().unwrap();
+
+    fs::write(entry, waiting).unwrap();
+    room.tend_outbox();
+    let again = attempts(&room.fetch("edna"));
+    assert!(again > attempts(&fetched));
+    let verified = room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml"));
+    assert!(verified.out.contains(&format!("Attempts   {again} by")), "{verified:?}");
 }
 
 /// Signs every checkpoint. The log's own tests show what a real one refuses.

@@ -4,6 +4,7 @@ use std::fs;
 
 use alibi_base::Home;
 
+use crate::common::PLACE;
 use crate::{Newsroom, STORY, files_under, noise};
 
 #[test]
@@ -55,4 +56,27 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     {
         assert!(!room.shows("site", secret), "{secret:?}");
     }
+}
+
+#[test]
+fn replies_are_asked_for_under_the_policy_of_her_latest_item() {
+    let room = Newsroom::start();
+    let join = format!("join {} --home bea --at {PLACE}", room.network.invite("bea"));
+    room.run_until(&join, |ran| ran.code == Some(0));
+    let post =
+        |policy| room.run(&format!("post --home bea --story harbour --later --message news --never {policy}")).ok();
+    post("NZ");
+    room.succeed("outbox --home bea");
+    room.succeed("replies --home bea");
+    // The bureau is in France.
+    let item = post("NZ,FR");
+    room.run("replies --home bea").fails(1, "FR");
+
+    // Release 0.7.0 did not note it.
+    let [noted, aside] = ["bea/mailbox/latest-policy.toml", "aside"].map(|name| room.path(name));
+    fs::rename(&noted, &aside).unwrap();
+    room.run("replies --home bea").fails(1, "FR");
+    fs::rename(aside, noted).unwrap();
+    room.run(&format!("outbox --home bea --remove {}", item.trim())).ok();
+    room.run("replies --home bea").fails(1, "FR");
 }

@@ -7,7 +7,7 @@ use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Timing, Timings};
 use serde::{Deserialize, Serialize};
 
 use crate::Network;
-use crate::receipts::{Attempts, Day, ItemTag, Link};
+use crate::receipts::{Attempts, Content, Day, ItemTag, Link};
 
 const PURPOSE: &str = "alibi word on an item 1";
 
@@ -30,14 +30,15 @@ pub struct Word {
     pub last_day: Day,
     pub given_on: Day,
     pub policy: Policy,
-    /// Whether all of the item's content went by Proved round trips.
+    /// Readers go by [`Self::content`], since a log of 0.7.0 signed this although receipts were lacking.
     pub content_proved: bool,
     pub attempts: Attempts,
     /// Those of the Proved round trips, the one with the least time to spare first.
     pub circuits: Vec<Worst>,
     /// The Proved round trips on circuits that did not fit.
     pub left_out: u64,
-    /// Every anchor that the proofs rest on, with those behind a proved disc. `None` if they are too many.
+    /// Every anchor that the saved proofs rest on, with those behind a proved disc. `None` if they are too many, or not
+    /// all known. Readers go by [`Self::anchors`].
     pub rests_on: Option<BTreeSet<KeyStart>>,
 }
 
@@ -82,6 +83,15 @@ impl Word {
     /// As JSON. It leaves a certificate room for a checkpoint. The longest policy fits with one circuit.
     pub const MOST_BYTES: usize = 25_000;
     pub const MOST_ANCHORS: usize = 200;
+
+    pub fn content(&self) -> Content {
+        self.attempts.content().given(self.content_proved && self.attempts.proved > 0)
+    }
+
+    /// `None` if any anchor may have timed the item, as one may a round trip that has no receipt.
+    pub fn anchors(&self) -> Option<&BTreeSet<KeyStart>> {
+        self.rests_on.as_ref().filter(|_| self.attempts.is_counted())
+    }
 
     /// Leaves out the circuits with the most time to spare, until it fits.
     pub fn sign(mut self, log_key: &Identity) -> SignedWord {

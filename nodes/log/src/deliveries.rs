@@ -1,10 +1,11 @@
-//! Telling an editor which sealed items their senders have said were stored, without the receipts around them.
+//! Telling an editor which sealed items their senders have said were stored, and which sessions were opened for items,
+//! without the receipts around them.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Body, Context, Day, ItemTag};
+use alibi_records::receipts::{Attempt, Body, Context, Day, ItemTag};
 use alibi_records::roster::Role;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,7 @@ pub struct ReadDeliveries {
 }
 
 impl Call for ReadDeliveries {
-    const NAME: &'static str = "log.deliveries";
+    const NAME: &'static str = "log.deliveries.2";
     const MAX_REQUEST: usize = Read::MAX_REQUEST;
     const MAX_REPLY: usize = Read::MAX_REPLY;
     type Reply = Reply<Deliveries>;
@@ -37,6 +38,8 @@ impl Call for ReadDeliveries {
 pub struct Deliveries {
     /// Some may come again in the next reply.
     pub deliveries: Vec<Delivery>,
+    /// Each with the day of an opening. One that was cut off, or is under way, has no delivery.
+    pub attempts: Vec<(Attempt, Day)>,
     pub next: u64,
     /// Whether that was all that had been saved before the call.
     pub is_last: bool,
@@ -61,15 +64,21 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
     let (size, tile_of) = (log.replica.read(Log::tree).await?.size, |leaf| leaf - leaf % TILE_LEAVES);
     let search = move |view: &mut View| {
         let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
+        let mut attempts = Vec::new();
         while leaf < size && began.elapsed() < READING_TIME {
             leaf = view.find(
-                |_, body| *body == Body::DELIVERY,
+                |_, body| matches!(body, Body::Open { .. }),
                 &filter,
                 leaf..size,
-                |context, day, _| deliveries.extend(Delivery::of(context.clone(), day)),
+                |context, day, stored| {
+                    attempts.extend(context.session.attempt().map(|attempt| (attempt, day)));
+                    if stored.body == Body::DELIVERY {
+                        deliveries.extend(Delivery::of(context.clone(), day));
+                    }
+                },
             )?;
         }
-        Ok(Deliveries { deliveries, next: tile_of(leaf.min(size)), is_last: leaf >= size })
+        Ok(Deliveries { deliveries, attempts, next: tile_of(leaf.min(size)), is_last: leaf >= size })
     };
     log.with_view(size, search).await
 }

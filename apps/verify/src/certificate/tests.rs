@@ -167,7 +167,29 @@ fn the_logs_signature_does_not_excuse_a_slow_round_trip_another_item_or_a_disown
         [(ANCHOR, 11), (ANCHOR, 12), (other, 0)].map(|it| flaw(|_| {}, Some(it)).is_some()),
         [true, false, false]
     );
-    assert!(matches!(flaw(|word| word.rests_on = None, Some((other, 0))), Some(Uncertified::Disowned(_))));
+    assert!(matches!(flaw(|word| word.rests_on = None, Some((other, 0))), Some(Uncertified::MayBeDisowned(_))));
+}
+
+/// A log of 0.7.0 signed such words.
+#[test]
+fn a_word_that_lacks_receipts_shows_neither_proved_content_nor_all_of_its_anchors() {
+    let (whole, mut roster) = (word().attempts, Roster::default());
+    roster.insert(Member { key: PublicKey([8; 32]), name: "paris".into(), role: Role::Disowned { from: Day(12) } });
+    let disowned = Disowned::begin(&key(1))(&roster);
+    let lacking = [
+        Attempts { unclosed: 1, ..whole },
+        Attempts { missing: 1, ..whole },
+        Attempts { is_partial: true, ..whole },
+        Attempts { proved: 0, unproved: 0, unclosed: 1, ..whole },
+    ];
+    for attempts in lacking {
+        let certificate = certificate(1, |word| word.attempts = attempts);
+        let told = certificate.check(&network(), None).unwrap().to_string();
+        assert!(told.contains("NOT KNOWN") && !told.contains("all content Proved"), "{told}");
+        assert!(certificate.check(&network(), Some(&disowned)).is_err());
+    }
+    assert_eq!(Word { attempts: Attempts { proved: 0, ..whole }, ..word() }.content(), Content::NotKnown);
+    assert_eq!(Word { attempts: Attempts { is_exposed: true, ..lacking[0] }, ..word() }.content(), Content::NotProved);
 }
 
 #[test]

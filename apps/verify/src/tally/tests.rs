@@ -84,10 +84,12 @@ fn only_an_unproved_piece_whose_key_never_left_is_accepted_for_its_content_and_i
         let (mut tally, snapshot) = (Tally::new(question), SnapshotId { number: 1, hash: None });
         let claim = Claim { seq: 0, snapshot, lease_age_ms: 0, measured: Err(reason) };
         tally.receipt(&circuit, Day(1), &claim, Verdict::Unproved(reason));
-        tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+        let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        tally.receipt(&circuit, Day(1), &Claim { seq: 1, measured, ..claim }, Verdict::FORGED);
+        tally.opening_or_closing(&circuit, &Body::Close { count: 2 });
         let report = tally.report();
         assert_eq!(serde_json::from_str::<Report>(&serde_json::to_string(&report).unwrap()).unwrap(), report);
-        assert!(report.to_string().contains("0 Proved, 1 Unproved") && report.outcome() != "passed", "{report}");
+        assert!(report.to_string().contains("1 Proved, 1 Unproved") && report.outcome() != "passed", "{report}");
         (report.passed(), report.items_with_content_proved)
     };
     assert_eq!(audit(true, Some(1), false, Reason::LostCell), (true, 1));
@@ -116,17 +118,17 @@ fn keys_excuse_no_unproved_round_trip_from_an_editor_who_asks_for_never_twice() 
         let report = audit_item(never("CN"), Some(asked), Err(Reason::LostCell), Some(1));
         (report.passed(), report.items_with_content_proved)
     };
-    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 1), (false, 0)]);
+    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 0), (false, 0)]);
 }
 
 #[test]
-fn an_item_that_lacks_receipts_has_its_content_proved_only_under_her_own_never_once() {
+fn an_item_that_lacks_receipts_never_has_its_content_proved() {
     let proved = |own: Policy, asked: Option<Policy>| {
         let quick = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
         [Some(1), Some(2), None]
             .map(|count| audit_item(own.clone(), asked.clone(), quick, count).items_with_content_proved)
     };
-    assert_eq!(proved(never("CN"), None), [1, 1, 1]);
+    assert_eq!(proved(never("CN"), None), [1, 0, 0]);
     assert_eq!(proved(never("CN"), Some(never("NZ"))), [1, 0, 0]);
     assert_eq!(proved(never("CN"), Some(Policy::new([], true))), [1, 0, 0]);
     assert_eq!(proved(Policy::new([], true), None), [1, 0, 0]);

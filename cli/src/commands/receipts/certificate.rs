@@ -32,7 +32,7 @@ pub fn verify(
     if cosigners.are_needed() {
         writeln!(out, "Enough of your cosigners have signed a checkpoint of the log that has this item.")?;
     }
-    let mut passes = certified.word.content_proved;
+    let mut passes = certified.word.content().is_proved();
     match passes {
         true => writeln!(out, "The certificate holds.")?,
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,

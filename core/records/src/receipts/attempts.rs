@@ -41,6 +41,39 @@ pub struct Attempts {
     pub founded: Option<Day>,
 }
 
+/// Whether all of an item's content went by Proved round trips. The worst is first, so the least of its parts' is the whole's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    NotProved,
+    #[default]
+    NotKnown,
+    Proved,
+}
+
+impl Content {
+    /// The one rule, for the sender, the log, the desk, an audit and `verify`.
+    ///
+    /// A round trip with no receipt shows nothing. The log may have overruled it, and nobody can tell which anchors timed it.
+    pub fn of(is_exposed: bool, has_every_receipt: bool) -> Self {
+        match (is_exposed, has_every_receipt) {
+            (true, _) => Self::NotProved,
+            (false, false) => Self::NotKnown,
+            (false, true) => Self::Proved,
+        }
+    }
+
+    /// The same, unless something else shows that a receipt may be lacking.
+    #[must_use]
+    pub fn given(self, has_every_receipt: bool) -> Self {
+        self.min(Self::of(false, has_every_receipt))
+    }
+
+    pub fn is_proved(self) -> bool {
+        self == Self::Proved
+    }
+}
+
 impl ItemMark {
     pub fn new(client: &PublicKey, item: ItemTag) -> Self {
         Self(short_hash("alibi item mark 1", &(client, item)))
@@ -68,11 +101,8 @@ impl Attempts {
         !self.is_partial && !self.is_unanswered && (self.unclosed, self.missing) == (0, 0)
     }
 
-    /// Whether all of the item's content that they carried went by Proved round trips.
-    ///
-    /// A client that was killed sent no key for a piece that it had not found Proved, so its unsaved claims are no objection.
-    /// Receipts that the log has saved and cannot show are one, since it may have overruled them.
-    pub fn is_content_proved(&self) -> bool {
-        !(self.is_exposed || self.is_partial || self.is_unanswered || self.lost > 0)
+    /// Of what they carried.
+    pub fn content(&self) -> Content {
+        Content::of(self.is_exposed, self.is_counted())
     }
 }

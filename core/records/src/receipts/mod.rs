@@ -26,7 +26,7 @@ pub mod tree;
 mod verify;
 
 pub use answer::{NotSaved, Saved};
-pub use attempts::{Attempt, Attempts, ItemMark, MOST_ATTEMPTS};
+pub use attempts::{Attempt, Attempts, Content, ItemMark, MOST_ATTEMPTS};
 pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Basis, Context, Hop, ItemTag, Link, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use cosigner::{CosignerKey, Cosigners};

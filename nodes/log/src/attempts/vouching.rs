@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Filter, ItemTag};
+use alibi_records::receipts::{Filter, ItemTag, MOST_ATTEMPTS, SessionId};
 use alibi_records::roster::Role;
 use alibi_records::word::{SignedWord, Word};
 use alibi_replica::Unavailable;
@@ -23,14 +23,17 @@ const STAGGER: Duration = Duration::from_secs(3);
 
 /// From a reader to any replica of any shard, which asks the others. The reply is `None` if the log has no record of
 /// the item.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Vouch {
     pub client: PublicKey,
     pub item: ItemTag,
+    /// Up to [`MOST_ATTEMPTS`] that the reader has seen. They count even if the witnesses lack them.
+    pub known: Vec<SessionId>,
 }
 
 impl Call for Vouch {
-    const NAME: &'static str = "log.vouch";
+    const NAME: &'static str = "log.vouch.2";
+    const MAX_REQUEST: usize = 20 * MOST_ATTEMPTS;
     type Reply = Reply<Option<SignedWord>>;
 }
 
@@ -42,11 +45,11 @@ impl Census {
         role: Role,
         call: Vouch,
     ) -> Reply<Option<SignedWord>> {
-        let Vouch { client, item } = call;
+        let Vouch { client, item, known } = call;
         let Ok(scope) = narrow(Filter { clients: Some([client].into()), ..Filter::default() }, reader, &role) else {
             return Ok(Err(Refusal::NotYours));
         };
-        let trace = self.take(FindAttempts { client, item, own: None }, &[]).await.ok_or(Unavailable::NoQuorum)?;
+        let trace = self.take(FindAttempts { client, item, own: None }, &known).await.ok_or(Unavailable::NoQuorum)?;
         let (mut attempts, Evidence { mut terms, days, circuits, left_out, rests_on }) =
             (trace.total(), trace.evidence);
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
@@ -59,7 +62,7 @@ impl Census {
         let Some(((story, policy), (first_day, last_day))) = terms.pop().zip(days) else { return Ok(Ok(None)) };
         // What was Proved under other terms says nothing of these.
         attempts.is_partial |= !terms.is_empty();
-        let word = Word {
+        let mut word = Word {
             sender: client,
             given_on: log.calendar.today().await?,
             sender_name: self.directory.look_up(client).await.or(Err(Unavailable::CatchingUp))?.map(|it| it.name),
@@ -67,13 +70,14 @@ impl Census {
             story,
             first_day,
             last_day,
-            content_proved: attempts.is_content_proved() && (!policy.never_twice || attempts.is_counted()),
+            content_proved: attempts.content().is_proved(),
             policy,
             attempts,
             circuits,
             left_out,
             rests_on: Some(rests_on),
         };
+        (word.content_proved, word.rests_on) = (word.content().is_proved(), word.anchors().cloned());
         spawn_blocking(move || Ok(Some(word.sign(&log.signing_key)))).await.or(Err(Unavailable::CatchingUp))
     }
 }
@@ -82,7 +86,7 @@ impl Shards {
     /// The log's word on an item, from whichever shard gives it first.
     pub async fn vouch(&self, call: Vouch) -> anyhow::Result<Option<SignedWord>> {
         let ask = |shard: u16| {
-            let shards = self.clone();
+            let (shards, call) = (self.clone(), call.clone());
             async move {
                 tokio::time::sleep(STAGGER * u32::from(shard)).await;
                 shards.read(shard, &call).await

@@ -15,10 +15,11 @@ use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::UploadId;
 use alibi_records::masthead::SignedMasthead;
-use alibi_records::receipts::ItemTag;
+use alibi_records::receipts::{Content, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use super::Mailbox;
 use crate::app::reporter::{read, write};
 use crate::{Bureaus, Profile, Reporter, Settings};
 
@@ -68,14 +69,35 @@ pub enum State {
 
 /// Over all attempts at an item.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredFacts")]
 pub struct Facts {
     /// Every round trip was Proved and saved.
     pub all_proved: bool,
-    /// All of its content is known to have gone by Proved round trips.
+    pub content: Content,
+    /// Whether that is Proved.
     pub content_proved: bool,
     pub unproved_round_trips: u64,
     /// Otherwise more may have been Unproved.
     pub is_count_whole: bool,
+}
+
+/// Release 0.7.0 stored no `content`, and called it Proved although receipts were lacking.
+#[derive(Deserialize)]
+struct StoredFacts {
+    all_proved: bool,
+    content: Option<Content>,
+    content_proved: bool,
+    unproved_round_trips: u64,
+    is_count_whole: bool,
+}
+
+impl From<StoredFacts> for Facts {
+    fn from(
+        StoredFacts { all_proved, content, content_proved, unproved_round_trips, is_count_whole }: StoredFacts,
+    ) -> Self {
+        let content = content.unwrap_or(Content::of(is_count_whole && !content_proved, is_count_whole));
+        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+    }
 }
 
 impl Item {
@@ -149,6 +171,7 @@ impl Entry {
         create(&draft.path().join(OWN_COVER))?.write_all(&own.seal(identity)?)?;
         fs::rename(body, draft.path().join(item.label().to_string()))?;
         write(&draft.path().join(ENTRY), &item)?;
+        Mailbox::of(reporter).note_latest(&profile.policy)?;
         draft.finish(&item.id.to_string())?;
         Ok(item)
     }
@@ -272,4 +295,23 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 
 fn create(path: &Path) -> io::Result<File> {
     File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_facts_that_lack_receipts_do_not_show_proved_content() {
+        let read = |(proved, whole): (bool, bool)| {
+            let stored = format!(
+                "all_proved = false\ncontent_proved = {proved}\nunproved_round_trips = 1\nis_count_whole = {whole}"
+            );
+            let facts: Facts = toml::from_str(&stored).unwrap();
+            assert_eq!(toml::from_str(&toml::to_string(&facts).unwrap()), Ok(facts));
+            (facts.content, facts.content_proved)
+        };
+        let shown = [(Content::Proved, true), (Content::NotKnown, false), (Content::NotProved, false)];
+        assert_eq!([(true, true), (true, false), (false, true)].map(read), shown);
+    }
 }

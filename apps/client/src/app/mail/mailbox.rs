@@ -20,13 +20,14 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
 use super::proved::Unbrought;
-use super::{Host, is_gone, pause, unless_stopped};
+use super::{Host, Outbox, is_gone, pause, unless_stopped};
 use crate::app::reporter::{read, write};
 use crate::transfer::Tally;
 use crate::{Bureaus, Profile, Reporter, Settings};
 
 const SEALED: &str = ".sealed";
 const BUREAUS: &str = "bureaus.toml";
+const LATEST: &str = "latest-policy.toml";
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
 const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
@@ -88,9 +89,32 @@ impl<'a> Mailbox<'a> {
         write(&self.folder.join(BUREAUS), &posted)
     }
 
+    /// Takes the policy of an item as she posts it, since an earlier item may leave later.
+    pub(super) fn note_latest(&self, policy: &Policy) -> anyhow::Result<()> {
+        make_folder(&self.folder)?;
+        let _alone = files::take_turn(&self.folder.join("bureaus.lock"))?;
+        write(&self.folder.join(LATEST), policy)
+    }
+
+    /// Release 0.7.0 did not note which item was her latest. The policy must then cover each that may have been.
+    fn latest_policy(&self) -> anyhow::Result<Option<Policy>> {
+        if self.folder.join(LATEST).try_exists()? {
+            return Ok(Some(read(&self.folder.join(LATEST))?));
+        }
+        let mut all = Vec::from_iter(self.posted()?.bureaus.into_values());
+        all.extend(Outbox::of(self.reporter).list()?.items.iter().filter_map(|item| item.policy().cloned()));
+        match all.iter().find(|one| all.iter().all(|other| one.covers(other))) {
+            None if !all.is_empty() => Err(BadInput::new(
+                "your items went under several policies: give one such as --never RU,BY, or save one with `alibi settings`",
+            )
+            .into()),
+            strictest => Ok(strictest.cloned()),
+        }
+    }
+
     /// Fetches the replies that she lacks, from the bureaus that she has posted to unless she has `chosen` another.
     ///
-    /// The policy is the chosen one, or else her saved one, or else that of her latest item to the bureau.
+    /// The policy is the chosen one, or else her saved one, or else that of her latest item, wherever that went.
     pub async fn collect(
         &self,
         chosen: Settings,
@@ -98,15 +122,15 @@ impl<'a> Mailbox<'a> {
         host: &impl Host,
     ) -> anyhow::Result<Collected> {
         let posted = if chosen.bureau.is_some() { Posted::default() } else { self.posted()? };
-        let profile_for = |(bureau, policy): (&String, &Policy)| {
-            let fallback = Settings { policy: Some(policy.clone()), ..Settings::default() };
-            let chosen = Settings { bureau: Some("any".into()), ..chosen.clone() }.over(&self.reporter.settings);
-            Ok(Profile {
-                bureaus: Bureaus::one(bureau),
-                ..self.reporter.profile(chosen.over(&fallback), story.clone())?
-            })
+        let mut chosen = chosen.over(&self.reporter.settings);
+        if chosen.policy.is_none() {
+            chosen.policy = self.latest_policy()?;
+        }
+        let profile_for = |bureau: &String| {
+            let anywhere = Settings { bureau: Some("any".into()), ..chosen.clone() };
+            Ok(Profile { bureaus: Bureaus::one(bureau), ..self.reporter.profile(anywhere, story.clone())? })
         };
-        let mut profiles = posted.bureaus.iter().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
+        let mut profiles = posted.bureaus.keys().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
         if profiles.is_empty() {
             let profile = self.reporter.profile(chosen.clone(), story.clone())?;
             let names = match &profile.bureaus {
@@ -120,10 +144,10 @@ impl<'a> Mailbox<'a> {
         let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
         let any_remains = self.ask_each(profiles, &posted, &mut collected, host).await;
         // Whatever she has posted since went elsewhere, and a home that was put back does not know where.
-        if let Some(policy) = posted.bureaus.values().next().filter(|_| !any_remains) {
+        if !posted.bureaus.is_empty() && !any_remains {
             let names = crate::bureau_names(&self.reporter.all_contacts()?.bureaus);
             let others = names.iter().filter(|name| !posted.bureaus.contains_key(*name));
-            let profiles = others.map(|name| profile_for((name, policy))).collect::<Result<_, BadInput>>()?;
+            let profiles = others.map(profile_for).collect::<Result<_, BadInput>>()?;
             self.ask_each(profiles, &posted, &mut collected, host).await;
         }
         Ok(collected)

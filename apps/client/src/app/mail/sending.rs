@@ -40,9 +40,11 @@ pub struct Wanted;
 impl Sent {
     pub fn facts(&self) -> Facts {
         let (account, is_saved) = (&self.account, self.closed.is_ok());
+        let content = account.content.given(is_saved);
         Facts {
             all_proved: is_saved && account.is_all_proved(),
-            content_proved: is_saved && account.content_proved,
+            content,
+            content_proved: content.is_proved(),
             unproved_round_trips: account.unproved_trips,
             is_count_whole: is_saved && account.unknown == 0,
         }

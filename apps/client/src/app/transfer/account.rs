@@ -3,7 +3,7 @@
 //! The witnesses name the earlier attempts and the log counts them, by the rule in its module `attempts`. It counts round
 //! trips, each of which is taken to have been full.
 
-use alibi_records::receipts::Attempts;
+use alibi_records::receipts::{Attempts, Content};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use serde::Serialize;
 
@@ -25,6 +25,8 @@ pub struct Account {
     #[serde(skip)]
     pub gap: Option<Gap>,
     /// Whether every byte that anyone could read went by a Proved round trip.
+    #[serde(skip)]
+    pub content: Content,
     #[serde(skip)]
     pub content_proved: bool,
     /// Those that are known. An earlier release counted only bytes.
@@ -73,14 +75,17 @@ impl Account {
             unproved: sum(tally.unproved, bytes.unproved, unproved),
             unknown: sum(tally.pending, bytes.unknown + gap.map_or(0, |_| size.max(1)), missing),
             gap,
+            content: Content::NotKnown,
             content_proved: false,
             unproved_trips: tally.unproved.trips.saturating_add(unproved),
         };
-        let had_keys = !untagged.record_lost && (bytes.unproved, bytes.unknown) == (0, 0);
-        // The log may yet overrule a verdict that it has not saved.
-        let is_upheld = !tally.is_overruled && tally.pending.trips == 0;
-        let keys_sufficed = !never_twice && is_upheld && earlier.is_some_and(|it| it.is_content_proved());
-        account.content_proved = account.is_all_proved() || had_keys && keys_sufficed;
+        // A release up to 0.6.0 gave its pieces no keys, and keys are no help under never-twice.
+        let is_exposed = earlier.is_some_and(|it| it.is_exposed)
+            || tally.is_overruled
+            || bytes.unproved > 0
+            || never_twice && account.unproved > 0;
+        account.content = Content::of(is_exposed, account.unknown == 0);
+        account.content_proved = account.content.is_proved();
         account
     }
 
@@ -110,24 +115,30 @@ mod tests {
     #[test]
     fn unproved_round_trips_leave_the_content_proved_only_if_their_keys_are_known_to_have_stayed_here() {
         let tally = Tally { unproved: Count { trips: 2, ..Count::default() }, ..Tally::default() };
-        let (killed, none) =
-            (Attempts { sessions: 1, unclosed: 1, unproved: 3, ..Attempts::default() }, Counts::default());
-        let account = Account::new(9, &tally, Some(killed), &none, false);
-        assert!(account.content_proved && account.unproved_trips == 5 && !account.is_all_proved());
-        assert!(Account::new(9, &Tally::default(), Some(Attempts::default()), &none, true).content_proved);
+        let (closed, none) = (Attempts { sessions: 1, unproved: 3, ..Attempts::default() }, Counts::default());
+        let account = Account::new(9, &tally, Some(closed), &none, false);
+        assert!(account.content.is_proved() && account.unproved_trips == 5 && !account.is_all_proved());
+        assert!(Account::new(9, &Tally::default(), Some(Attempts::default()), &none, true).content.is_proved());
 
-        let mut keyless = Counts::default();
-        keyless.bytes.unknown = 1;
+        let (mut keyless, mut unheard) = (Counts::default(), Counts::default());
+        (keyless.bytes.unproved, unheard.bytes.unknown) = (1, 1);
         for account in [
-            Account::new(9, &tally, Some(killed), &none, true),
-            Account::new(9, &Tally { is_overruled: true, ..tally }, Some(killed), &none, false),
-            Account::new(9, &tally, Some(Attempts { is_exposed: true, ..killed }), &none, false),
-            Account::new(9, &tally, Some(Attempts { lost: 1, ..killed }), &none, false),
-            Account::new(9, &Tally { pending: tally.unproved, ..tally }, Some(killed), &none, false),
-            Account::new(9, &tally, None, &none, false),
-            Account::new(9, &tally, Some(killed), &keyless, false),
+            Account::new(9, &tally, Some(closed), &none, true),
+            Account::new(9, &Tally { is_overruled: true, ..tally }, Some(closed), &none, false),
+            Account::new(9, &tally, Some(Attempts { is_exposed: true, unclosed: 1, ..closed }), &none, false),
+            Account::new(9, &tally, Some(closed), &keyless, false),
         ] {
-            assert!(!account.content_proved, "{account:?}");
+            assert_eq!(account.content, Content::NotProved, "{account:?}");
+        }
+        for account in [
+            Account::new(9, &tally, Some(Attempts { unclosed: 1, ..closed }), &none, false),
+            Account::new(9, &tally, Some(Attempts { missing: 1, ..closed }), &none, false),
+            Account::new(9, &tally, Some(Attempts { lost: 1, ..closed }), &none, false),
+            Account::new(9, &Tally { pending: tally.unproved, ..tally }, Some(closed), &none, false),
+            Account::new(9, &tally, None, &none, false),
+            Account::new(9, &tally, Some(closed), &unheard, false),
+        ] {
+            assert_eq!(account.content, Content::NotKnown, "{account:?}");
         }
     }
 
