@@ -1,13 +1,16 @@
 //! Giving a network its witnesses, and changing them.
+//!
+//! A new witness has a mark in the folder until its command has ended. That tells a second try from a second order.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, io};
 
 use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_records::Network;
 use alibi_records::witness::{Answer, Reading, WitnessSet};
-use alibi_witness::Witnesses;
+use alibi_witness::{Superseded, Witnesses};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -26,11 +29,26 @@ const DRAFT: &str = "witnesses";
 const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi status` names, or if their disks are lost, \
                          run `alibi admin found-witnesses`";
 
+/// The witnesses that a command has named.
+#[must_use]
+pub struct Named {
+    pub homes: Vec<Home>,
+    new: Vec<Peer>,
+    marks: Vec<PathBuf>,
+}
+
+impl Named {
+    /// Once the operator has been told the outcome.
+    pub fn end(&self) -> io::Result<()> {
+        let gone = |why: io::Error| if why.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(why) };
+        self.marks.iter().try_for_each(|mark| fs::remove_file(mark).or_else(gone))
+    }
+}
+
 impl Homes<'_> {
     /// `network` must name it.
     pub fn add_witness(&self, address: SocketAddr, identity: &Identity, network: &Network) -> anyhow::Result<Home> {
-        let no_settings = BTreeMap::<String, String>::new();
-        let home = self.add(Program::Witness, address, identity, &no_settings)?;
+        let home = self.add(Program::Witness, address, identity, &alibi_witness::Config {})?;
         files::write_toml(&home.network_path(), network)?;
         alibi_witness::create(&home)?;
         Ok(home)
@@ -46,6 +64,29 @@ impl Folder {
     fn awaits(&self, set: &WitnessSet) -> bool {
         let is_news = |named: &WitnessSet| named == set && named.served() < set.generation;
         !set.previous.is_empty() && self.network.witnesses.as_ref().is_some_and(is_news)
+    }
+
+    /// Those of the witnesses in `network.toml` that have these addresses.
+    fn named(&self, addresses: &[SocketAddr]) -> Named {
+        let new = Vec::from_iter(self.witnesses().iter().copied().filter(|peer| addresses.contains(&peer.address)));
+        let homes = new.iter().map(|peer| self.hosts().home(Program::Witness, peer.address)).collect();
+        Named { homes, marks: new.iter().map(|peer| self.mark_of(peer)).collect(), new }
+    }
+
+    fn mark_of(&self, witness: &Peer) -> PathBuf {
+        self.home().path().join(format!("pending/witness-{}", witness.key))
+    }
+
+    fn is_marked(&self, witnesses: &[Peer]) -> io::Result<bool> {
+        witnesses.iter().try_fold(false, |found, peer| Ok(found || self.mark_of(peer).try_exists()?))
+    }
+
+    /// A whole set that follows no other, if a command with these addresses, or with none, named it and was cut short.
+    fn half_named(&self, addresses: &[SocketAddr], is_founded: bool) -> io::Result<Option<Named>> {
+        let all = Vec::from_iter(self.witnesses().iter().map(|peer| peer.address));
+        let is_first = |set: &WitnessSet| set.generation == 0 && set.founded.is_some() == is_founded;
+        let fits = self.network.witnesses.as_ref().is_some_and(is_first) && (addresses.is_empty() || addresses == all);
+        Ok((fits && self.is_marked(self.witnesses())?).then(|| self.named(&all)))
     }
 
     /// Takes the blank disks out of the homes of these witnesses, or a second copy would put one back on its first disk.
@@ -81,12 +122,16 @@ impl Locked {
         kept: &[Peer],
         new: &[SocketAddr],
         sign: impl FnOnce(&Identity, Vec<Peer>) -> WitnessSet,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Named> {
         let (previous, gone) = (self.network.witnesses.iter().flat_map(|set| &set.previous), self.orders()?.gone);
         let housed = self.witnesses().iter().chain(previous.filter(|old| !gone.contains(&old.key)));
         let mut leaving = Vec::from_iter(housed.copied().filter(|old| !kept.contains(old)));
         for (place, &address) in new.iter().enumerate() {
             ensure!(!new[..place].contains(&address), BadInput(format!("{address} is named twice")));
+            ensure!(
+                kept.iter().all(|it| it.address != address),
+                BadInput(format!("a witness is at {address} already"))
+            );
             check_address(address)?;
             self.network.directory.iter().try_for_each(|replica| check_family(address, replica.address))?;
             if leaving.iter().all(|old| old.address != address) {
@@ -98,25 +143,46 @@ impl Locked {
         let set = sign(&self.home().identity()?, members);
         // One that has yet to hand over its registers may be running in its home here.
         leaving.retain(|old| !set.previous.contains(old) || addresses.contains(&old.address));
+        let superseded = self.supersede(&set)?;
         let changed = Network { witnesses: Some(set), ..self.network.clone() };
         draft.discard()?;
-        new.iter().try_for_each(|(identity, peer)| draft.add_witness(peer.address, identity, &changed).map(drop))?;
+        for (identity, peer) in &new {
+            superseded.write(&draft.add_witness(peer.address, identity, &changed)?)?;
+            files::write_durably(&self.mark_of(peer), &[])?;
+        }
         self.record(|orders| orders.gone.extend(leaving.iter().map(|old| old.key)))?;
         self.publish(|network| *network = changed)?;
         self.settle()?;
-        self.pending(DRAFT).discard()
+        self.pending(DRAFT).discard()?;
+        Ok(self.named(addresses))
     }
 
-    /// Takes a set that was seen to serve.
-    fn note_takeover(&mut self, set: &WitnessSet) -> anyhow::Result<()> {
-        if self.awaits(set) {
+    /// Adds those that this set supersedes to the folder's list.
+    fn supersede(&self, set: &WitnessSet) -> anyhow::Result<Superseded> {
+        let lost = self.network.witnesses.iter().filter(|old| old.founded != set.founded);
+        let lone = set.previous.iter().filter(|_| set.previous.len() == 1);
+        let mut all = Superseded::of(self.home())?;
+        all.witnesses.extend(lost.flat_map(|old| old.members.iter().chain(&old.previous)).chain(lone));
+        all.witnesses.sort();
+        all.witnesses.dedup();
+        all.write(self.home())?;
+        Ok(all)
+    }
+
+    /// Names a set that was seen to serve, and retires the homes of all other witnesses.
+    fn take_up(&mut self, set: &WitnessSet) -> anyhow::Result<()> {
+        let housed = self.network.witnesses.iter().chain([set]).flat_map(|it| it.members.iter().chain(&it.previous));
+        self.record(|orders| orders.gone.extend(housed.map(|old| old.key).filter(|key| !set.has(key))))?;
+        if self.network.witnesses.as_ref() != Some(set) || self.awaits(set) {
             self.publish(|network| network.witnesses = Some(set.clone().knowing(set.generation)))?;
         }
-        Ok(())
+        self.settle()
     }
 
-    fn witness_homes(&self, addresses: &[SocketAddr]) -> Vec<Home> {
-        addresses.iter().map(|address| self.hosts().home(Program::Witness, *address)).collect()
+    /// The same, unless `network.toml` names a change that is still to come.
+    fn catch_up_with(&mut self, in_force: &WitnessSet) -> anyhow::Result<()> {
+        let age = |set: &WitnessSet| (set.founded, set.generation);
+        if self.network.witnesses.as_ref().map(age) <= Some(age(in_force)) { self.take_up(in_force) } else { Ok(()) }
     }
 }
 
@@ -131,80 +197,125 @@ impl Session {
         self.folder.spend_witnesses(&reading.answers);
         if self.folder.awaits(&reading.set) {
             // The command that named them may have been cut short. A busy folder is left to the next read.
-            let _ = self.folder.try_lock().and_then(|mut folder| folder.note_takeover(&reading.set));
+            let _ = self.folder.try_lock().and_then(|mut folder| folder.catch_up_with(&reading.set));
         }
         Ok(reading)
     }
 
-    /// Gives the network of an earlier release its first witnesses, and returns their homes. No node need run.
-    pub async fn add_first_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+    /// Gives the network of an earlier release its first witnesses. No node need run. `None` if it has had those.
+    pub async fn add_first_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Option<Named>> {
         let mut folder = self.folder.lock()?;
-        ensure!(folder.network.witnesses.is_none(), "another command has just added witnesses");
+        if folder.network.witnesses.is_some() {
+            return Ok(folder.half_named(addresses, false)?);
+        }
         // No replica of this release runs without witnesses, and a second first set would forget all unseen.
         ensure!(
             self.statuses(&folder.network.directory_peers()).await.is_empty(),
             BadInput::new("the network has its witnesses: copy a replica's `network.toml` into this folder")
         );
         let addresses = if addresses.is_empty() { folder.place_witnesses()? } else { addresses.to_vec() };
-        folder.name_witnesses(&[], &addresses, WitnessSet::first)?;
-        Ok(folder.witness_homes(&addresses))
+        folder.name_witnesses(&[], &addresses, WitnessSet::first).map(Some)
     }
 
-    /// Names `new` witnesses, perhaps in the place of an `old` one, and returns their homes. They then join by themselves.
-    pub async fn change_witnesses(&self, old: Option<SocketAddr>, new: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+    /// Names `new` witnesses, perhaps in the place of an `old` one. They then join by themselves.
+    ///
+    /// It refuses while another change waits, unless it is to be made `instead` of that, or only corrects its addresses.
+    pub async fn change_witnesses(
+        &self,
+        old: Option<SocketAddr>,
+        new: &[SocketAddr],
+        instead: bool,
+    ) -> anyhow::Result<Named> {
+        let advice = "the network has its witnesses, whose homes are under `hosts`; to add more, give their addresses";
+        ensure!(!new.is_empty() || instead, BadInput::new(advice));
         let mut folder = self.folder.lock()?;
-        let in_force = self.registers().await?.set;
-        let named = folder.network.witnesses.clone().context("network.toml names no witnesses")?;
-        let is_named = |address: &SocketAddr| named.members.iter().any(|peer| peer.address == *address);
-        if in_force.generation >= named.generation && in_force != named {
-            bail!(BadInput::new("another copy of this folder has changed the witnesses: copy its `network.toml` here"));
+        let earlier = folder.named(new);
+        let is_named = !new.is_empty() && earlier.new.len() == new.len();
+        if is_named && old.is_none() && !instead {
+            return Ok(earlier);
         }
-        // An earlier try has named them.
-        let is_replaced = |old| if new.contains(&old) { in_force != named } else { !is_named(&old) };
-        if !new.is_empty() && new.iter().all(is_named) && old.is_none_or(is_replaced) {
-            return Ok(folder.witness_homes(new));
+        let witnesses = Witnesses::new(&self.node, &folder.network)?;
+        let in_force = witnesses.read_all(READ_TIME).await.context(NO_QUORUM)?.set;
+        folder.catch_up_with(&in_force)?;
+        let (earlier, members) = (folder.named(new), folder.witnesses());
+        let is_replaced = match old {
+            Some(old) if new.contains(&old) => {
+                let mut previous = folder.network.witnesses.iter().flat_map(|set| &set.previous);
+                previous.any(|peer| peer.address == old) && folder.is_marked(&earlier.new)?
+            }
+            _ => members.iter().all(|peer| Some(peer.address) != old),
+        };
+        if !new.is_empty() && earlier.new.len() == new.len() && is_replaced {
+            return Ok(earlier);
         }
         let kept = Vec::from_iter(in_force.members.iter().copied().filter(|peer| Some(peer.address) != old));
+        let instead = instead || members.iter().filter(|peer| in_force.has(&peer.key)).eq(&kept);
+        if let Some(late) = members.iter().find(|peer| !in_force.has(&peer.key) && !instead) {
+            bail!(BadInput(format!(
+                "another change of the witnesses waits for the new one at {}: start that, and then run this again. To give \
+                 that change up, add --instead",
+                late.address
+            )));
+        }
+        if new.is_empty() {
+            return folder.take_up(&in_force).map(|()| earlier);
+        }
         if let Some(old) = old.filter(|_| kept.len() == in_force.members.len()) {
             bail!(BadInput(format!("no witness has the address {old}; `alibi status` lists them")));
         }
-        ensure!(!new.is_empty(), BadInput::new("the network has its witnesses; to add more, give their addresses"));
         if let Some(old) = old.filter(|old| new.contains(old) && kept.len() < in_force.quorum()) {
             bail!(BadInput(format!("the new witness must copy from the one at {old}: give it another address")));
         }
         self.present_keys().await?;
-        folder.name_witnesses(&kept, new, |operator, members| in_force.changed(operator, members))?;
-        Ok(folder.witness_homes(new))
+        folder.name_witnesses(&kept, new, |operator, members| in_force.changed(operator, members))
     }
 
-    /// Waits until the witnesses that `network.toml` names are those in force, and those at these addresses answer.
-    /// It then notes that in the file, and retires the home of one that they have replaced.
-    pub async fn await_witnesses(&self, addresses: &[SocketAddr], patience: Duration) -> anyhow::Result<()> {
-        let (network, deadline) = (Folder::open(self.folder.home().path())?.network, Instant::now() + patience);
-        let witnesses = Witnesses::new(&self.node, &network)?;
-        let set = witnesses.set();
+    /// Waits until they serve in the set in force. It then notes that in `network.toml`, and retires the home of one that
+    /// they have replaced.
+    pub async fn await_witnesses(&self, named: &Named, patience: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + patience;
         loop {
-            let answers = witnesses.each(ASK_TIME).await;
-            self.folder.spend_witnesses(answers.iter().flat_map(|(_, answer)| answer));
-            let serves = |answer: &Answer| answer.standing.serves() && answer.standing.set == set;
-            let has_joined = |address| {
-                answers.iter().any(|(peer, answer)| peer.address == address && answer.as_ref().is_ok_and(serves))
+            let witnesses = Witnesses::new(&self.node, &Network::of(self.folder.home())?)?;
+            let (reading, answers) = tokio::join!(witnesses.read_all(ASK_TIME), witnesses.each(ASK_TIME));
+            let answers = Vec::from_iter(answers.into_iter().filter_map(|(_, answer)| answer.ok()));
+            let (in_force, mut folder) = (reading.ok().map(|reading| reading.set), self.folder.lock()?);
+            folder.spend_witnesses(&answers);
+            in_force.iter().try_for_each(|set| folder.catch_up_with(set))?;
+            ensure!(
+                named.new.iter().all(|peer| folder.witnesses().contains(peer)),
+                "another change of the witnesses has taken the place of this one: stop the witnesses that this listed, and \
+                 run it again if you still want it"
+            );
+            drop(folder);
+            let answer = |peer: &Peer| answers.iter().find(|answer| answer.witness == peer.key);
+            let serves = |it: &Answer| it.standing.serves() && Some(&it.standing.set) == in_force.as_ref();
+            let Some(late) = named.new.iter().find(|peer| !answer(peer).is_some_and(serves)) else { return Ok(()) };
+            // Only a new witness begins a change, so this one has run. Whether its disk is lost too, only the operator knows.
+            let has_run = |set: &WitnessSet| {
+                set.has(&late.key) && (set.members.len() == set.previous.len() || set.previous.contains(late))
             };
-            let members = Vec::from_iter(set.members.iter().map(|peer| peer.address));
-            let is_in_force = members.iter().filter(|address| has_joined(**address)).count() >= set.quorum();
-            let mut awaited = addresses.iter().chain(members.iter().filter(|_| !is_in_force));
-            let Some(late) = awaited.find(|address| !has_joined(**address)) else { break };
-            ensure!(Instant::now() < deadline, "the witness at {late} has not joined yet: is it running?");
+            if answer(late).is_none()
+                && in_force.as_ref().is_some_and(has_run)
+                && witnesses.each(ASK_TIME).await.iter().any(|(peer, answer)| peer == late && answer.is_err())
+            {
+                named.end()?;
+                bail!(
+                    "the witnesses have changed, but the new one at {0} is down: start it, or if its disk is lost, run \
+                     `alibi admin replace-witness {0} --new {0}`",
+                    late.address
+                );
+            }
+            ensure!(Instant::now() < deadline, "the witness at {} has not joined yet: is it running?", late.address);
             sleep(JOIN_POLL).await;
         }
-        let replaced = set.previous.iter().filter(|old| !set.has(&old.key));
-        self.folder.record(|orders| orders.gone.extend(replaced.map(|old| old.key)))?;
-        self.folder.lock()?.note_takeover(&set)
     }
 
-    /// Replaces all the witnesses by ones that remember nothing, and returns their homes.
-    pub async fn found_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Vec<Home>> {
+    /// Replaces all the witnesses by ones that remember nothing.
+    pub async fn found_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Named> {
         let mut folder = self.folder.lock()?;
+        if let Some(earlier) = folder.half_named(addresses, true)? {
+            return Ok(earlier);
+        }
         let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
         let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
         let (reading, now, keys) = tokio::join!(
@@ -220,8 +331,7 @@ impl Session {
         // Nodes take the set that was founded last.
         let now = now.max(old.founded.map_or(0, |last| last + 1));
         let found = |operator: &Identity, members| WitnessSet::found(operator, members, now);
-        folder.name_witnesses(&[], &addresses, found)?;
-        Ok(folder.witness_homes(&addresses))
+        folder.name_witnesses(&[], &addresses, found)
     }
 
     /// Of those that answer.

@@ -228,6 +228,9 @@ pub struct WitnessWait {
     /// How long to wait for new witnesses to be started
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     wait_s: u32,
+    /// Give up a change that still waits for its new witnesses, as after a mistyped address
+    #[arg(long)]
+    instead: bool,
 }
 
 #[tokio::main]
@@ -337,16 +340,21 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::ReplaceWitness { old, new, wait } => {
             change_witnesses(session(folder)?, Some(old), &[new], wait).await?
         }
-        Action::AddWitnesses { new, .. } if folder.network.witnesses.is_none() => {
-            to_start(&session(folder)?.add_first_witnesses(&new).await?);
+        Action::AddWitnesses { new, wait } => {
+            let session = session(folder)?;
+            let Some(first) = session.add_first_witnesses(&new).await? else {
+                return change_witnesses(session, None, &new, wait).await;
+            };
+            to_start(&first.homes);
             println!("Copy network.toml into the home of each of your nodes before you start it.");
+            first.end()?
         }
-        Action::AddWitnesses { new, wait } => change_witnesses(session(folder)?, None, &new, wait).await?,
         Action::FoundWitnesses { new } => {
-            let homes = session(folder)?.found_witnesses(&new).await?;
+            let founded = session(folder)?.found_witnesses(&new).await?;
             println!("Stop the old witnesses for good. Audits of the days until now will fail.");
-            to_start(&homes);
-            println!("Then copy network.toml to every replica of the directory and the log.");
+            to_start(&founded.homes);
+            println!("Then copy network.toml to every replica of the directory and the log, and to every endpoint.");
+            founded.end()?
         }
         Action::Archive { settings } => {
             let homes = folder.set_archive(&settings)?;
@@ -393,13 +401,18 @@ async fn change_witnesses(
     session: Session,
     old: Option<SocketAddr>,
     new: &[SocketAddr],
-    WitnessWait { wait_s }: WitnessWait,
+    WitnessWait { wait_s, instead }: WitnessWait,
 ) -> anyhow::Result<()> {
-    to_start(&session.change_witnesses(old, new).await?);
+    let named = session.change_witnesses(old, new, instead).await?;
+    if new.is_empty() {
+        println!("No change of the witnesses waits. Do not start the homes of one that was given up.");
+        return Ok(());
+    }
+    to_start(&named.homes);
     println!("Waiting for them to join. If this is cut short, they still do: then run it again.");
-    session.await_witnesses(new, Duration::from_secs(wait_s.into())).await?;
+    session.await_witnesses(&named, Duration::from_secs(wait_s.into())).await?;
     println!("The witnesses have changed. Hand out network.toml: an old one works while a witness that it names runs.");
-    Ok(())
+    Ok(named.end()?)
 }
 
 fn shard_number(name: &str) -> Result<u16, &'static str> {

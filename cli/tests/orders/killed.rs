@@ -187,6 +187,25 @@ fn orders_about_witnesses() {
 }
 
 #[test]
+fn the_first_witnesses_of_an_upgrade() {
+    let mut network = Network::start();
+    network.kill(WITNESS);
+    let mut released = alibi_records::Network { witnesses: None, ..network.keys() };
+    // No replica may answer, and a wrong key is refused sooner than silence is noticed.
+    released.directory.iter_mut().for_each(|replica| replica.key = alibi_base::Identity::generate().public());
+    network.at_each_write(|write| {
+        fs::remove_dir_all(network.home_of(WITNESS)).unwrap();
+        alibi_base::files::write_toml(&network.path(FOLDER).join("network.toml"), &released).unwrap();
+        let command = format!("admin add-witnesses {}", network.address(7910));
+        let first = network.run_until(write, &command);
+        let killed = first.is_none();
+        assert!(first.or_else(|| network.run_until(0, &command)).unwrap().ok().contains(WITNESS), "write {write}");
+        assert!(network.keys().witnesses.unwrap().has(&network.key_in(network.home_of(WITNESS))));
+        killed
+    });
+}
+
+#[test]
 fn orders_about_a_shard_that_never_started() {
     let network = Network::start();
     network.at_each_write(|write| {

@@ -152,3 +152,36 @@ fn check_that_a_lone_disk_does_not_count_after(grow: fn(&mut Network)) {
     let replace = format!("admin replace-witness {} --new {} --wait-s 0", network.address(7910), network.address(7915));
     network.say(&replace).fails(1, "too few witnesses answer");
 }
+
+#[test]
+fn a_second_replacement_waits_for_the_first_and_a_second_try_replaces_nothing() {
+    let mut network = Network::start();
+    network.grow_witnesses();
+    network.kill(WITNESS);
+    let [lost, other, spare] = [7910, 7911, 7921].map(|port| network.address(port));
+    let [first, second] = [(&lost, &lost), (&other, &spare)]
+        .map(|(old, new)| format!("admin replace-witness {old} --new {new} --wait-s"));
+    network.say(&format!("{second} 0")).fails(1, "has not joined");
+    network.say(&format!("{first} 0")).fails(2, &format!("waits for the new one at {spare}"));
+    network.say("admin add-witnesses --instead").ok();
+    assert!(!network.home_of("witness-7921").exists());
+
+    network.say(&format!("{first} 0")).fails(1, "has not joined");
+    let key = network.key_in(network.home_of(WITNESS));
+    network.start_node(WITNESS);
+    network.await_status("a quorum is 3 of 4");
+    network.say(&format!("{first} 60")).ok();
+    assert_eq!(network.key_in(network.home_of(WITNESS)), key);
+    // Once she has been told, the same words are a new order.
+    network.say(&format!("{first} 0")).fails(1, "has not joined");
+    assert_ne!(network.key_in(network.home_of(WITNESS)), key);
+}
+
+#[test]
+fn a_witness_refuses_any_setting() {
+    let mut network = Network::start();
+    network.kill(WITNESS);
+    fs::write(network.home_of(WITNESS).join("node.toml"), "listen = 7\n").unwrap();
+    network.start_node(WITNESS);
+    network.await_log(WITNESS, "`listen`");
+}

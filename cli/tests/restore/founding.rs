@@ -46,6 +46,8 @@ fn no_audit_reads_a_shard_that_still_answers_to_the_witnesses_of_before() {
     let told = network.run(&["admin", "found-witnesses", &network.address(7920), "--home", "elsewhere"]).ok();
     network.signal(WITNESS, Signal::CONT);
     let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
+    // So that it does not reach the old one.
+    fs::remove_file(network.path(home).join("superseded.toml")).unwrap();
     network.spawn("new witness", &["witness", "--home", home]);
     network.await_status("a quorum is 1 of 1");
 
@@ -60,4 +62,16 @@ fn no_audit_reads_a_shard_that_still_answers_to_the_witnesses_of_before() {
     }
     eventually("all is well", || network.run(&["status", "--home", "elsewhere"]).out.find("All is well").ok_or(()));
     network.run(&["audit", "--home", "eve", "--from", &from]).fails(1, "no receipts at all");
+}
+
+#[test]
+fn a_witness_that_was_given_up_for_lost_serves_nobody_once_it_is_back() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.copy_folder_to("elsewhere");
+    network.kill(WITNESS);
+    let told = network.run(&["admin", "found-witnesses", &network.address(7920), "--home", "elsewhere"]).ok();
+    network.spawn("new witness", &["witness", "--home", told.lines().find_map(|it| it.strip_prefix("  ")).unwrap()]);
+    network.start_node(WITNESS);
+    eventually("it has heard", || network.run(&["status"]).out.find("founded in its place").ok_or(()));
 }

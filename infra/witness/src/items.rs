@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, Identity, Peer, checksummed, files};
+use alibi_base::{Hash, Identity, Peer};
 use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::witness::{GroupName, Standing, WitnessSet};
 use alibi_rpc::{Call, Node};
@@ -19,8 +19,11 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::calls::Pass;
+use crate::store;
 
-const FORMAT: u32 = 1;
+/// Names the files that have been written, so that one which is gone does not pass for empty.
+const INDEX: &str = "index";
+const REREAD_EVERY: Duration = Duration::from_secs(1);
 /// A page for another witness ends with the file that takes it past this many attempts.
 const PAGE: usize = 20_000;
 const PAGE_TIME: Duration = Duration::from_secs(20);
@@ -68,42 +71,88 @@ impl Call for Page {
 pub(crate) struct Items {
     data: PathBuf,
     secret: Hash,
-    /// Held while a file is written.
-    turns: [Mutex<()>; 256],
+    /// Held while a file is written. It says whether this process has synced all that the file holds.
+    turns: [Mutex<bool>; 256],
+    indexed: Mutex<BTreeSet<u8>>,
     /// Strangers may ask, so all questions together use one thread.
     asking: Arc<Semaphore>,
-    damage: OnceLock<BadInput>,
+    damage: OnceLock<String>,
 }
 
 impl Items {
-    pub fn new(data: &Path, witness: &Identity) -> Arc<Self> {
-        let secret = Hash::of("alibi attempts' secret 1", &witness.seed());
-        let turns = std::array::from_fn(|_| Mutex::default());
-        Arc::new(Self { data: data.into(), secret, turns, asking: Semaphore::new(1).into(), damage: OnceLock::new() })
+    /// Reads every file, and fails if one is damaged or gone.
+    pub fn open(data: &Path, witness: &Identity) -> io::Result<Arc<Self>> {
+        let items = Self {
+            data: data.into(),
+            secret: Hash::of("alibi attempts' secret 1", &witness.seed()),
+            turns: std::array::from_fn(|_| Mutex::default()),
+            indexed: Mutex::new(store::read(&data.join(INDEX))?.unwrap_or_default()),
+            asking: Semaphore::new(1).into(),
+            damage: OnceLock::new(),
+        };
+        let mut found = Vec::new();
+        for file in 0..=u8::MAX {
+            found.extend(items.read(file)?.first().map(|_| file));
+        }
+        items.index(&found)?;
+        Ok(Arc::new(items))
+    }
+
+    /// Finds damage before a replacement needs these files, and leaves that none to sync again.
+    pub async fn keep_rereading(self: Arc<Self>) {
+        let mut last = 0;
+        loop {
+            tokio::time::sleep(REREAD_EVERY).await;
+            let items = self.clone();
+            let reread = move || {
+                let indexed = items.indexed.lock().clone();
+                let file = *indexed.iter().find(|file| **file > last).or(indexed.first())?;
+                if let Err(error) = items.add_to(file, &[]) {
+                    tracing::error!(%error, "cannot check its attempts");
+                }
+                Some(file)
+            };
+            last = spawn_blocking(reread).await.ok().flatten().unwrap_or(last);
+        }
     }
 
     /// Fails once a file was found damaged. The witness then answers nobody, so that it is replaced, and not copied from.
     pub fn check(&self) -> io::Result<()> {
-        self.damage.get().map_or(Ok(()), |why| Err(io::Error::other(why.to_string())))
+        self.damage.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
     }
 
-    /// Returns once they are on disk. It writes even those that it finds there, since a kill may have left them unsynced.
+    /// Returns once they are on disk.
     pub async fn add(self: Arc<Self>, mut attempts: Vec<Attempt>) -> io::Result<()> {
         let add = move || {
             attempts.sort_by_cached_key(|attempt| self.file_of(attempt.0));
-            attempts.chunk_by(|one, next| self.file_of(one.0) == self.file_of(next.0)).try_for_each(|some| {
-                let file = self.file_of(some[0].0);
-                let _turn = self.turns[usize::from(file)].lock();
-                let mut held = self.read(file)?;
-                for &attempt in some {
-                    if sessions_of(&held, attempt.0).count() <= MOST_ATTEMPTS + 1 {
-                        held.insert(attempt);
-                    }
-                }
-                files::write_durably(&self.path(file), &checksummed::encode(FORMAT, &held))
-            })
+            let mut by_file = attempts.chunk_by(|one, next| self.file_of(one.0) == self.file_of(next.0));
+            by_file.try_for_each(|some| self.add_to(self.file_of(some[0].0), some))
         };
         spawn_blocking(add).await?
+    }
+
+    /// What a kill or a failed sync has left in a file may not be on disk, so that is written again.
+    fn add_to(&self, file: u8, attempts: &[Attempt]) -> io::Result<()> {
+        let mut is_synced = self.turns[usize::from(file)].lock();
+        let mut held = self.read(file)?;
+        for &attempt in attempts {
+            *is_synced &= !(sessions_of(&held, attempt.0).count() <= MOST_ATTEMPTS + 1 && held.insert(attempt));
+        }
+        if !*is_synced {
+            store::write(&self.path(file), &held)?;
+            *is_synced = true;
+        }
+        self.index(&[file])
+    }
+
+    fn index(&self, files: &[u8]) -> io::Result<()> {
+        let mut indexed = self.indexed.lock();
+        let all = BTreeSet::from_iter(indexed.iter().chain(files).copied());
+        if all != *indexed {
+            store::write(&self.data.join(INDEX), &all)?;
+            *indexed = all;
+        }
+        Ok(())
     }
 
     pub async fn find(self: Arc<Self>, mark: ItemMark) -> io::Result<Vec<SessionId>> {
@@ -139,12 +188,15 @@ impl Items {
     }
 
     fn read(&self, file: u8) -> io::Result<BTreeSet<Attempt>> {
-        let path = self.path(file);
-        match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
-            bytes => checksummed::decode(FORMAT, &bytes?)
-                .map_err(|why| io::Error::other(self.damage.get_or_init(|| files::blame(&path, why)).to_string())),
+        let (path, was_written) = (self.path(file), self.indexed.lock().contains(&file));
+        let held = match store::read(&path) {
+            Ok(None) if was_written => Err(store::lost(&path, "it is missing")),
+            held => held.map(Option::unwrap_or_default),
+        };
+        if let Some(why) = held.as_ref().err().filter(|why| why.kind() == ErrorKind::InvalidData) {
+            self.damage.get_or_init(|| why.to_string());
         }
+        held
     }
 
     fn path(&self, file: u8) -> PathBuf {
@@ -167,7 +219,7 @@ mod tests {
     #[tokio::test]
     async fn no_choice_of_items_makes_one_file_large_and_too_many_attempts_stay_too_many() {
         let folder = tempfile::tempdir().unwrap();
-        let items = Items::new(folder.path(), &Identity::from_seed([1; 32]));
+        let items = Items::open(folder.path(), &Identity::from_seed([1; 32])).unwrap();
         let mark = |byte: u8| ItemMark(u128::from(byte).to_be_bytes());
         let flood = (0..5 * MOST_ATTEMPTS as u128).map(|number| (mark(0), SessionId(number.to_le_bytes())));
         items.clone().add(flood.chain((1..=20).map(|byte| (mark(byte), SessionId([7; 16])))).collect()).await.unwrap();

@@ -1,11 +1,12 @@
 //! Handing the registers from one set of witnesses to the next.
 //!
-//! A new witness copies from a quorum of the old set, and then *seals* a quorum of it with the new set. A sealed witness
-//! takes no more writes for the old set. Writes go on between those two steps, so the first copy is not enough: every
-//! member of the new set, kept ones too, counts only once it has copied from a sealed quorum, or from a quorum of the new set.
+//! A new witness copies all that a quorum of the old set holds, has its set [chosen](crate::election), and then *seals* a
+//! quorum of the old set with it. A sealed witness takes no more writes for the old set. Writes go on until then, so the first
+//! copy is not enough: every member of the new set, kept ones too, counts only once it has copied from a sealed quorum, or
+//! from a quorum of the new set.
 //!
-//! Two copies of the operator's folder may name rival sets of one generation, and each seal some witnesses. At most one
-//! seals a quorum, and a witness leaves a set that never can.
+//! Disks of release 0.7.0 may have been sealed by rival sets of one generation. At most one has sealed a quorum, and a
+//! witness leaves a set that never can.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,34 +17,50 @@ use alibi_base::Peer;
 use alibi_records::witness::{Answer, Question, Standing, WitnessSet};
 use alibi_rpc::Node;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Read;
+use crate::election::{Ballot, Vote};
 use crate::items::Items;
+use crate::registers::Registers;
 use crate::store::Store;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A witness that was down during a change, or whose disk is from before it, hears of it this soon.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>, items: Arc<Items>) {
-    let mut announced = Instant::now();
+pub(crate) async fn announce(node: Node, store: Arc<Store<Registers>>, superseded: Vec<Peer>) {
+    loop {
+        let next = sleep(ANNOUNCE_EVERY);
+        let standing = store.with(|registers| registers.standing.clone()).await;
+        if let Some(Standing { set, .. }) = standing.ok().filter(Standing::serves) {
+            let changed = set.members.iter().chain(&set.previous).filter(|_| set.generation > 0);
+            let peers = BTreeSet::from_iter(changed.chain(&superseded).copied());
+            let read = Read { question: Question::fresh(None), seal: Some(set) };
+            join_all(peers.into_iter().map(|peer| node.call(peer, &read, ANNOUNCE_EVERY))).await;
+        }
+        next.await;
+    }
+}
+
+pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, items: Arc<Items>) {
+    let (mut compared, mut round) = (Instant::now(), 0);
     loop {
         let step = async {
             let standing = store.with(|registers| registers.standing.clone()).await?;
             let Standing { set, .. } = &standing;
-            let (own, is_due) = (node.peer().key, announced.elapsed() >= ANNOUNCE_EVERY);
+            let (own, is_due) = (node.peer().key, compared.elapsed() >= ANNOUNCE_EVERY);
             if !standing.serves() && is_due && set.previous.iter().any(|peer| peer.key == own) {
                 yield_to_rival(&node, &store, &standing).await?;
-                announced = Instant::now();
-            } else if !standing.serves() && set.has(&own) {
-                join(&node, &store, &items, &standing).await?;
-            } else if standing.serves() && set.generation > 0 && is_due {
-                announced = Instant::now();
-                let (node, set) = (node.clone(), set.clone());
-                tokio::spawn(async move { ask(&node, &set, true, |_| false).await });
+                compared = Instant::now();
+            } else if !standing.serves()
+                && set.has(&own)
+                && (standing.copied.is_some() || prepare(&node, &store, &items, set, &mut round).await?)
+            {
+                join(&node, &store, &items, set).await?;
             }
             io::Result::Ok(())
         };
@@ -55,41 +72,89 @@ pub(crate) async fn keep_in_step(node: Node, store: Arc<Store>, items: Arc<Items
     }
 }
 
-async fn join(
+/// For a new witness: all that can be done while the old set serves. Returns whether its own may now seal that.
+async fn prepare(
     node: &Node,
-    store: &Arc<Store>,
+    store: &Arc<Store<Registers>>,
     items: &Arc<Items>,
-    Standing { set, copied }: &Standing,
-) -> io::Result<()> {
-    let is_quorum = |of: &[Peer], answers: &[Answer], counts: &dyn Fn(&Standing) -> bool| {
-        let counted = answers.iter().filter(|it| counts(&it.standing) && of.iter().any(|peer| peer.key == it.witness));
-        counted.count() >= WitnessSet::quorum_of(of.len())
-    };
-    let has_old = |it: &Standing| it.copied.is_some_and(|copied| copied + 1 >= set.generation);
-    let is_whole = |answers: &[Answer]| {
-        is_quorum(&set.previous, answers, &|it| it.set == *set && has_old(it))
-            || is_quorum(&set.members, answers, &|it| it.set == *set && it.serves())
-    };
-    if copied.is_none() {
-        // Sealing stops the old set, so it waits until enough of the new one run.
-        let may_seal = |answers: &[Answer]| {
-            is_whole(answers)
-                || is_quorum(&set.previous, answers, &has_old) && is_quorum(&set.members, answers, &|_| true)
-        };
-        let Some(answers) = ask(node, set, false, may_seal).await else { return Ok(()) };
-        copy(store, set, answers, false).await?;
+    set: &WitnessSet,
+    round: &mut u64,
+) -> io::Result<bool> {
+    let Some(answers) = ask(node, set, false, |answers| may_seal(set, answers)).await else { return Ok(false) };
+    let is_chosen = is_whole(set, &answers) || count(&set.previous, &answers, |it| it.set == *set) > 0;
+    if !is_chosen && count(&set.previous, &answers, |it| it.set.generation >= set.generation) > 0 {
+        return Err(io::Error::other("another change of the witnesses came first, so this witness will never serve"));
     }
-    let Some(answers) = ask(node, set, true, is_whole).await else { return Ok(()) };
-    let has_answered = |peer: &&Peer| peer.key != node.peer().key && answers.iter().any(|it| it.witness == peer.key);
-    for other in BTreeSet::from_iter(set.members.iter().chain(&set.previous).filter(has_answered)) {
-        items.copy(node, set, *other).await?;
+    copy(node, store, items, set, answers).await?;
+    if is_chosen {
+        return Ok(true);
     }
-    copy(store, set, answers, true).await?;
+    // A copy can take long, and a witness may have been lost meanwhile.
+    if let Some(chosen) = elect(node, set, round).await
+        && ask(node, &chosen, false, |answers| may_seal(&chosen, answers)).await.is_some()
+    {
+        if chosen == *set {
+            return Ok(true);
+        }
+        // No other set can follow, and the witness that proposed this one may be gone.
+        ask(node, &chosen, true, |answers| is_whole(&chosen, answers)).await;
+    }
+    sleep(ASK_TIMEOUT.mul_f64(rand::random())).await;
+    Ok(false)
+}
+
+/// The set that is chosen in this one's generation, if one ballot above `round` settles that.
+async fn elect(node: &Node, set: &WitnessSet, round: &mut u64) -> Option<WitnessSet> {
+    let (ballot, mut accept) = (Ballot { round: *round + 1, tag: rand::random() }, None);
+    for _ in 0..2 {
+        let (vote, mut pledges) = (Vote { own: set.clone(), ballot, accept: accept.take() }, Vec::new());
+        let mut calls: FuturesUnordered<_> = set.previous.iter().map(|it| node.call(*it, &vote, ASK_TIMEOUT)).collect();
+        while accept.is_none() {
+            pledges.extend(calls.next().await?.inspect(|pledge| *round = pledge.promised.round.max(*round)));
+            accept = vote.outcome(&pledges);
+        }
+    }
+    accept
+}
+
+async fn join(node: &Node, store: &Arc<Store<Registers>>, items: &Arc<Items>, set: &WitnessSet) -> io::Result<()> {
+    let Some(answers) = ask(node, set, true, |answers| is_whole(set, answers)).await else { return Ok(()) };
+    copy(node, store, items, set, answers).await?;
+    let finish = |standing: &mut Standing| {
+        if standing.set.founded == set.founded {
+            standing.copied = Some(set.generation);
+        }
+    };
+    store.with(|registers| finish(&mut registers.standing)).await?;
     tracing::info!(generation = set.generation, "this witness has copied the registers, and serves the new set");
     Ok(())
 }
 
-async fn yield_to_rival(node: &Node, store: &Arc<Store>, standing: &Standing) -> io::Result<()> {
+fn count(of: &[Peer], answers: &[Answer], counts: impl Fn(&Standing) -> bool) -> usize {
+    answers.iter().filter(|it| counts(&it.standing) && of.iter().any(|peer| peer.key == it.witness)).count()
+}
+
+fn is_quorum(of: &[Peer], answers: &[Answer], counts: impl Fn(&Standing) -> bool) -> bool {
+    count(of, answers, counts) >= WitnessSet::quorum_of(of.len())
+}
+
+fn has_old(set: &WitnessSet, standing: &Standing) -> bool {
+    standing.copied.is_some_and(|copied| copied + 1 >= set.generation)
+}
+
+/// Whether these answers hold all that was confirmed before the set.
+fn is_whole(set: &WitnessSet, answers: &[Answer]) -> bool {
+    is_quorum(&set.previous, answers, |it| it.set == *set && has_old(set, it))
+        || is_quorum(&set.members, answers, |it| it.set == *set && it.serves())
+}
+
+/// Sealing stops the old set, so it waits until enough of the new one run.
+fn may_seal(set: &WitnessSet, answers: &[Answer]) -> bool {
+    is_whole(set, answers)
+        || is_quorum(&set.previous, answers, |it| has_old(set, it)) && is_quorum(&set.members, answers, |_| true)
+}
+
+async fn yield_to_rival(node: &Node, store: &Arc<Store<Registers>>, standing: &Standing) -> io::Result<()> {
     let answers = ask(node, &standing.set, false, |answers| winner(&standing.set, answers).is_some()).await;
     let Some(rival) = answers.and_then(|answers| winner(&standing.set, &answers)) else { return Ok(()) };
     tracing::warn!("two changes of the witnesses were begun at once, and this witness goes over to the other");
@@ -117,15 +182,19 @@ fn winner(set: &WitnessSet, answers: &[Answer]) -> Option<WitnessSet> {
 }
 
 /// Whatever any witness of this founding holds was committed, so more answers do no harm.
-async fn copy(store: &Arc<Store>, set: &WitnessSet, answers: Vec<Answer>, is_whole: bool) -> io::Result<()> {
-    let copied = store.with(|registers| {
-        let groups = answers.into_iter().flat_map(|answer| answer.groups);
-        groups.for_each(|(group, held)| registers.absorb(group, held));
-        if is_whole {
-            registers.standing.copied = Some(set.generation);
-        }
-    });
-    copied.await
+async fn copy(
+    node: &Node,
+    store: &Arc<Store<Registers>>,
+    items: &Arc<Items>,
+    set: &WitnessSet,
+    answers: Vec<Answer>,
+) -> io::Result<()> {
+    let has_answered = |peer: &&Peer| peer.key != node.peer().key && answers.iter().any(|it| it.witness == peer.key);
+    for other in BTreeSet::from_iter(set.members.iter().chain(&set.previous).filter(has_answered)) {
+        items.copy(node, set, *other).await?;
+    }
+    let groups = answers.into_iter().flat_map(|answer| answer.groups);
+    store.with(|registers| groups.for_each(|(group, held)| registers.absorb(group, held))).await
 }
 
 /// Asks both sets once, until the answers are enough.

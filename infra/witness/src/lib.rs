@@ -6,16 +6,19 @@
 
 mod calls;
 mod client;
+mod election;
 mod items;
 mod joining;
 mod quorum;
 mod registers;
 mod server;
 mod store;
+mod superseded;
 mod writer;
 
 pub use client::Witnesses;
-pub use server::{Server, create, run, spend, trial};
+pub use server::{Config, Server, create, run, spend, trial};
+pub use superseded::Superseded;
 pub use writer::{Proposal, Writer};
 
 /// How often a `network.toml` is looked at.

@@ -92,6 +92,10 @@ impl Witnesses {
             let mut sets = self.sets();
             standing.iter().for_each(|standing| sets.hear(standing));
             match (standing, result) {
+                (Some(standing), _) if standing.set.founded > sets.newest.founded => {
+                    failures
+                        .insert(peer, "new witnesses were founded in its place, so network.toml is outdated".into());
+                }
                 (Some(standing), _) if !sets.counts(&peer, &standing) => {
                     failures.insert(peer, "it is not one of the set in force, or has yet to copy the registers".into());
                 }

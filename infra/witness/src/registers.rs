@@ -7,7 +7,7 @@ use alibi_records::Network;
 use alibi_records::witness::{GroupName, Held, Standing, WitnessSet};
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{Outcome, Swap, Turn, Write};
+use crate::calls::{Outcome, Pass, Swap, Turn, Write};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Registers {
@@ -35,14 +35,24 @@ impl Registers {
     }
 
     /// Takes no more writes for its present set. Of two sets of one generation, it keeps the first.
+    ///
+    /// A set that was founded later has none of the old members, so this witness then never serves again.
     pub fn seal(&mut self, set: WitnessSet, network: &Network) {
-        let own = &mut self.standing.set;
-        if set.founded == own.founded
-            && set.generation > own.generation
+        let Standing { set: own, copied } = &mut self.standing;
+        if (set.founded, set.generation) > (own.founded, own.generation)
             && network.operator_keys.last().is_some_and(|operator| set.is_by(operator))
         {
+            *copied = copied.filter(|_| set.founded == own.founded);
             *own = set;
         }
+    }
+
+    /// A voter needs no pass, so a change of the signing keys stops no replica that still holds the key before.
+    pub fn allows(&self, caller: PublicKey, group: GroupName, pass: Option<Pass>, network: &Network) -> bool {
+        let held = self.groups.get(&group).map(|slot| &slot.held);
+        let is_named = held.is_some_and(|held| held.voters().iter().any(|voter| voter.key == caller));
+        held.is_none_or(|held| !held.barred.contains(&caller))
+            && (is_named || pass.is_some_and(|pass| pass.is_good(network, group, caller)))
     }
 
     pub fn absorb(&mut self, group: GroupName, held: Held) {
@@ -70,8 +80,7 @@ impl Registers {
         if swap.is_none() && barred.is_empty() {
             return Outcome::Done;
         }
-        let is_named = held.is_some_and(|held| held.voters().iter().any(|voter| voter.key == caller));
-        if held.is_some_and(|held| held.barred.contains(&caller)) || !is_named && !has_pass() {
+        if !self.allows(caller, group, pass, network) {
             return Outcome::Denied;
         }
         let slot = self.groups.entry(group).or_default();

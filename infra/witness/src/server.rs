@@ -12,18 +12,25 @@ use alibi_records::witness::{Answer, Standing, WitnessSet};
 use alibi_rpc::{Call, Error, Node};
 use metrics::counter;
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use crate::calls::{Outcome, Read, Write, Written};
 use crate::client::set_of;
+use crate::election::{Pledge, Vote};
 use crate::items::{Items, Note, Page, Recall};
 use crate::registers::Registers;
 use crate::store::Store;
-use crate::{REREAD_EVERY, joining};
+use crate::{REREAD_EVERY, Superseded, joining};
 
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
 const DISK_ERRORS: &str = "alibi_witness_disk_errors_total";
+
+/// A witness has no settings. Its address is in `network.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {}
 
 /// A running witness. It stops when it is dropped.
 pub struct Server {
@@ -34,7 +41,9 @@ pub struct Server {
 struct Witness {
     identity: Identity,
     network: RwLock<Network>,
-    store: Arc<Store>,
+    store: Arc<Store<Registers>>,
+    pledge: Arc<Store<Pledge>>,
+    superseded: Vec<Peer>,
     items: Arc<Items>,
 }
 
@@ -52,6 +61,9 @@ pub fn spend(home: &Home, answer: &Answer) -> io::Result<()> {
 
 /// Runs a witness until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
+    if home.config_path().try_exists()? {
+        let Config {} = home.config()?;
+    }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let _server = Server::start(home).await?;
         std::future::pending().await
@@ -74,9 +86,7 @@ pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Net
     std::fs::create_dir_all(folder)?;
     files::write_toml(&home.network_path(), &network)?;
     create(&home)?;
-    let store = Arc::new(Store::open(&home.data())?);
-    let items = Items::new(&home.data(), &identity);
-    let witness = Witness { identity, network: network.clone().into(), store, items };
+    let witness = Witness::open(&home, identity)?;
     Ok((Server::serve(node, home, witness), network))
 }
 
@@ -90,12 +100,10 @@ impl Server {
 
     /// The same on another address, to which something forwards the one in the set.
     pub async fn start_at(home: &Home, address: SocketAddr) -> anyhow::Result<Self> {
-        let (identity, network) = (home.identity()?, Network::of(home)?);
-        let store = Arc::new(Store::open(&home.data())?);
-        let node = Node::bind_for(&identity, address, CALLS_PER_CALLER)?;
+        let witness = Witness::open(home, home.identity()?)?;
+        let node = Node::bind_for(&witness.identity, address, CALLS_PER_CALLER)?;
         tracing::info!(%address, "witness started");
-        let items = Items::new(&home.data(), &identity);
-        Ok(Self::serve(node, home.clone(), Witness { identity, network: network.into(), store, items }))
+        Ok(Self::serve(node, home.clone(), witness))
     }
 
     pub fn peer(&self) -> Peer {
@@ -112,6 +120,10 @@ impl Server {
         node.serve_or_refuse(|_| true, move |caller, note| noter.clone().note(caller, note));
         node.serve_or_refuse(|_| true, move |_, recall| finder.clone().recall(recall));
         node.serve_or_refuse(|_| true, move |caller, page| pager.clone().page(caller, page));
+        let voter = witness.clone();
+        node.serve_or_refuse(|_| true, move |caller, vote| voter.clone().vote(caller, vote));
+        tasks.spawn(joining::announce(node.clone(), witness.store.clone(), witness.superseded.clone()));
+        tasks.spawn(witness.items.clone().keep_rereading());
         tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone(), witness.items.clone()));
         tasks.spawn(witness.follow_keys(home));
         Self { node, _tasks: tasks }
@@ -125,33 +137,44 @@ impl Drop for Server {
 }
 
 impl Witness {
-    async fn read(self: Arc<Self>, Read { question, seal }: Read) -> Result<Answer, Error> {
+    fn open(home: &Home, identity: Identity) -> anyhow::Result<Self> {
+        let (network, superseded, data) = (Network::of(home)?.into(), Superseded::of(home)?.witnesses, home.data());
+        let (store, pledge, items) = (Store::open(&data)?, Store::open_pledge(&data)?, Items::open(&data, &identity)?);
+        Ok(Self { identity, network, store, pledge, superseded, items })
+    }
+
+    /// Every answer rests on this, so a witness with any damaged file gives none.
+    async fn with<T>(&self, work: impl FnOnce(&mut Registers) -> T) -> Result<T, Error> {
         self.items.check().map_err(unwritten)?;
-        let read = self.store.with(|registers| {
+        self.store.with(work).await.map_err(unwritten)
+    }
+
+    async fn read(self: Arc<Self>, Read { question, seal }: Read) -> Result<Answer, Error> {
+        let read = self.with(|registers| {
             seal.into_iter().for_each(|set| registers.seal(set, &self.network.read()));
             (registers.standing.clone(), registers.read(question.only))
         });
-        let (standing, groups) = read.await.map_err(unwritten)?;
+        let (standing, groups) = read.await?;
         counter!("alibi_witness_reads_total").increment(1);
         Ok(Answer::new(&self.identity, &question, standing, groups))
     }
 
     async fn write(self: Arc<Self>, caller: PublicKey, write: Write) -> Result<Written, Error> {
         let group = write.group;
-        let written = self.store.with(|registers| {
+        let written = self.with(|registers| {
             let standing = registers.standing.clone();
             let outcome =
                 if standing.serves() { registers.write(caller, write, &self.network.read()) } else { Outcome::Denied };
             Written { standing, outcome, held: registers.read(Some(group)).pop().map(|(_, held)| held) }
         });
-        let written = written.await.map_err(unwritten)?;
+        let written = written.await?;
         counter!("alibi_witness_writes_total", "outcome" => <&str>::from(&written.outcome)).increment(1);
         Ok(written)
     }
 
     /// The standing is read last, so whoever seals this witness after a write that counts will find that write.
     async fn note(self: Arc<Self>, caller: PublicKey, note: Note) -> Result<(Standing, bool), Error> {
-        let is_allowed = note.pass.is_some_and(|pass| pass.is_good(&self.network.read(), note.group, caller));
+        let is_allowed = self.with(|it| it.allows(caller, note.group, note.pass, &self.network.read())).await?;
         if is_allowed {
             self.items.clone().add(note.attempts).await.map_err(unwritten)?;
         }
@@ -169,17 +192,31 @@ impl Witness {
         Page { set, from }: Page,
     ) -> Result<<Page as Call>::Reply, Error> {
         let own = self.standing().await?.set;
-        let is_next = set.founded == own.founded
-            && set.generation >= own.generation
-            && self.network.read().operator_keys.last().is_some_and(|operator| set.is_by(operator));
-        if !set.has(&caller) || set != own && !is_next {
+        if !set.has(&caller) || set != own && !self.may_follow(&own, &set) {
             return Err(Error::Denied);
         }
         self.items.clone().page(from).await.map_err(unwritten)
     }
 
+    async fn vote(self: Arc<Self>, caller: PublicKey, vote: Vote) -> Result<Pledge, Error> {
+        if !vote.own.has(&caller) || !self.may_follow(&self.standing().await?.set, &vote.own) {
+            return Err(Error::Denied);
+        }
+        let pledged = self.pledge.with(|pledge| {
+            pledge.take(vote);
+            pledge.clone()
+        });
+        pledged.await.map_err(unwritten)
+    }
+
+    fn may_follow(&self, own: &WitnessSet, set: &WitnessSet) -> bool {
+        set.founded == own.founded
+            && set.generation >= own.generation
+            && self.network.read().operator_keys.last().is_some_and(|operator| set.is_by(operator))
+    }
+
     async fn standing(&self) -> Result<Standing, Error> {
-        self.store.with(|registers| registers.standing.clone()).await.map_err(unwritten)
+        self.with(|registers| registers.standing.clone()).await
     }
 
     async fn follow_keys(self: Arc<Self>, home: Home) {

@@ -1,4 +1,4 @@
-//! The registers on disk. No answer tells of anything that is not synced.
+//! A witness's registers and its pledge, each in a file. No answer tells of anything that is not synced.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -6,54 +6,85 @@ use std::sync::Arc;
 
 use alibi_base::{checksummed, files};
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use crate::election::Pledge;
 use crate::registers::Registers;
 
 const FORMAT: u32 = 1;
+const EIO: i32 = 5;
 
-pub(crate) struct Store {
+pub(crate) struct Store<T> {
     path: PathBuf,
     /// With the number of changes since the start.
-    registers: Mutex<(Registers, u64)>,
+    kept: Mutex<(T, u64)>,
     /// How many of those are on disk. Whoever holds it writes, so one sync covers all that were waiting.
     synced: Mutex<u64>,
 }
 
-impl Store {
+/// The error for a file whose contents are gone. No other is of its kind.
+pub(crate) fn lost(path: &Path, why: impl std::fmt::Display) -> io::Error {
+    let advice = "A witness that has lost any of what it knew cannot be mended: replace it";
+    io::Error::new(io::ErrorKind::InvalidData, format!("{}: {why}. {advice}", path.display()))
+}
+
+/// `None` if there is no such file.
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match std::fs::read(path) {
+        Ok(bytes) => checksummed::decode(FORMAT, &bytes).map(Some).map_err(|why| lost(path, why)),
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(why) if why.raw_os_error() == Some(EIO) => Err(lost(path, why)),
+        Err(why) => Err(io::Error::other(files::blame(path, why))),
+    }
+}
+
+pub(crate) fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    files::write_durably(path, &checksummed::encode(FORMAT, value))
+}
+
+impl Store<Registers> {
     pub fn create(data: &Path, registers: &Registers) -> io::Result<()> {
         std::fs::create_dir_all(data)?;
         let path = path_in(data);
-        if path.exists() {
+        if path.try_exists()? {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("{} exists", path.display())));
         }
-        files::write_durably(&path, &checksummed::encode(FORMAT, registers))
+        write(&path, registers)
     }
 
-    pub fn open(data: &Path) -> io::Result<Self> {
+    pub fn open(data: &Path) -> io::Result<Arc<Self>> {
         let path = path_in(data);
-        let lost = |why: &dyn std::fmt::Display| {
-            let advice = "A witness that has lost its registers cannot be mended: replace it";
-            io::Error::other(format!("{}: {why}. {advice}", path.display()))
-        };
-        let bytes = std::fs::read(&path).map_err(|why| lost(&why))?;
-        let registers = checksummed::decode(FORMAT, &bytes).map_err(|why| lost(&why))?;
-        // A process that was killed may have left its last write unsynced, so that counts as a change.
-        Ok(Self { path, registers: (registers, 1).into(), synced: 0.into() })
+        Ok(Self::holding(read(&path)?.ok_or_else(|| lost(&path, "it is missing"))?, path))
     }
 
     /// Deletes a disk that holds no register.
     pub fn discard_if_blank(data: &Path) -> io::Result<()> {
-        let is_blank = |store: Self| store.registers.lock().0.read(None).is_empty();
+        let is_blank = |store: Arc<Self>| store.kept.lock().0.read(None).is_empty();
         if Self::open(data).is_ok_and(is_blank) { std::fs::remove_file(path_in(data)) } else { Ok(()) }
+    }
+}
+
+impl Store<Pledge> {
+    pub fn open_pledge(data: &Path) -> io::Result<Arc<Self>> {
+        let path = data.join("pledge");
+        Ok(Self::holding(read(&path)?.unwrap_or_default(), path))
+    }
+}
+
+impl<T: Clone + PartialEq + Serialize + Send + 'static> Store<T> {
+    /// A process that was killed may have left its last write unsynced, so that counts as a change.
+    fn holding(kept: T, path: PathBuf) -> Arc<Self> {
+        Arc::new(Self { path, kept: (kept, 1).into(), synced: 0.into() })
     }
 
     /// Returns once what `work` has seen or done is on disk.
-    pub async fn with<T>(self: &Arc<Self>, work: impl FnOnce(&mut Registers) -> T) -> io::Result<T> {
+    pub async fn with<R>(self: &Arc<Self>, work: impl FnOnce(&mut T) -> R) -> io::Result<R> {
         let (result, changes) = {
-            let (registers, changes) = &mut *self.registers.lock();
-            let before = registers.clone();
-            let result = work(registers);
-            *changes += u64::from(*registers != before);
+            let (kept, changes) = &mut *self.kept.lock();
+            let before = kept.clone();
+            let result = work(kept);
+            *changes += u64::from(*kept != before);
             (result, *changes)
         };
         if self.synced.try_lock().is_none_or(|synced| *synced < changes) {
@@ -66,9 +97,9 @@ impl Store {
     fn sync(&self, needed: u64) -> io::Result<()> {
         let mut synced = self.synced.lock();
         if *synced < needed {
-            let (registers, changes) = self.registers.lock().clone();
+            let (kept, changes) = self.kept.lock().clone();
             let began = std::time::Instant::now();
-            files::write_durably(&self.path, &checksummed::encode(FORMAT, &registers))?;
+            write(&self.path, &kept)?;
             metrics::histogram!("alibi_witness_sync_seconds").record(began.elapsed());
             *synced = changes;
         }

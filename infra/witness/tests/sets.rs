@@ -1,6 +1,7 @@
 //! Sets of witnesses on loopback, with one that is down or on an old disk.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, Peer, codec, files};
@@ -93,6 +94,11 @@ impl Rig {
         self.servers[host] = None;
         fs::write(self.home(host).data().join("registers"), image).unwrap();
         self.start(host).await;
+    }
+
+    fn files_of_attempts(&self, host: usize) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.home(host).data()).unwrap().map(Result::unwrap);
+        files.filter(|file| file.file_name().to_string_lossy().starts_with("attempts-")).map(|it| it.path()).collect()
     }
 
     fn change_to(&mut self, hosts: &[usize]) {
@@ -309,10 +315,10 @@ async fn an_attempt_at_an_item_outlasts_an_old_disk_and_the_replacement_of_every
     assert!(stranger.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], A_WHILE).await.is_err());
     rig.servers[3] = None;
     rig.writer().note(attempts.into(), PATIENCE).await.unwrap();
-    let files = fs::read_dir(rig.home(0).data()).unwrap().map(Result::unwrap);
-    let noted = Vec::from_iter(files.filter(|file| file.file_name().to_string_lossy().starts_with("attempts-")));
-    assert!(!noted.is_empty());
-    noted.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
+    assert!(!rig.files_of_attempts(0).is_empty());
+    rig.servers[0] = None;
+    fs::remove_dir_all(rig.home(0).data()).and_then(|()| create(&rig.home(0))).unwrap();
+    rig.start(0).await;
     rig.servers[1] = None;
     rig.start(3).await;
     are_remembered(&rig).await;
@@ -346,6 +352,73 @@ async fn of_two_changes_that_split_the_set_one_takes_effect() {
     }
     swap(&writer, &first, "ab", PATIENCE).await.unwrap();
     assert!(swap(&writer, &first, "x", A_WHILE).await.is_err());
+}
+
+/// Each pair of rivals races to seal the four that are left of six.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn rival_changes_are_settled_with_two_of_six_lost() {
+    for _ in 0..5 {
+        let (mut rig, first) = (Rig::new(6).await, Held::default());
+        let (writer, old) = (rig.writer(), rig.network.witnesses.clone());
+        swap(&writer, &first, "a", PATIENCE).await.unwrap();
+        rig.servers[3..].fill_with(|| None);
+        for members in [[0, 1, 2, 3, 4, 6], [0, 1, 2, 3, 5, 7]] {
+            rig.network.witnesses = old.clone();
+            rig.change_to(&members);
+            rig.add(members[5]).await;
+        }
+        rig.start(3).await;
+        let is_settled = async || writer.read(PATIENCE).await.unwrap().set.generation == 1;
+        tokio::time::timeout(PATIENCE, async { while !is_settled().await {} }).await.unwrap();
+        swap(&writer, &first, "ab", PATIENCE).await.unwrap();
+    }
+}
+
+fn flip_a_bit(path: &PathBuf) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_witness_with_a_damaged_or_missing_file_of_attempts_falls_silent_and_does_not_start() {
+    for spoil in [flip_a_bit, |path: &PathBuf| fs::remove_file(path).unwrap()] {
+        let mut rig = Rig::new(1).await;
+        rig.writer().note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], PATIENCE).await.unwrap();
+        spoil(&rig.files_of_attempts(0)[0]);
+        let client = rig.client();
+        let answers = async || !matches!(client.each(PATIENCE).await[0].1, Err(alibi_rpc::Error::NotReady));
+        tokio::time::timeout(PATIENCE, async { while answers().await {} }).await.unwrap();
+        assert!(swap(&rig.writer(), &Held::default(), "a", A_WHILE).await.is_err());
+        rig.servers[0] = None;
+        assert!(Server::start(&rig.home(0)).await.err().unwrap().to_string().contains("replace it"));
+    }
+}
+
+#[tokio::test]
+async fn a_new_witness_that_cannot_copy_the_attempts_seals_nobody() {
+    let mut rig = Rig::new(1).await;
+    let writer = rig.writer();
+    writer.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], PATIENCE).await.unwrap();
+    let (file, link) = (rig.files_of_attempts(0).remove(0), rig.folder.path().join("link"));
+    std::os::unix::fs::symlink(".", &link).and_then(|()| fs::rename(link, file)).unwrap();
+    rig.change_to(&[1]);
+    rig.add(1).await;
+    sleep(A_WHILE).await;
+    swap(&writer, &Held::default(), "a", PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_voter_notes_attempts_under_a_signing_key_that_has_been_changed_unless_it_is_barred() {
+    let (rig, voter) = (Rig::new(1).await, key(7));
+    let voters = vec![Peer { key: voter.public(), ..rig.peers[7] }];
+    let mut known = rig.client().move_on(&operator(), SHARD, voters, Epoch::default(), PATIENCE).await.unwrap();
+    let client = Witnesses::new(&Node::caller(&voter, rig.peers[0].address).unwrap(), &rig.network).unwrap();
+    let (writer, attempts) = (Writer::new(client, SHARD, &key(98)), vec![(ItemMark([9; 16]), SessionId([9; 16]))]);
+    writer.note(attempts.clone(), PATIENCE).await.unwrap();
+    known.barred.insert(voter.public());
+    rig.writer().bar(&known, PATIENCE).await.unwrap();
+    assert!(writer.note(attempts, A_WHILE).await.is_err());
 }
 
 /// What a new witness sends to the old ones.

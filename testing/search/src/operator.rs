@@ -113,9 +113,10 @@ impl Operator {
             Change::Add { role, new } => add(self.hosts.members(role)[0].peer.address, role.address(new)).await,
             Change::Remove { role, old } => session().remove_replica(role.address(old)).await.map(drop),
             Change::Replace { role: role @ Role::Witness, old, new, .. } => {
-                session().change_witnesses(Some(role.address(old)), &[role.address(new)]).await?;
+                let named = session().change_witnesses(Some(role.address(old)), &[role.address(new)], false).await?;
                 self.hosts.hand_out();
-                session().await_witnesses(&[role.address(new)], PATIENCE).await
+                session().await_witnesses(&named, PATIENCE).await?;
+                Ok(named.end()?)
             }
             Change::Replace { role, old, new, force } => {
                 let [old, new] = [old, new].map(|number| role.address(number));

@@ -43,6 +43,9 @@ impl Session {
             address: peer.address,
             down: match answer {
                 Ok(answer) if answer.standing.serves() && counts(&answer.standing.set) => None,
+                Ok(answer) if answer.standing.set.founded > set.founded => {
+                    Some("new witnesses were founded in its place: copy their network.toml here".into())
+                }
                 Ok(_) => Some("it has yet to join the others".into()),
                 Err(why) => Some(why.to_string()),
             },
