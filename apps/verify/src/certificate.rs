@@ -189,8 +189,8 @@ impl Certified<'_> {
 }
 
 /// Both facts about an item, in a few words.
-pub fn describe_facts(content_proved: bool, attempts: &Attempts) -> String {
-    let content = match attempts.content().given(content_proved) {
+pub fn describe_facts(content: Content, attempts: &Attempts) -> String {
+    let content = match content {
         Content::Proved => "all content Proved",
         Content::NotKnown => "content NOT KNOWN to be Proved",
         Content::NotProved => "content NOT all Proved",
@@ -209,7 +209,7 @@ impl fmt::Display for Certified<'_> {
         writeln!(f, "Sent       {first_day} to {last_day}")?;
         writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
-        writeln!(f, "Verdict    {}", describe_facts(self.word.content().is_proved(), attempts))?;
+        writeln!(f, "Verdict    {}", describe_facts(self.word.content(), attempts))?;
         for Worst { way, receipts, slowest, .. } in &self.word.circuits {
             let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });
             writeln!(

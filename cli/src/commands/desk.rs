@@ -152,8 +152,8 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     }
     let report = report?;
     if !json {
-        let fallen = report.items.iter().filter(|fetched| !fetched.is_new && fetched.flaw.is_some());
-        fallen.for_each(|fetched| println!("{}", in_words(fetched)));
+        let changed = report.items.iter().filter(|it| it.is_changed || !it.is_new && it.flaw.is_some());
+        changed.for_each(|fetched| println!("{}", in_words(fetched)));
         report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
         report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
     }
@@ -176,7 +176,7 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
 fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
     let lack = flaw.as_deref().unwrap_or("NO certificate");
-    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content_proved, &it.attempts));
+    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content, &it.attempts));
     plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}: {facts}", item.id, item.sender, item.story, item.bureau))
 }
 

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use alibi_client::mail::{Facts, Host, Item, Mailbox, News, Outbox, Reply, State};
 use alibi_client::transfer::Line;
 use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
+use alibi_records::receipts::Content;
 use anyhow::Context;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -217,8 +218,11 @@ fn in_words(item: &Item) -> String {
 }
 
 fn facts_in_words(facts: &Facts) -> String {
-    let content =
-        if facts.content_proved { "all of its content went" } else { "not all of its content is known to have gone" };
+    let content = match facts.content {
+        Content::Proved => "all of its content went",
+        Content::NotKnown => "not all of its content is known to have gone",
+        Content::NotProved => "not all of its content went",
+    };
     let (bound, count) = (if facts.is_count_whole { "" } else { "at least " }, HumanCount(facts.unproved_round_trips));
     format!("{content} by Proved round trips; Unproved round trips: {bound}{count}")
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use alibi_client::Outlook;
 use alibi_client::transfer::upload::{Progress, Upload};
 use alibi_client::transfer::{Account, Estimate, Line};
-use alibi_records::receipts::Attempts;
+use alibi_records::receipts::{Attempts, Content};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -84,7 +84,8 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     eprintln!("{}", running::in_words(&tally));
     line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
-    let (account, recorded) = upload.settle(&tally, others);
+    let (mut account, recorded) = upload.settle(&tally, others);
+    account.content = account.content.given(saved);
     recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
     tell_count(&account, others, json);
     if !json.wanted {
@@ -92,7 +93,7 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
             .context("delivered, but where it is stored could not be written")?;
     }
     anyhow::ensure!(
-        saved && asked.accept.passes(account.is_all_proved(), account.content_proved),
+        saved && asked.accept.passes(account.is_all_proved(), account.content.is_proved()),
         "delivered, but not all of it is Proved and saved"
     );
     Ok(ExitCode::SUCCESS)
@@ -103,7 +104,8 @@ pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     let mut bytes = json!(account);
     bytes["record_lost"] = account.gap.is_some().into();
     json.note(json!({ "bytes": bytes, "earlier": others }));
-    json.note(json!({ "content_proved": account.content_proved, "unproved_round_trips": account.unproved_trips }));
+    json.note(json!({ "content": account.content, "content_proved": account.content.is_proved() }));
+    json.note(json!({ "unproved_round_trips": account.unproved_trips }));
     let Attempts { sessions, proved, unproved, missing, founded, .. } = others.unwrap_or_default();
     if sessions > 0 {
         let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
@@ -135,13 +137,16 @@ pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
         let unknown = HumanCount(account.unknown);
         eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
     }
-    match (account.content_proved, account.is_all_proved()) {
-        (true, true) => eprintln!("All of its content went by Proved round trips"),
-        (true, false) => eprintln!(
+    match (account.content, account.is_all_proved()) {
+        (Content::Proved, true) => eprintln!("All of its content went by Proved round trips"),
+        (Content::Proved, false) => eprintln!(
             "All of its content went by Proved round trips. The others may have crossed a forbidden country, but their \
              pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
         ),
-        (false, _) => eprintln!(
+        (Content::NotKnown, _) => eprintln!(
+            "Some of its content may have gone by Unproved round trips: that is not known, since receipts may be lacking"
+        ),
+        (Content::NotProved, _) => eprintln!(
             "Some of its content may have gone by Unproved round trips. It was encrypted, and may or may not have crossed a \
              forbidden country. Sending it again cannot undo that"
         ),

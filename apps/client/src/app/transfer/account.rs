@@ -27,8 +27,6 @@ pub struct Account {
     /// Whether every byte that anyone could read went by a Proved round trip.
     #[serde(skip)]
     pub content: Content,
-    #[serde(skip)]
-    pub content_proved: bool,
     /// Those that are known. An earlier release counted only bytes.
     #[serde(skip)]
     pub unproved_trips: u64,
@@ -76,7 +74,6 @@ impl Account {
             unknown: sum(tally.pending, bytes.unknown + gap.map_or(0, |_| size.max(1)), missing),
             gap,
             content: Content::NotKnown,
-            content_proved: false,
             unproved_trips: tally.unproved.trips.saturating_add(unproved),
         };
         // A release up to 0.6.0 gave its pieces no keys, and keys are no help under never-twice.
@@ -85,7 +82,6 @@ impl Account {
             || bytes.unproved > 0
             || never_twice && account.unproved > 0;
         account.content = Content::of(is_exposed, account.unknown == 0);
-        account.content_proved = account.content.is_proved();
         account
     }
 
