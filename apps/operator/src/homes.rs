@@ -87,6 +87,11 @@ impl Homes<'_> {
         Ok(homes)
     }
 
+    /// The folder's present homes, even if these are a draft.
+    pub fn enrolled(&self) -> anyhow::Result<Vec<Home>> {
+        self.folder.hosts().all()
+    }
+
     pub fn with_keys(&self) -> anyhow::Result<Vec<(PublicKey, Home)>> {
         Ok(self.all()?.into_iter().filter_map(|home| Some((home.identity().ok()?.public(), home))).collect())
     }

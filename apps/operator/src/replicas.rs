@@ -312,8 +312,15 @@ pub(crate) fn log_groups(roster: &Roster) -> Vec<Group> {
 }
 
 impl Homes<'_> {
+    /// It has every cosigner that another replica of the log has, since a reader requires one of all shards alike.
     pub fn add_log_replica(&self, shard: u16, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
-        let home = self.add(Program::Log, address, identity, &alibi_log::Config::default())?;
+        let mut config = alibi_log::Config::default();
+        for other in self.enrolled()?.iter().filter(|home| home.path().join(SEAT).exists()) {
+            let mut theirs = other.config::<alibi_log::Config>()?.cosigners;
+            theirs.retain(|new| config.cosigners.iter().all(|known| known.key != new.key));
+            config.cosigners.extend(theirs);
+        }
+        let home = self.add(Program::Log, address, identity, &config)?;
         let seat = Seat { format: FORMAT, shard, replica: Peer { key: identity.public(), address } };
         files::write_toml(&home.path().join(SEAT), &seat)?;
         Ok(home)

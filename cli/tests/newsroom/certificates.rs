@@ -171,4 +171,9 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     mixed["cosigned"] = read(&another)["cosigned"].take();
     fs::write(room.path(&path(&one)), mixed.to_string()).unwrap();
     verify(&one, &key).fails(1, "to have the item");
+
+    fs::write(room.path("more.toml"), format!("log_shards = [[{:?}]]", room.network.address(7110))).unwrap();
+    room.run("admin add more.toml").ok();
+    let settings = fs::read_to_string(room.network.home_of("log-7110").join("node.toml")).unwrap();
+    assert_eq!(settings.matches("example.org+").count(), 1, "a new shard has the cosigner too");
 }

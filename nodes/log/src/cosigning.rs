@@ -32,7 +32,7 @@ const MOST_COSIGNERS: usize = 15;
 pub struct Cosigner {
     /// What comes before `/add-checkpoint`.
     url: String,
-    key: CosignerKey,
+    pub key: CosignerKey,
 }
 
 pub struct Cosigning(Vec<Line>);
