@@ -65,7 +65,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().inspect_err(receipts::tell_of_bad_option).unwrap_or_else(|why| why.exit());
     start_logging(cli.log_level);
     abort_on_panic();
     // A command's reader may be slow, but a node that has failed must end, so that it is started again.

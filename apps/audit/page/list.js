@@ -1,6 +1,7 @@
 // The totals, the filters and the table, which has the worst receipts first.
 
 const PAGE_ROWS = 20;
+const DISOWNED = "Disowned anchor";
 
 /** @type {Receipt[]} */
 const receipts = data.groups.flatMap(({ outcome, holds, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs]) => {
@@ -13,10 +14,11 @@ const stories = [...new Set(data.circuits.map((circuit) => circuit.story))].sort
 const list = { matching: [], first: 0, chosen: undefined };
 
 /** @type {(receipt: Receipt) => string} */
-const verdictOf = (receipt) => (receipt.reason ? "Unproved" : "Proved");
+const verdictOf = (receipt) => (receipt.reason ? "Unproved" : receipt.outcome === DISOWNED ? DISOWNED : "Proved");
 
-/** @type {(proved: number, all: number, reporters: number) => string} */
-const totals = (proved, all, reporters) => `${figure(proved)} Proved, ${figure(all - proved)} Unproved. Reporters: ${figure(reporters)}.`;
+/** @type {(proved: number, disowned: number, all: number, reporters: number) => string} */
+const totals = (proved, disowned, all, reporters) =>
+  `${figure(proved)} Proved, ${figure(all - proved - disowned)} Unproved${disowned ? `, ${figure(disowned)} disowned` : ""}. Reporters: ${figure(reporters)}.`;
 
 function filter() {
   const { verdict, story, from, to, text } = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(filters)));
@@ -25,13 +27,13 @@ function filter() {
   list.matching = receipts.filter((receipt) =>
     (!verdict || verdictOf(receipt) === verdict || receipt.outcome === verdict) && (!story || receipt.circuit.story === stories[Number(story)]) &&
     (!from || receipt.day >= from) && (!to || receipt.day <= to) && (named.has(receipt.circuit) || receipt.id.includes(words)));
-  const proved = list.matching.filter((receipt) => !receipt.reason).length;
+  const [proved, disowned] = ["Proved", DISOWNED].map((word) => list.matching.filter((receipt) => verdictOf(receipt) === word).length);
   const reporters = new Set(list.matching.map((receipt) => receipt.circuit.reporter)).size;
   // A page that lists only some receipts can count the whole audit, but not what a filter would take of the rest.
   const isCut = receipts.length !== data.audited;
   byId("totals").textContent = isCut && !(verdict || story || from || to || words)
-    ? totals(data.proved, data.audited, data.reporters)
-    : (isCut ? "Of those listed: " : "") + totals(proved, list.matching.length, reporters);
+    ? totals(data.proved, data.disowned, data.audited, data.reporters)
+    : (isCut ? "Of those listed: " : "") + totals(proved, disowned, list.matching.length, reporters);
   list.first = 0;
   choose(list.matching[0]);
 }

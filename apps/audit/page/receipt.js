@@ -14,7 +14,7 @@
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /**
- * @type {{report: string, passed: boolean, outcome: string, findings: string[], audited: number, proved: number, reporters: number, speed_m_per_s: number,
+ * @type {{report: string, passed: boolean, outcome: string, findings: string[], audited: number, proved: number, disowned: number, reporters: number, speed_m_per_s: number,
  *   reasons: Record<string, string>, circuits: Circuit[],
  *   rules: {words: string, regions: string[], areas: Disc[], margin_ppm: number}[], regions: Record<string, number[][]>,
  *   groups: {outcome: string, holds: boolean,

@@ -3,8 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use alibi_base::Identity;
+use alibi_directory::calls::GetDisowned;
 use alibi_log::calls::{AskScope, Latest, Losses};
 use alibi_log::{Filter, Shards, is_archived};
 use alibi_proof::Verdict;
@@ -24,6 +26,8 @@ const PAGES_AHEAD_A_SHARD: usize = 2;
 /// Items are shown this many at a time, which bounds the memory that their lines take.
 const ITEMS_AT_ONCE: usize = 4096;
 const SESSIONS_A_READ: usize = 50_000;
+/// As long as each read of the log waits for it.
+const DIRECTORY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// An enrolled editor's line to the log, or a client's to its own receipts.
 pub struct Editor {
@@ -48,6 +52,8 @@ pub struct Item<'a> {
     position: usize,
     /// `None` for an opening or a closing count.
     pub receipt: Option<(&'a Claim, Verdict)>,
+    /// Whether an anchor that the operator has disowned timed it.
+    pub is_disowned: bool,
 }
 
 impl Item<'_> {
@@ -77,8 +83,8 @@ pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()>
 impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
-        let shards = Shards::find(&network, &identity).await?;
-        let disowned = alibi_directory::disowned(&shards.directory).await;
+        let shards = Shards::find_within(&network, &identity, DIRECTORY_PATIENCE).await?;
+        let disowned = shards.directory.call_any(&GetDisowned, DIRECTORY_PATIENCE).await;
         let disowned = disowned.context("cannot ask the directory which anchors are disowned")?;
         Ok(Self { disowned, shards, verifier: Arc::new(Verifier::new(network)) })
     }
@@ -168,7 +174,8 @@ impl Editor {
                 }
             }
         }
-        let report = tally.report();
+        let mut report = tally.report();
+        report.disowned_by = (report.disowned() > 0).then(|| self.disowned.clone());
         unread.filter(|_| report.faults.contains_key(&Fault::Gap)).map_or(Ok(report), Err)
     }
 
@@ -185,9 +192,12 @@ impl Editor {
             (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(Question::default()));
         self.read(pinned, &filter, &mut tally, &mut |_| Ok(())).await?;
         let unclosed = tally.unclosed();
-        for record in tally.report().faults.remove(&Fault::Pruned).into_iter().flat_map(|found| found.examples) {
-            audit
-                .fault(Fault::Pruned, || format!("{record}, which may have opened sessions that went on the next day"));
+        if let Some(mut pruned) = tally.report().faults.remove(&Fault::Pruned) {
+            pruned
+                .examples
+                .iter_mut()
+                .for_each(|it| *it += ", which may have opened sessions that went on the next day");
+            audit.adopt(Fault::Pruned, pruned);
         }
         Ok(unclosed)
     }
@@ -264,21 +274,19 @@ fn count(
         for (claim, verdict) in record.receipts() {
             if batch.lacks_snapshot(claim, verdict) {
                 tally.fault(Fault::NoSnapshot, || ClaimId { session: circuit.session(), seq: claim.seq }.to_string());
-            } else if tally.receipt(circuit, record.day, claim, verdict) {
-                let objection =
-                    disowned.objection(circuit.context(), record.day, |key| batch.anchors_of(claim)?.get(key)?.root());
-                if let Some(why) = objection.filter(|_| verdict.is_proved()) {
-                    tally.fault(Fault::Disowned, || {
-                        format!("{}: {why}", ClaimId { session: circuit.session(), seq: claim.seq })
-                    });
-                }
-                items.push(Item { batch, position, receipt: Some((claim, verdict)) });
+                continue;
+            }
+            let objection =
+                disowned.objection(circuit.context(), record.day, |key| batch.anchors_of(claim)?.get(key)?.root());
+            let is_disowned = objection.is_some();
+            if tally.receipt(circuit, record.day, claim, verdict, objection) {
+                items.push(Item { batch, position, receipt: Some((claim, verdict)), is_disowned });
             }
         }
         if let Body::Shift(shift) = &record.run.body {
             tally.shift(circuit, record.day, shift);
         } else if tally.opening_or_closing(circuit, &record.run.body) {
-            items.push(Item { batch, position, receipt: None });
+            items.push(Item { batch, position, receipt: None, is_disowned: false });
         }
     }
     items.chunks(ITEMS_AT_ONCE).try_for_each(show)

@@ -1,6 +1,5 @@
 //! The checkpoints that an editor has seen. A log that rewrote its history cannot prove that it extends them.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Home, files};
@@ -17,11 +16,11 @@ use crate::witnessed::extends;
 
 const FORMAT: u32 = 1;
 
-/// An audit's turn at the file. It must be taken before the log is first asked anything, or another audit could
+/// What the file held as an audit began. It must be read before the log is first asked anything, or another audit could
 /// remember a later moment, which this one's would not extend.
 pub struct Memory {
     path: PathBuf,
-    _turn: File,
+    seen: Vec<(u16, Seen)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +29,8 @@ struct Stored {
     format: u32,
     /// By shard.
     seen: Vec<Seen>,
-    /// Earlier ones whose last tile was in an archive that was down. Later audits check them.
+    /// Those that `seen` is not known to extend: their last tile was in an archive that was down, or their audits ran beside
+    /// its own. Later audits check them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unchecked: Vec<Unchecked>,
 }
@@ -42,7 +42,7 @@ struct Unchecked {
     seen: Seen,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Seen {
     /// Kept as the log signed it, so that it is evidence against the log.
@@ -53,9 +53,9 @@ struct Seen {
 
 impl Memory {
     pub fn of(home: &Home) -> anyhow::Result<Self> {
-        let (path, lock) = (home.data().join("checkpoints.toml"), home.data().join("checkpoints.lock"));
+        let path = home.data().join("checkpoints.toml");
         std::fs::create_dir_all(home.data()).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { path, _turn: files::take_turn(&lock)? })
+        Ok(Self { seen: read(&path)?, path })
     }
 
     /// Says how the log fails to extend what the file remembers. If it does not fail, the file moves on.
@@ -66,8 +66,8 @@ impl Memory {
         now: &[Pinned],
     ) -> anyhow::Result<Vec<String>> {
         let path = &self.path;
-        let (mut rewritten, mut unchecked) = (Vec::new(), Vec::new());
-        for (shard, seen) in read(path)? {
+        let (mut rewritten, mut checked) = (Vec::new(), Vec::new());
+        for (shard, seen) in self.seen {
             let before = seen.checkpoint.verify(network, shard).map_err(|why| files::blame(path, why))?;
             let Some(now) = now.get(usize::from(shard)) else {
                 rewritten.push(format!("shard {shard} had {} records, and is gone", before.size));
@@ -75,11 +75,11 @@ impl Memory {
             };
             let whole_tiles = seen.whole_tiles;
             let has_grown = match extends(shards, network, now, before, whole_tiles).await {
-                Err(why) if is_archived(&why) => {
-                    unchecked.push(Unchecked { shard, seen });
-                    extends(shards, network, now, whole_tiles, whole_tiles).await?
+                Err(why) if is_archived(&why) => extends(shards, network, now, whole_tiles, whole_tiles).await?,
+                other => {
+                    checked.push((shard, seen));
+                    other?
                 }
-                other => other?,
             };
             if !has_grown {
                 rewritten.push(format!(
@@ -98,6 +98,11 @@ impl Memory {
                 ensure!(tree.extends(&whole_tiles, &proof), "log shard {shard} contradicts its own checkpoint");
                 seen.push(Seen { checkpoint: checkpoint.clone(), whole_tiles });
             }
+            // The lock is held for no call, so that any number of audits can run at once.
+            let _turn = files::take_turn(&path.with_extension("lock"))?;
+            let mut unchecked = read(path)?;
+            unchecked.retain(|kept| !checked.contains(kept) && seen.get(usize::from(kept.0)) != Some(&kept.1));
+            let unchecked = unchecked.into_iter().map(|(shard, seen)| Unchecked { shard, seen }).collect();
             files::write_toml(path, &Stored { format: FORMAT, seen, unchecked })
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }

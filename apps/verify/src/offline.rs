@@ -166,7 +166,8 @@ pub fn verify_with(
     };
     if disowned.is_some_and(|list| !list.is_of(&network)) {
         return Err(BadInput::new(
-            "the list of disowned anchors was changed, or is not signed with this network's keys",
+            "the list of disowned anchors was changed, or is not signed with any of these keys; if the network has changed \
+             its keys since, give its present network.toml to --network",
         ));
     }
     checked.as_of = disowned.map(|list| list.as_of.clone());
@@ -174,32 +175,30 @@ pub fn verify_with(
     while lines.fill(&mut some)? {
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
+            let mut objection = None;
             if let Ok(Verified { circuit, record, roots, receipt: Some((claim, verdict)), .. }) = &result {
                 let list = disowned.filter(|_| verdict.is_proved());
-                if let Some(why) =
-                    list.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)))
-                {
-                    let Some(bundle) = &mut opened else {
-                        checked.fail(number, why);
-                        continue;
-                    };
-                    let id = ClaimId { session: circuit.session(), seq: claim.seq };
-                    bundle.tally.fault(Fault::Disowned, || format!("{id}: {why}"));
+                objection = list.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)));
+                // A bundle's audit reports these, and the next.
+                if let Some(why) = objection.as_ref().filter(|_| opened.is_none()) {
+                    checked.fail(number, why);
+                    continue;
                 }
-                // A bundle's audit reports these.
                 if opened.is_none() && verdict.is_proved() && circuit.rests_on_old_borders(claim) {
                     let reach = || describe_reach(circuit.context(), &circuit.context().policy, claim.measured.ok());
                     let reach = (checked.failures.len() < NAMED).then(reach).unwrap_or_default();
                     checked.fail(number, format!("it was Proved under superseded borders, and by the newest, {reach}"));
                     continue;
                 }
-                checked.count(met.entry(circuit.session()).or_default(), circuit, claim, *verdict);
+                if objection.is_none() {
+                    checked.count(met.entry(circuit.session()).or_default(), circuit, claim, *verdict);
+                }
             }
             if result.is_err() && opened.is_none() && !is_object(&text) {
                 return Err(BadInput(format!("line {number} is not a JSON object")));
             }
             let result = match &mut opened {
-                Some(bundle) => bundle.take(&text, result),
+                Some(bundle) => bundle.take(&text, result, objection),
                 None => result.map(drop),
             };
             result.unwrap_or_else(|why| checked.fail(number, why));
@@ -209,7 +208,7 @@ pub fn verify_with(
     if opened.as_ref().zip(fingerprint).is_some_and(|(opened, trusted)| opened.chain.hash() != trusted) {
         return Ok(Checked::failing(lines.number, "this is not the bundle that has that fingerprint"));
     }
-    match opened.filter(|_| checked.failed == 0).map(Opened::close).transpose() {
+    match opened.filter(|_| checked.failed == 0).map(|opened| opened.close(disowned)).transpose() {
         Ok(bundle) => checked.bundle = bundle,
         Err(why) => checked.fail(lines.number, why),
     }
@@ -327,7 +326,12 @@ impl Opened {
         })
     }
 
-    fn take(&mut self, text: &str, verified: Result<Verified, String>) -> Result<(), String> {
+    fn take(
+        &mut self,
+        text: &str,
+        verified: Result<Verified, String>,
+        objection: Option<String>,
+    ) -> Result<(), String> {
         let before = self.chain;
         self.chain.add(text.as_bytes());
         if self.sealed_by.is_some() {
@@ -349,7 +353,7 @@ impl Opened {
         }
         if let Some((claim, verdict)) = receipt {
             *self.lines.entry(verdict.reason()).or_default() += 1;
-            self.tally.receipt(&circuit, record.day, &claim, verdict);
+            self.tally.receipt(&circuit, record.day, &claim, verdict, objection);
         } else {
             self.tally.opening_or_closing(&circuit, &record.run.body);
         }
@@ -377,8 +381,9 @@ impl Opened {
         Some(Ok(()))
     }
 
-    fn close(self) -> Result<Sealed, &'static str> {
-        let (by, Summary { report: stated, .. }) = self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
+    fn close(self, disowned: Option<&Disowned>) -> Result<Sealed, &'static str> {
+        let (by, Summary { report: mut stated, .. }) =
+            self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
         let permit = self.permit.or(self.later_permit);
         if permit.as_ref().is_some_and(|permit| permit.editor != by) {
             return Err("the bundle was not sealed by the editor who read its receipts");
@@ -395,7 +400,21 @@ impl Opened {
         if ![figures(&report), figures(&Report { proved, unproved, ..report.clone() })].contains(&figures(&stated)) {
             return Err("the bundle's report is not what its receipts show");
         }
-        // It keeps every fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
+        let is_later = |list: &Disowned| match &stated.disowned_by {
+            Some(sealed_with) => list.supersedes(sealed_with),
+            // Release 0.7.0 did not name its list.
+            None => permit.as_ref().is_some_and(|permit| list.supersedes_those_of(permit.day)),
+        };
+        if disowned.is_some_and(is_later) {
+            stated.faults.remove(&Fault::Disowned);
+        } else if stated.disowned() > report.disowned() {
+            report.faults.remove(&Fault::Disowned);
+            (report.all_avoided, report.items_with_content_proved) = Default::default();
+        }
+        if stated.faults.keys().any(|fault| fault.may_hide_receipts()) {
+            report.items_with_content_proved = 0;
+        }
+        // It keeps every other fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
         report.shifts = stated.shifts;
         stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
         Ok(Sealed { by, editor_on: permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })

@@ -46,6 +46,8 @@ impl Miss {
 /// Worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Outcome {
+    /// Its proof rests on an anchor that the operator has disowned.
+    Disowned,
     /// It was sent under another policy, and its circuit or its times cannot prove the one asked for.
     WeakerPolicy,
     /// It was Proved under a border set that lacked some land, and the newest would not prove it.
@@ -59,6 +61,7 @@ pub enum Outcome {
 impl Outcome {
     pub fn name(self) -> &'static str {
         match self {
+            Self::Disowned => "Disowned anchor",
             Self::WeakerPolicy => "Weaker policy",
             Self::OldBorders => "Old borders",
             Self::Missed(Miss::Long) => "Long delay",
@@ -102,7 +105,10 @@ impl Assessor {
     }
 
     /// `logged` must have been rechecked. Also gives the microseconds by which the round trip was late, if it was.
-    pub fn assess(&self, circuit: &Circuit, claim: &Claim, logged: Verdict) -> (Outcome, i64) {
+    pub fn assess(&self, circuit: &Circuit, claim: &Claim, logged: Verdict, is_disowned: bool) -> (Outcome, i64) {
+        if is_disowned && logged.is_proved() {
+            return (Outcome::Disowned, 0);
+        }
         let own = &circuit.context().policy;
         let covered = self.asked.as_ref().is_none_or(|asked| own.covers(asked));
         let outdated = logged.is_proved() && circuit.rests_on_old_borders(claim);

@@ -6,6 +6,7 @@ use std::fmt;
 use alibi_base::Hash;
 use alibi_places::describe;
 use alibi_proof::{Country, Policy, Reason};
+use alibi_records::Disowned;
 use alibi_records::receipts::{ClaimId, Day, Filter, Shift};
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +123,9 @@ pub struct Report {
     /// The countries that every Proved round trip avoided.
     pub all_avoided: BTreeSet<Country>,
     pub faults: BTreeMap<Fault, Finding>,
+    /// The list by which any receipt is disowned, so that a later one can be told from an earlier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disowned_by: Option<Disowned>,
     /// For a round trip with several receipts, how many of those that were shown gave way to a later, worse one.
     #[serde(skip)]
     pub outranked: BTreeMap<ClaimId, usize>,
@@ -134,6 +138,11 @@ impl Report {
 
     pub fn receipts(&self) -> u64 {
         self.proved + self.unproved.values().sum::<u64>()
+    }
+
+    /// How many of the Proved prove nothing, since they rest on a disowned anchor.
+    pub fn disowned(&self) -> u64 {
+        self.faults.get(&Fault::Disowned).map_or(0, |finding| finding.count)
     }
 
     /// `passed` or `FAILED`, and never a bare `passed` if that rests on a tolerance.
@@ -180,6 +189,13 @@ impl fmt::Display for Report {
         writeln!(f, "Receipts   {} Proved, {} Unproved", self.proved, self.receipts() - self.proved)?;
         for (reason, count) in &self.unproved {
             writeln!(f, "           {count} {}", reason.name())?;
+        }
+        if self.disowned() > 0 {
+            writeln!(
+                f,
+                "           {} of the Proved prove nothing, since they rest on a disowned anchor",
+                self.disowned()
+            )?;
         }
         if self.rechecked > 0 {
             writeln!(f, "           {} Proved under another policy were fast enough for this one", self.rechecked)?;

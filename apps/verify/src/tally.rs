@@ -44,10 +44,12 @@ struct Failure {
     context: Context,
     claim: Claim,
     verdict: Verdict,
+    objection: Option<String>,
 }
 
 struct Session {
     reporter: PublicKey,
+    story: Option<String>,
     item: Option<ItemMark>,
     receipts: Standing<Kind>,
     /// An honest client signs one.
@@ -71,8 +73,17 @@ impl Tally {
     }
 
     /// Counts a receipt, and says whether it is news: the first of its round trip, or worse than those before it.
-    pub fn receipt(&mut self, circuit: &Circuit, day: Day, claim: &Claim, verdict: Verdict) -> bool {
-        let (outcome, late_us) = self.assessor.assess(circuit, claim, verdict);
+    ///
+    /// `objection` is that of the list of [disowned](alibi_records::Disowned::objection) anchors.
+    pub fn receipt(
+        &mut self,
+        circuit: &Circuit,
+        day: Day,
+        claim: &Claim,
+        verdict: Verdict,
+        objection: Option<String>,
+    ) -> bool {
+        let (outcome, late_us) = self.assessor.assess(circuit, claim, verdict, objection.is_some());
         if verdict.is_proved() {
             self.avoided(circuit, outcome);
         }
@@ -100,7 +111,10 @@ impl Tally {
             let worst = self.worst.entry(outcome).or_default();
             let place = worst.partition_point(|failure| failure.late_us >= late_us);
             if place < EXAMPLES {
-                worst.insert(place, Failure { late_us, context: circuit.context().clone(), claim: *claim, verdict });
+                worst.insert(
+                    place,
+                    Failure { late_us, context: circuit.context().clone(), claim: *claim, verdict, objection },
+                );
                 worst.truncate(EXAMPLES);
             }
         }
@@ -111,7 +125,7 @@ impl Tally {
         let (own, asked) = (&circuit.context().policy.never, &self.assessor.policy(circuit).never);
         let avoided = |country: &Country| own.contains(country) || outcome.holds() && asked.contains(country);
         let all = self.all_avoided.get_or_insert_with(|| own | asked);
-        all.retain(|country| outcome != Outcome::OldBorders && avoided(country));
+        all.retain(|country| !matches!(outcome, Outcome::OldBorders | Outcome::Disowned) && avoided(country));
     }
 
     /// Counts a run that has no claims, and says whether it is news.
@@ -146,11 +160,26 @@ impl Tally {
         self.report.note(fault, 1, example);
     }
 
+    /// Takes a fault that another tally has found.
+    pub fn adopt(&mut self, fault: Fault, Finding { count, examples }: Finding) {
+        let unnamed = count.saturating_sub(examples.len() as u64);
+        examples.into_iter().for_each(|example| self.fault(fault, || example));
+        self.report.faults.entry(fault).or_default().count += unnamed;
+    }
+
     fn session(&mut self, circuit: &Circuit) -> &mut Session {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
             let (receipts, counts, opened, has_receipts) = Default::default();
             let item = circuit.context().session.attempt().map(|(item, _)| item);
-            Session { reporter: circuit.context().session.client, item, receipts, counts, opened, has_receipts }
+            Session {
+                reporter: circuit.context().session.client,
+                story: circuit.context().session.story.clone(),
+                item,
+                receipts,
+                counts,
+                opened,
+                has_receipts,
+            }
         })
     }
 
@@ -213,7 +242,17 @@ impl Tally {
         if report.receipts() == 0 {
             report.note(Fault::NoReceipts, 1, || "check the story's spelling, the reporter's key and the dates".into());
         } else {
-            let stories = awaited_stories.iter().map(|story| format!("of story {story:?}"));
+            let labels = |has_receipts: bool| {
+                let theirs = sessions.iter().filter(|(_, session)| session.has_receipts == has_receipts);
+                Filter {
+                    stories: Some(theirs.filter_map(|(_, session)| session.story.clone()).collect()),
+                    ..Filter::default()
+                }
+            };
+            // She is told to name a label that differs only in case, although its sessions may have sent nothing.
+            let (idle, used) = (labels(false).matcher(), labels(true).caseless_matcher());
+            let is_absent = |story: &&String| !(idle.takes_story(Some(story)) && used.takes_story(Some(story)));
+            let stories = awaited_stories.iter().filter(is_absent).map(|story| format!("of story {story:?}"));
             let reporters = awaited_reporters.iter().map(|reporter| format!("by reporter {reporter}"));
             stories.chain(reporters).for_each(|which| report.note(Fault::NoReceipts, 1, || which));
         }
@@ -243,6 +282,9 @@ impl Failures {
     fn add_to(self, report: &mut Report, outcome: Outcome) {
         let describe = |failure @ Failure { context, claim, verdict, .. }: &Failure| {
             let id = failure.id();
+            if let (Outcome::Disowned, Some(why)) = (outcome, &failure.objection) {
+                return format!("{id}: {why}");
+            }
             let timings =
                 claim.measured.ok().filter(|_| !matches!(outcome, Outcome::Missed(Miss::Doubtful | Miss::Lost)));
             let asked = report.policy.as_ref().filter(|_| outcome != Outcome::OldBorders);
@@ -263,6 +305,7 @@ impl Failures {
                 }
                 report.misses.insert(kind, finding);
             }
+            Outcome::Disowned => drop(report.faults.insert(Fault::Disowned, finding)),
             Outcome::OldBorders => drop(report.faults.insert(Fault::OldBorders, finding)),
             _ => drop(report.faults.insert(Fault::WeakerPolicy, finding)),
         }

@@ -55,6 +55,7 @@ async fn an_audit_passes_a_whole_story_and_names_every_kind_of_fault() {
     }
     for bad in ["--from 2027-02-30", "--from 2027-02-02 --to 2027-02-01", "--never XQ", "--export nowhere/file"] {
         audit(bad, 2);
+        assert_says(&audit(&format!("{bad} --json"), 2), r#""passed":false"#);
     }
 }
 
@@ -199,4 +200,35 @@ async fn an_audit_rechecks_the_times_sorts_the_misses_and_shows_its_tolerance() 
     }
     // A circuit that could never prove the policy is no accident, and no tolerance covers it.
     assert_says(&audit("--never DE --tolerate lost=100%,narrow=100%,long=100%", 1), "which do not prove this one (96)");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_that_waits_for_the_log_holds_up_no_other_and_both_are_remembered() {
+    let room = Newsroom::start().await;
+    let home = Home::new(room.rig.path().join("editor"));
+    let remembered =
+        || std::fs::read_to_string(home.data().join("checkpoints.toml")).unwrap().matches("checkpoint =").count();
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    let memory = alibi_audit::Memory::of(&home).unwrap();
+    let editor = Editor::connect(room.rig.network.clone(), room.editor.clone()).await.unwrap();
+    let reading = editor.begin(&Filter::default()).await.unwrap();
+
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    room.alibi("audit --home editor", 0);
+    assert!(editor.audit(reading, Default::default(), memory, |_| Ok(())).await.unwrap().passed());
+    assert_eq!(remembered(), 2);
+    room.alibi("audit --home editor", 0);
+    assert_eq!(remembered(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_outlasts_half_a_minute_without_the_directory_and_its_witnesses() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    room.rig.directories.clear();
+    room.rig.witnesses.clear();
+    let mut audit = room.rig.command().args(["audit", "--home", "editor"]).spawn().unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(32)).await;
+    room.with_disks(|_, _| {});
+    assert!(audit.wait().unwrap().success());
 }

@@ -182,3 +182,18 @@ async fn a_label_in_another_case_hides_nothing() {
     room.alibi(&format!("audit --home editor --story harbour --reporter {}", ana.public()), 0);
     room.alibi(&format!("audit --home narrow --story harbour --reporter {}", ana.public()), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_label_in_another_case_under_which_nothing_was_sent_fails_no_audit() {
+    let room = Newsroom::start().await;
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await;
+    let refused = [room.reporter("Harbour", never(&["RU"])).await, room.reporter("quay", never(&["RU"])).await];
+    room.save(&refused[0].open()).await;
+    assert_says(&room.alibi("audit --home editor --story harbour", 1), "only in case");
+    for reporter in &refused {
+        room.save(&reporter.close()).await;
+    }
+    for (other, code) in [("harbour", 0), ("Harbour", 0), ("HARBOUR", 1), ("quay", 1)] {
+        room.alibi(&format!("audit --home editor --story harbour --story {other}"), code);
+    }
+}

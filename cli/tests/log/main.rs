@@ -8,6 +8,7 @@ mod browser;
 mod cosigning;
 mod counting;
 mod cut_off;
+mod disowning;
 mod faults;
 #[path = "../common/midnight.rs"]
 mod midnight;

@@ -143,7 +143,7 @@ impl Newsroom {
             if circuit.session().to_string() == session {
                 forged.add(text.as_bytes(), circuit.context().borders).unwrap();
                 match receipt {
-                    Some((claim, verdict)) => tally.receipt(&circuit, record.day, &claim, verdict),
+                    Some((claim, verdict)) => tally.receipt(&circuit, record.day, &claim, verdict, None),
                     None => tally.opening_or_closing(&circuit, &record.run.body),
                 };
             }

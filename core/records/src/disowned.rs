@@ -58,6 +58,17 @@ impl Disowned {
         network.snapshot_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
     }
 
+    /// Whether it is the later word on every anchor that `other` has. A disowning's day can be corrected, but it never goes.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.as_of > other.as_of
+            && other.anchors.iter().all(|theirs| self.anchors.iter().any(|it| it.key == theirs.key))
+    }
+
+    /// Whether it is of a later day, and has any anchor.
+    pub fn supersedes_those_of(&self, day: Day) -> bool {
+        self.as_of > Day(day.0.saturating_add(1)).to_string() && !self.anchors.is_empty()
+    }
+
     /// Why a proof of this day is worth nothing, if it rests on one. `root_of` gives the root of an anchor's proved disc.
     pub fn objection<'a>(
         &self,

@@ -8,8 +8,9 @@ use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
 use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
-use alibi_rpc::{Call, Node};
+use alibi_rpc::{Call, Error, Node};
 use anyhow::{Context, bail};
+use tokio::time::Instant;
 
 use crate::calls::{GetWitnesses, Reply};
 
@@ -17,6 +18,10 @@ use crate::calls::{GetWitnesses, Reply};
 const CALL_TIME: Duration = Duration::from_secs(120);
 const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 const WITNESS_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot find the log (is the directory up, and network.toml up to date?)")]
+struct NoMajority;
 
 /// Every shard that the witnesses or the directory knew of when they were asked.
 #[derive(Clone)]
@@ -54,8 +59,21 @@ impl Shards {
             };
             match told.filter(|set| is_newer(set) && network.operator_keys.iter().any(|key| set.is_by(key))) {
                 Some(set) => network.witnesses = Some(set),
-                None if known.is_none() && listed.is_err() => return Err(listed.err().expect("it has failed")),
+                None if listed.as_ref().is_err_and(|why| known.is_none() || why.is::<NoMajority>()) => {
+                    return Err(listed.err().expect("it has failed"));
+                }
                 None => return Ok(Self { witnesses: reading?.set, shards: listed?, directory, node, network }),
+            }
+        }
+    }
+
+    /// The same, trying for so long while the directory has no majority. Witnesses may be down with it, so each try asks them too.
+    pub async fn find_within(network: &Network, identity: &Identity, patience: Duration) -> anyhow::Result<Self> {
+        let deadline = Instant::now() + patience;
+        loop {
+            match Self::find(network, identity).await {
+                Err(why) if why.is::<NoMajority>() && Instant::now() < deadline => {}
+                found => return found,
             }
         }
     }
@@ -98,7 +116,14 @@ async fn listed_shards(
     mut registers: BTreeMap<GroupName, Held>,
 ) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
     let listed = directory.call_any(&GetLogShards, DIRECTORY_TIME).await;
-    let listed = listed.context("cannot find the log (is this key enrolled, and the directory up?)")?;
+    let listed = match listed {
+        Err(GroupError::Rpc(Error::Denied)) => listed.context("cannot find the log (is this key enrolled?)"),
+        Err(
+            GroupError::Rpc(Error::TooLarge | Error::Malformed)
+            | GroupError::Unavailable(Unavailable::Closed | Unavailable::NoWitnesses),
+        ) => listed.context("cannot find the log"),
+        _ => listed.context(NoMajority),
+    }?;
     let shard = |(shard, listed)| {
         let held = registers.remove(&GroupName::Shard(shard));
         (Group::new(node, &held.as_ref().map_or(listed, Held::voters)), held)

@@ -143,7 +143,7 @@ fn superseded_borders_prove_only_what_the_newest_would() {
         assert_eq!(circuit.recheck(claim, today, listed), Ok(()));
 
         let mut tally = Tally::new(Question::default());
-        tally.receipt(circuit, record.day, claim, Verdict::FORGED);
+        tally.receipt(circuit, record.day, claim, Verdict::FORGED, None);
         let report = tally.report();
         assert_eq!(report.faults.contains_key(&Fault::OldBorders), !newest_proves, "{report}");
         assert_eq!(report.all_avoided.is_empty(), !newest_proves);

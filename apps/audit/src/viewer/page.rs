@@ -108,7 +108,7 @@ impl Page {
     pub fn add(&mut self, item: &Item) {
         let Some((claim, verdict)) = item.receipt else { return };
         let (circuit, day) = (item.entry().circuit.clone(), item.entry().record.day);
-        let (outcome, late_us) = self.assessor.assess(&circuit, claim, verdict);
+        let (outcome, late_us) = self.assessor.assess(&circuit, claim, verdict, item.is_disowned);
         let listed = self.receipts.entry(outcome).or_default();
         self.added += 1;
         let place = (Reverse(if outcome.holds() { 0 } else { late_us }), self.added);
@@ -159,6 +159,7 @@ impl Page {
             /// The whole audit's counts. The rows may be fewer.
             audited: u64,
             proved: u64,
+            disowned: u64,
             reporters: u64,
             speed_m_per_s: u32,
             reasons: BTreeMap<&'static str, String>,
@@ -172,7 +173,8 @@ impl Page {
             outcome: report.outcome().to_lowercase(),
             findings: findings(report),
             audited: report.receipts(),
-            proved: report.proved,
+            proved: report.proved - report.disowned(),
+            disowned: report.disowned(),
             reporters: report.reporters,
             speed_m_per_s: SPEED_M_PER_S,
             reasons: Reason::ALL.iter().map(|reason| (reason.name(), reason.to_string())).collect(),

@@ -34,7 +34,7 @@ fn audit(context: &Context, asked: Policy, times: Times) -> Report {
     let circuit = Circuits::default().add(context).unwrap();
     let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured: Ok(times) };
     let mut tally = Tally::new(Question { policy: Some(asked), ..Question::default() });
-    tally.receipt(&circuit, Day(1), &claim, Verdict::FORGED);
+    tally.receipt(&circuit, Day(1), &claim, Verdict::FORGED, None);
     tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
     tally.report()
 }
@@ -83,9 +83,9 @@ fn only_an_unproved_piece_whose_key_never_left_is_accepted_for_its_content_and_i
         question.tolerance.accepts_proved_content = accepts;
         let (mut tally, snapshot) = (Tally::new(question), SnapshotId { number: 1, hash: None });
         let claim = Claim { seq: 0, snapshot, lease_age_ms: 0, measured: Err(reason) };
-        tally.receipt(&circuit, Day(1), &claim, Verdict::Unproved(reason));
+        tally.receipt(&circuit, Day(1), &claim, Verdict::Unproved(reason), None);
         let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
-        tally.receipt(&circuit, Day(1), &Claim { seq: 1, measured, ..claim }, Verdict::FORGED);
+        tally.receipt(&circuit, Day(1), &Claim { seq: 1, measured, ..claim }, Verdict::FORGED, None);
         tally.opening_or_closing(&circuit, &Body::Close { count: 2 });
         let report = tally.report();
         assert_eq!(serde_json::from_str::<Report>(&serde_json::to_string(&report).unwrap()).unwrap(), report);
@@ -107,7 +107,7 @@ fn audit_item(own: Policy, asked: Option<Policy>, measured: Result<Times, Reason
     question.tolerance.accepts_proved_content = true;
     let (circuit, mut tally) = (Circuits::default().add(&context).unwrap(), Tally::new(question));
     let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
-    tally.receipt(&circuit, Day(1), &claim, measured.map_or_else(Verdict::Unproved, |_| Verdict::FORGED));
+    tally.receipt(&circuit, Day(1), &claim, measured.map_or_else(Verdict::Unproved, |_| Verdict::FORGED), None);
     count.into_iter().for_each(|count| _ = tally.opening_or_closing(&circuit, &Body::Close { count }));
     tally.report()
 }
@@ -132,4 +132,12 @@ fn an_item_that_lacks_receipts_never_has_its_content_proved() {
     assert_eq!(proved(never("CN"), Some(never("NZ"))), [1, 0, 0]);
     assert_eq!(proved(never("CN"), Some(Policy::new([], true))), [1, 0, 0]);
     assert_eq!(proved(Policy::new([], true), None), [1, 0, 0]);
+}
+
+#[test]
+fn a_fault_that_another_tally_found_keeps_its_whole_count() {
+    let (mut eve, mut tally) = (Tally::new(Question::default()), Tally::new(Question::default()));
+    (0..25).for_each(|_| eve.fault(Fault::Pruned, String::new));
+    tally.adopt(Fault::Pruned, eve.report().faults[&Fault::Pruned].clone());
+    assert_eq!(tally.report().faults[&Fault::Pruned].count, 25);
 }

@@ -54,6 +54,23 @@ pub struct Audit {
     policy: PolicyArgs,
 }
 
+/// `audit --json` prints its one object even if an option cannot be parsed.
+pub fn tell_of_bad_option(why: &clap::Error) {
+    let so_far = <crate::Cli as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
+    let is_audit = so_far.is_ok_and(|words| words.subcommand_name() == Some("audit"));
+    if why.use_stderr() && is_audit && std::env::args_os().any(|word| word == "--json") {
+        write_line(
+            &mut io::stdout(),
+            &failure(why.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")),
+        )
+        .ok();
+    }
+}
+
+fn failure(why: &str) -> serde_json::Value {
+    serde_json::json!({"passed": false, "error": why})
+}
+
 impl Audit {
     /// Says whether the audit passed.
     pub fn run(self) -> anyhow::Result<bool> {
@@ -66,7 +83,7 @@ impl Audit {
                     &serde_json::json!({"passed": report.passed(), "report": report, "not_shown": NOT_SHOWN}),
                 )?;
             }
-            (Err(why), true) => write_line(out, &serde_json::json!({"passed": false, "error": format!("{why:#}")}))?,
+            (Err(why), true) => write_line(out, &failure(&format!("{why:#}")))?,
             (Err(_), false) => {}
         }
         Ok(report?.passed())

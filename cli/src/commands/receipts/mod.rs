@@ -13,6 +13,8 @@ use alibi_base::{BadInput, PublicKey};
 use alibi_log::Filter;
 use alibi_records::receipts::Day;
 
+pub use self::audit::tell_of_bad_option;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Fetch receipts from the log, recheck them, and say what they show and what is missing

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
-use alibi_records::receipts::Context;
+use alibi_records::receipts::{Body, Context};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -90,7 +90,7 @@ impl<'a> Search<'a> {
         self.records.prefetch(tiles)
     }
 
-    /// The labels here that differ from one of the filter's only in case.
+    /// The labels here that differ from one of the filter's only in case, and under which anything may have been sent.
     ///
     /// A reader who was `given` only some stories learns nothing of who sent under any other.
     pub fn namesakes(&self, filter: &Filter, given: &Filter) -> io::Result<BTreeSet<String>> {
@@ -106,11 +106,28 @@ impl<'a> Search<'a> {
         for label in labels.into_iter().filter(|it| caseless.takes_story(Some(it)) && !exact.takes_story(Some(it))) {
             let clients = filter.clients.clone().filter(|_| given.takes_story(Some(&label)));
             let under_it = Filter { stories: Some([label.clone()].into()), clients, ..Filter::default() };
-            if found.len() < MOST_NAMESAKES && !self.taken(&under_it)?.tiles.is_empty() {
+            if found.len() < MOST_NAMESAKES && self.may_have_sent(&under_it)? {
                 found.insert(label);
             }
         }
         Ok(found)
+    }
+
+    /// A command that was refused leaves only an opening, and a count of none.
+    fn may_have_sent(&self, filter: &Filter) -> io::Result<bool> {
+        let (Taken { contexts, tiles }, mut opened, mut empty) =
+            (self.taken(filter)?, BTreeSet::new(), BTreeSet::new());
+        for some in tiles.chunks(TILES_A_TASK) {
+            for (_, stored) in self.look(some, &contexts, u64::MAX)?.into_iter().flat_map(|tile| tile.found) {
+                let session = self.context(stored.context)?.session.id();
+                match stored.body {
+                    Body::Open { .. } => opened.insert(session),
+                    Body::Close { count: 0 } => empty.insert(session),
+                    _ => return Ok(true),
+                };
+            }
+        }
+        Ok(!opened.is_subset(&empty))
     }
 
     pub fn context(&self, number: u32) -> io::Result<Context> {
