@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use alibi_base::BadInput;
 
 use crate::enclosure::{Effort, Lies, Positions};
-use crate::plane::{Edge, NOISE, Position, edges_of, extent, turn};
+use crate::plane::{Edge, NOISE, Position, edges_of, extent, side, turn};
 
 /// Maps that scroll sideways count on past 180°. Much more than this is metres.
 const MOST_LONGITUDE: f64 = 900.0;
+/// Each edge that spans the map is compared with all the others of its ring.
+const MOST_SPANNING: usize = 64;
 
 /// An outer ring, then its holes. Each is closed, and its edges are straight in longitude and latitude.
 pub type Polygon = Vec<Vec<Position>>;
@@ -82,6 +84,9 @@ pub fn first_outside(points: &[Position], polygons: &[Polygon], effort: &Effort)
 }
 
 /// The ring without jumps from one side of the map to the other. One that circles a pole is closed through it.
+///
+/// An edge of 360° has two readings: a line around the Earth, or a jump of no length. One is taken only if the ring would
+/// run into itself under the other. Otherwise a cap is widened to hold both, and any other ring is refused.
 fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
     match &mut ring[..] {
         [first, _, _, .., last] if (0..2).all(|axis| (first[axis] - last[axis]).abs() < NOISE) => *last = *first,
@@ -89,34 +94,57 @@ fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
     }
     let edges: Vec<Edge> = edges_of(&ring).filter(|[from, to]| from != to).collect();
     let span = |index: usize| edges[index % edges.len()][1][0] - edges[index % edges.len()][0][0];
-    let (mut flat, mut shift, mut jumped) = (vec![ring[0]], 0.0, false);
+    let (mut flat, mut shift, mut spanning) = (vec![ring[0]], 0.0, Vec::new());
     for (index, &[from, to]) in edges.iter().enumerate() {
         let is_at_pole = from[1].abs() == 90.0 && from[1] == to[1];
-        // The side of a box that goes all the way round lies between two meridians.
-        let is_side = span(index + 1).abs() < NOISE && span(index + edges.len() - 1).abs() < NOISE;
         match span(index).abs() {
             length if length <= 180.0 || is_at_pole => {}
-            length if (length - 360.0).abs() > NOISE => return Err(too_long()),
-            _ if is_side => {}
-            _ => (shift, jumped) = (shift - 360.0_f64.copysign(span(index)), true),
+            length if (length - 360.0).abs() > NOISE || spanning.len() == MOST_SPANNING => return Err(too_long()),
+            _ => {
+                shift -= 360.0_f64.copysign(span(index));
+                spanning.push(index);
+            }
         }
         flat.push([to[0] + shift, to[1]]);
     }
-    if !jumped {
+    // As a jump, one between two meridians would lay them on each other.
+    let is_no_jump = |&index: &usize| span(index + 1).abs() < NOISE && span(index + edges.len() - 1).abs() < NOISE;
+    let is_no_line = |&index: &usize| (0..edges.len()).any(|other| other != index && cuts(edges[other], edges[index]));
+    if spanning.iter().all(|index| is_no_jump(index) && !is_no_line(index)) {
         return Ok(ring);
+    }
+    if spanning.len() > 1 && !spanning.iter().all(|index| is_no_line(index) && !is_no_jump(index)) {
+        return Err(BadInput::new(
+            "has an edge of 360° that may go around the Earth or across the antimeridian; add corners along it, or cut \
+             the polygon at the antimeridian",
+        ));
     }
     if (0..edges.len()).any(|index| span(index).abs() == 180.0) {
         return Err(too_long());
     }
     if shift != 0.0 {
-        let pole = match extent(&flat, 1) {
+        let pole: f64 = match extent(&flat, 1) {
             [south, _] if south > 0.0 => 90.0,
             [_, north] if north < 0.0 => -90.0,
             _ => return Err(BadInput::new("has a ring around the Earth, with either pole inside; cut it into parts")),
         };
-        flat.extend([[ring[0][0] + shift, pole], [ring[0][0], pole], ring[0]]);
+        let further = if pole > 0.0 { f64::min } else { f64::max };
+        let rim = spanning.iter().flat_map(|&index| edges[index]).map(|[_, lat]| lat).fold(pole, further);
+        flat.iter_mut().for_each(|[_, lat]| *lat = further(*lat, rim));
+        flat.extend([[flat[0][0] + shift, pole], [flat[0][0], pole], flat[0]]);
     }
     Ok(flat)
+}
+
+/// Whether an edge crosses one that spans the map, or runs along it, between that one's ends.
+fn cuts(edge: Edge, spanning: Edge) -> bool {
+    let ([west, east], [from, to]) = (extent(&spanning, 0), edge.map(|end| side(spanning, end)));
+    let [least, most] = match from * to {
+        _ if [from, to] == [0.0; 2] => extent(&edge, 0),
+        ..0.0 => [edge[0][0] + (edge[1][0] - edge[0][0]) * from / (from - to); 2],
+        _ => return false,
+    };
+    least < east - NOISE && most > west + NOISE
 }
 
 /// Tools disagree on which way round the Earth such an edge goes.

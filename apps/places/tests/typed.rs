@@ -417,6 +417,29 @@ fn rings_that_wrap_around_the_earth_enclose_what_a_globe_shows() {
 }
 
 #[test]
+fn a_ring_with_two_readings_is_refused_or_covers_both() {
+    let read = |ring: &str| area(&polygon(&format!("[[{ring}]]")));
+    // A band with a slanted side, or a cap with a notch.
+    for pole in [1.0, -1.0] {
+        let corners = [(-180.0, 30), (180.0, 30), (180.0, 60), (60.0, 60), (-60.0, 60), (-179.9, 60), (-180.0, 30)];
+        let policy = read(&corners.map(|(lon, lat)| format!("[{lon},{}]", f64::from(lat) * pole)).join(",")).unwrap();
+        assert!([31.0, 45.0, 80.0].iter().all(|lat| forbids(&policy, lat * pole, 2.0)) && !forbids(&policy, 0.0, 2.0));
+    }
+    for ring in [
+        "[-180,30],[180,30],[181,30],[181,60],[180,60],[-180,60],[-180,30]",
+        "[-180,30],[180,30],[181,29],[181,61],[180,60],[-180,60],[-180,30]",
+        "[-180,30],[180,30],[179,45],[180,60],[-180,60],[-179,45],[-180,30]",
+        "[-180,30],[180,30],[180,59],[179,59.5],[180,60],[-180,60],[-180,30]",
+        "[170,0],[180,0],[180,1],[-180,1],[-180,0],[-170,0],[-170,5],[-180,5],[-180,4],[180,4],[180,5],[170,5],[170,0]",
+    ] {
+        assert!(read(ring).is_err_and(|why| why.0.contains("or across the antimeridian")), "{ring}");
+    }
+    // Read as straight, its long edges would cut through its others.
+    let island = read("[170,-2],[180,0],[-180,0],[-170,2],[-180,5],[180,5],[170,7],[170,-2]").unwrap();
+    assert!(forbids(&island, 2.0, -175.0) && !forbids(&island, 2.0, 0.0));
+}
+
+#[test]
 fn what_map_tools_add_to_a_boundary_changes_nothing() {
     let plain = area(&polygon(&format!("[{SQUARE}]"))).unwrap();
     for text in [
