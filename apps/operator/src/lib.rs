@@ -37,4 +37,4 @@ pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;
 pub use status::Status;
-pub use surveys::{Resurvey, Surveyed, not_steady};
+pub use surveys::{Resurvey, Surveyed};

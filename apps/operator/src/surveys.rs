@@ -1,7 +1,8 @@
 //! The operator's word on anchors: where they are, whether they are steady, and that one was not to be trusted.
 //!
-//! A copy of an anchor's home has its key, so only an address tells which machine the operator has checked. A survey
-//! therefore names only a boot that answers at an address which she gave herself, and never one that a node gave.
+//! A copy of an anchor's home has its key, so that does not tell which machine the operator has checked. Her word is
+//! therefore taken only for a machine that answers at an address which she gave herself. It passes from one machine to
+//! another only if she gives the address again, and then only her word on the place does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -10,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use alibi_directory::Order;
-use alibi_directory::surveys::{Boot, Run};
+use alibi_directory::surveys::{Anchor, Boot, Host, Likeness, Run, Surveys};
 use alibi_proof::{Disc, Point};
 use alibi_records::Disowned;
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster, names_key};
 use alibi_records::snapshot::CircuitKey;
 use anyhow::{Context, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::session::{Change, UNREAD, find};
 use crate::status::landmarks::circuit_keys;
@@ -25,30 +28,40 @@ use crate::{Folder, Session};
 /// An anchor that has just been started takes a moment to reach the directory.
 const START_TIME: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_millis(200);
+/// In her folder: the addresses that she has given since she wrote the anchors' layouts, and the hosts that she last
+/// surveyed, which a restored directory may have forgotten.
+const ADDRESSES: &str = "addresses.toml";
+const HOSTS: &str = "machines.toml";
 
 /// What a survey changes. What is left out stays as it was.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub struct Resurvey {
     pub place: Option<Point>,
     pub radius_m: Option<u32>,
     pub steady: Option<bool>,
+    /// The machines whose places she has checked. An anchor that answers at one has that address from now on.
+    pub at: Vec<SocketAddr>,
 }
 
 /// What became of one anchor.
 pub struct Surveyed {
     pub member: Member,
-    /// Where the machine answered whose boot the survey names. `None` if it is not running.
+    /// Where the machine answered that her word is about. `None` if it is not running, or she only withdrew her word.
     pub running_at: Option<SocketAddr>,
     /// Whether its trial stopped it.
     pub is_stopped: bool,
     /// Its home, if a new place was written there.
     pub moved_home: Option<Home>,
+    /// Whether a survey names its latest boot.
+    pub is_surveyed: bool,
+    /// Why it carries no payload, if it is not steady.
+    pub advice: Option<String>,
 }
 
 /// What answers under an anchor's key.
 #[derive(Clone, Copy, PartialEq)]
 enum Found {
-    Running(SocketAddr, Boot),
+    Running(SocketAddr, Boot, Likeness),
     /// A run that the directory has yet to hear from.
     Starting,
     Nothing,
@@ -56,92 +69,116 @@ enum Found {
 
 impl Found {
     fn address(self) -> Option<SocketAddr> {
-        if let Self::Running(address, _) = self { Some(address) } else { None }
+        if let Self::Running(address, ..) = self { Some(address) } else { None }
     }
 }
 
-type Addresses = BTreeMap<PublicKey, SocketAddr>;
-
 impl Folder {
-    fn addresses_path(&self) -> PathBuf {
-        self.home().path().join("addresses.toml")
+    fn by_anchor<T: DeserializeOwned>(&self, file: &str) -> anyhow::Result<BTreeMap<PublicKey, T>> {
+        let path = self.home().path().join(file);
+        Ok(if path.try_exists()? { files::read_toml(&path)? } else { BTreeMap::new() })
     }
 
-    /// Those that the operator has given since she wrote the anchors' layouts.
-    fn named_addresses(&self) -> Result<Addresses, BadInput> {
-        let path = self.addresses_path();
-        if path.exists() { files::read_toml(&path) } else { Ok(Addresses::new()) }
-    }
-
-    fn name_addresses(&self, new: Addresses) -> anyhow::Result<()> {
+    fn note_by_anchor<T: Serialize + DeserializeOwned>(
+        &self,
+        file: &str,
+        new: Vec<(PublicKey, T)>,
+    ) -> anyhow::Result<()> {
         if !new.is_empty() {
-            let mut all = self.named_addresses()?;
+            let mut all = self.by_anchor(file)?;
             all.extend(new);
-            files::write_toml(&self.addresses_path(), &all)?;
+            files::write_toml(&self.home().path().join(file), &all)?;
         }
         Ok(())
     }
 }
 
 impl Session {
-    /// Surveys the anchors that are called `who`, or all, in the boots that are running. That lifts any stop.
+    /// Records her word on the anchor that is called `who`, or on all. A word [on the place](Resurvey::states_place) is a
+    /// survey of the boot that is running, and lifts any stop.
     ///
     /// An anchor that is not running is left alone, unless its survey changes. The new survey then names no boot.
-    /// One that answers `at` one of these addresses has that address from now on.
-    pub async fn resurvey(
-        &self,
-        who: Option<&str>,
-        at: &[SocketAddr],
-        change: &Resurvey,
-    ) -> anyhow::Result<Vec<Surveyed>> {
+    pub async fn resurvey(&self, who: Option<&str>, change: &Resurvey) -> anyhow::Result<Vec<Surveyed>> {
         let folder = self.folder.lock()?;
-        let (is_bare, started) = (*change == Resurvey::default(), Instant::now());
-        let (members, found) = loop {
+        let started = Instant::now();
+        let all = loop {
             let (view, ledger) = self.read_and_record().await?;
-            let members = Vec::from_iter(anchors(&view.roster, who)?.into_iter().map(|it| change.applied_to(it)));
-            let several = || BadInput(format!("several members are called {:?}: give the key of one", members[0].name));
-            ensure!(change.place.is_none() || members.len() == 1, several());
-            let found = self.find_running(&members, at).await?;
-            let runs_at = |address: &SocketAddr| found.iter().position(|it| it.address() == Some(*address));
-            let silent = at.iter().find(|address| runs_at(address).is_none());
+            let surveys = self.directory.surveys().await.context(UNREAD)?;
+            let members = anchors(&view.roster, who)?;
+            let (found, is_withdrawal) = if change.steady == Some(false) && !change.states_place() {
+                (vec![Found::Nothing; members.len()], true)
+            } else {
+                ensure!(who.is_none() || members.len() == 1, several(&members, &surveys));
+                (self.find_running(&members, &surveys, &change.at).await?, false)
+            };
+            let silent = change.at.iter().find(|address| found.iter().all(|it| it.address() != Some(**address)));
             let may_come = silent.is_some()
                 || found.contains(&Found::Starting)
                 || change.place.is_none() && found.contains(&Found::Nothing);
-            if !may_come || started.elapsed() > START_TIME {
+            if is_withdrawal || !may_come || started.elapsed() > START_TIME {
                 if let Some(address) = silent {
                     bail!("no such anchor runs at {address} and reaches the directory: start it first");
                 }
-                folder.name_addresses(at.iter().filter_map(|it| Some((members[runs_at(it)?].key, *it))).collect())?;
-                let (mut enrolled, mut boots) = (Vec::new(), Vec::new());
-                for (member, found) in members.iter().zip(&found) {
-                    match found {
-                        Found::Running(_, boot) => boots.push((member.key, *boot)),
-                        _ if is_bare => continue,
-                        _ => {}
-                    }
-                    enrolled.push(member.clone());
-                }
-                ensure!(!enrolled.is_empty(), "no such anchor is running and reaches the directory: start it first");
-                let order = Order { id: rand::random(), turn: Some(ledger.turn), enrolled, removed: Vec::new() };
-                if self.give_with(order, boots).await? {
-                    break (members, found);
+                let changed = |(member, found)| Ok((change.applied_to(member, found, &surveys)?, found));
+                let all: Vec<_> = members.into_iter().zip(found).map(changed).collect::<anyhow::Result<_>>()?;
+                if self.give_word(&all, change, &surveys, ledger.turn).await? {
+                    break all;
                 }
             }
             tokio::time::sleep(PAUSE.mul_f64(rand::random())).await;
         };
         folder.settle()?;
-        let running = members.iter().zip(&found).filter(|(_, found)| matches!(found, Found::Running(..)));
+        let running = all.iter().filter_map(|(member, found)| found.address().and(Some(member)));
         // The order stands, whatever comes of the wait.
-        let tried =
-            tokio::time::timeout(START_TIME, self.await_trials(running.map(|(member, _)| member).collect())).await;
-        let stopped = tried.ok().and_then(Result::ok).unwrap_or_default();
+        let tried = tokio::time::timeout(START_TIME, self.await_trials(running.collect())).await;
+        let surveys = tried.ok().and_then(Result::ok).unwrap_or_default();
         let surveyed = |(member, found): (Member, Found)| {
-            let running_at = found.address();
             let moved = change.place.zip(folder.find_home(&member.key)?);
-            let moved_home = moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?;
-            Ok(Surveyed { is_stopped: stopped.contains(&member.key), member, running_at, moved_home })
+            Ok(Surveyed {
+                running_at: found.address(),
+                is_stopped: surveys.get(&member.key).is_some_and(|it| it.stopped_by.is_some()),
+                moved_home: moved.map(|(place, home)| write_position(home, &member.role, place)).transpose()?,
+                is_surveyed: is_surveyed(&surveys, &member.key),
+                advice: why_unsteady(&member, &surveys),
+                member,
+            })
         };
-        members.into_iter().zip(found).map(surveyed).collect()
+        all.into_iter().map(surveyed).collect()
+    }
+
+    /// Returns whether the order was carried out.
+    async fn give_word(
+        &self,
+        all: &[(Member, Found)],
+        change: &Resurvey,
+        surveys: &Surveys,
+        turn: u64,
+    ) -> anyhow::Result<bool> {
+        let (mut enrolled, mut boots, mut addresses) = (Vec::new(), Vec::new(), Vec::new());
+        for (member, found) in all {
+            // A machine that has been steady since it booted is still where that boot was surveyed.
+            let has_survey = |boot| {
+                is_surveyed(surveys, &member.key) && surveys.get(&member.key).and_then(Anchor::boot) == Some(boot)
+            };
+            match *found {
+                Found::Running(address, boot, _) if change.states_place() || has_survey(boot) => {
+                    boots.push((member.key, boot));
+                    addresses.extend(change.at.contains(&address).then_some((member.key, address)));
+                }
+                _ if change.is_bare() => continue,
+                _ => {}
+            }
+            enrolled.push(member.clone());
+        }
+        ensure!(!enrolled.is_empty(), "no such anchor is running and reaches the directory: start it first");
+        let hosts = Vec::from_iter(boots.iter().filter_map(|(key, boot)| Some((*key, boot.host()?))));
+        let order = Order { id: rand::random(), turn: Some(turn), enrolled, removed: Vec::new() };
+        let is_done = self.give_with(order, boots).await?;
+        if is_done {
+            self.folder.note_by_anchor(ADDRESSES, addresses)?;
+            self.folder.note_by_anchor(HOSTS, hosts)?;
+        }
+        Ok(is_done)
     }
 
     /// Revokes an anchor, and has audits fail what rests on it from a day on.
@@ -181,28 +218,33 @@ impl Session {
         Ok((disowned, path))
     }
 
-    /// Waits until each is listed as it was surveyed, or cannot be. Returns those that were stopped.
-    async fn await_trials(&self, members: Vec<&Member>) -> anyhow::Result<Vec<PublicKey>> {
+    /// Waits until each is listed as it was surveyed, or cannot be.
+    async fn await_trials(&self, members: Vec<&Member>) -> anyhow::Result<Surveys> {
         loop {
             let (surveys, view) = (self.directory.surveys().await?, self.view().await?);
-            let is_settled = |Member { key, role, .. }: &&Member| {
-                let listed =
-                    view.anchors.get(key).filter(|it| it.root().is_none() && it.is_steady() == role.is_steady());
-                let is_as_surveyed = listed.is_some_and(|entry| entry.surveyed() == role.surveyed());
-                surveys.stated_place(key).map_or(listed.is_none(), |_| is_as_surveyed && surveys.place(key).is_ok())
+            let is_settled = |Member { key, .. }: &&Member| {
+                let listed = view.anchors.get(key).map(|entry| (entry.surveyed(), entry.is_steady()));
+                let stated = surveys.stated_place(key).ok();
+                listed == stated.as_ref().map(|place| (Some(place.disc), surveys.is_steady(key)))
+                    && surveys.place(key).ok() == stated
             };
             if members.iter().all(is_settled) {
-                return Ok(surveys.iter().filter(|(_, it)| it.stopped_by.is_some()).map(|(key, _)| *key).collect());
+                return Ok(surveys);
             }
             tokio::time::sleep(PAUSE).await;
         }
     }
 
     /// Challenges each at the addresses that the operator gave, and at the last two from which it registered.
-    async fn find_running(&self, members: &[Member], at: &[SocketAddr]) -> anyhow::Result<Vec<Found>> {
-        let (surveys, homes) = (self.directory.surveys().await.context(UNREAD)?, self.folder.hosts().with_keys()?);
+    async fn find_running(
+        &self,
+        members: &[Member],
+        surveys: &Surveys,
+        at: &[SocketAddr],
+    ) -> anyhow::Result<Vec<Found>> {
+        let (hosts, homes) = (self.folder.by_anchor::<Host>(HOSTS)?, self.folder.hosts().with_keys()?);
         let runs_of = |key| surveys.get(key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
-        let (mut named, mut peers) = (self.folder.named_addresses()?, BTreeSet::new());
+        let (mut named, mut peers) = (self.folder.by_anchor(ADDRESSES)?, BTreeSet::new());
         for Member { key, role, .. } in members {
             let own = homes.iter().filter(|(own, _)| own == key).filter_map(|(_, home)| address_in(home, role));
             let own = Vec::from_iter(own);
@@ -220,7 +262,12 @@ impl Session {
             let own = peers.iter().zip(&answers).filter(|(peer, _)| peer.key == *key);
             let heard = Vec::from_iter(own.filter_map(|(peer, &answer)| Some((peer.address, answer?))));
             let given = heard.iter().map(|(address, _)| address).find(|it| at.contains(it)).or(named.get(key));
-            all.push(found(name, given.copied(), &Vec::from_iter(runs_of(key)), &heard)?);
+            let likeness = |boot: Boot, address| match surveys.likeness(key, boot, address) {
+                Likeness::Unknown if given != named.get(key) => Likeness::Other,
+                Likeness::Unknown if hosts.get(key).is_some_and(|host| boot.host() != Some(*host)) => Likeness::Other,
+                likeness => likeness,
+            };
+            all.push(found(name, given.copied(), &Vec::from_iter(runs_of(key)), &heard, likeness)?);
         }
         Ok(all)
     }
@@ -233,6 +280,7 @@ fn found(
     given: Option<SocketAddr>,
     runs: &[Run],
     heard: &[(SocketAddr, CircuitKey)],
+    likeness: impl Fn(Boot, SocketAddr) -> Likeness,
 ) -> anyhow::Result<Found> {
     let Some((one, key)) = heard.first() else { return Ok(Found::Nothing) };
     if let Some((other, _)) = heard.iter().find(|(_, its_key)| its_key != key) {
@@ -246,8 +294,12 @@ fn found(
              If you have checked the place of the machine at {one}, repeat this with `--at {one}`"
         );
     };
-    let declared = runs.iter().find(|run| run.circuit_key == *key).and_then(|run| run.declared);
-    Ok(declared.map_or(Found::Starting, |(boot, _)| Found::Running(address, boot)))
+    let declared = runs.iter().find(|run| run.circuit_key == *key).and_then(|run| Some((run.declared?.0, run.address)));
+    Ok(declared.map_or(Found::Starting, |(boot, from)| Found::Running(address, boot, likeness(boot, from))))
+}
+
+fn is_surveyed(surveys: &Surveys, anchor: &PublicKey) -> bool {
+    surveys.stated_place(anchor).is_ok_and(|place| !place.is_proved)
 }
 
 fn address_in(home: &Home, role: &Role) -> Option<SocketAddr> {
@@ -259,21 +311,75 @@ fn address_in(home: &Home, role: &Role) -> Option<SocketAddr> {
 }
 
 impl Resurvey {
-    fn applied_to(&self, mut member: Member) -> Member {
+    /// Whether she vouches for the place. A word on steadiness alone does not.
+    pub fn states_place(&self) -> bool {
+        self.steady.is_none() || self.place.is_some() || self.radius_m.is_some() || !self.at.is_empty()
+    }
+
+    /// Whether it only repeats the place on record.
+    pub fn is_bare(&self) -> bool {
+        (self.place, self.radius_m, self.steady) == (None, None, None)
+    }
+
+    fn applied_to(&self, mut member: Member, found: Found, surveys: &Surveys) -> anyhow::Result<Member> {
+        let (Member { key, name, .. }, mut is_steady) = (&member, member.role.is_steady());
+        match found {
+            Found::Running(address, _, Likeness::Other) => {
+                ensure!(self.at.contains(&address), "{} Nothing was recorded.", on_another_machine(&member, address));
+                is_steady = false;
+            }
+            Found::Running(..) => {}
+            // She may mean a machine that is to take the place of the last.
+            _ => ensure!(
+                is_steady || self.steady != Some(true) || surveys.get(key).is_none_or(|it| it.run.is_none()),
+                "{name} ({key:?}) is not running, so nothing shows which machine is steady: start it first"
+            ),
+        }
         if let Role::Landmark { surveyed, steady } | Role::Endpoint { surveyed, steady } = &mut member.role {
             *surveyed = Disc::new(self.place.unwrap_or(surveyed.centre), self.radius_m.unwrap_or(surveyed.radius_m));
-            *steady = self.steady.unwrap_or(*steady);
+            *steady = self.steady.unwrap_or(is_steady);
         }
-        member
+        Ok(member)
     }
 }
 
-/// What the operator is told of an anchor that she has not stated steady.
-pub fn not_steady(name: &str) -> String {
+/// What the operator is told of an anchor that is not on a steady machine. Each command in it is about one machine, and
+/// states only what she is told to check.
+pub(crate) fn why_unsteady(member: &Member, surveys: &Surveys) -> Option<String> {
+    let Member { key, name, role } = member;
+    let address = surveys.get(key).and_then(|it| it.run).map(|run| run.address);
+    let at = address.map(|address| format!(" at {address}")).unwrap_or_default();
+    match surveys.latest_likeness(key).zip(address) {
+        Some((Likeness::Other, address)) => Some(on_another_machine(member, address)),
+        _ if !role.is_steady() => Some(format!(
+            "{name} is not stated steady, so it carries no payload. If nothing pauses, migrates or moves its machine{at}, \
+             or has since it booted, say so with `alibi admin resurvey {key:?} --steady true`."
+        )),
+        Some((Likeness::Unknown, _)) if surveys.place(key).is_ok() => Some(format!(
+            "{name} ({key:?}) carries no payload, since nothing shows that the machine{at} is the one that you stated \
+             steady. If it is, check its place and run `alibi admin resurvey {key:?}`."
+        )),
+        _ => None,
+    }
+}
+
+fn on_another_machine(Member { key, name, .. }: &Member, address: SocketAddr) -> String {
     format!(
-        "{name} is not stated steady, so it carries no payload. If nothing pauses, migrates or moves its machine while it \
-         runs, say so with `alibi admin resurvey {name} --steady true`."
+        "{name} ({key:?}) runs at {address} on a machine that you have not vouched for, so it carries no payload. If you \
+         put it there, check its place and run `alibi admin resurvey {key:?} LAT,LON --at {address}`."
     )
+}
+
+fn several(members: &[Member], surveys: &Surveys) -> BadInput {
+    let one = |Member { key, .. }: &Member| match surveys.get(key).and_then(|it| it.run) {
+        Some(run) => format!("{key:?} at {}", run.address),
+        None => format!("{key:?} (never started)"),
+    };
+    BadInput(format!(
+        "several machines are called {:?}, and your word is about one. Give its key: {}",
+        members[0].name,
+        Vec::from_iter(members.iter().map(one)).join(", or ")
+    ))
 }
 
 /// The anchors with this name or key, or all. There is at least one.
@@ -317,8 +423,8 @@ mod tests {
         assert_eq!([latest.address, earlier.address], [clone, surveyed]);
         // Start 4 is the surveyed machine's, and has yet to register. Start 3 is one machine with two addresses.
         let refuses = |start| {
-            found("tower", Some(surveyed), &[latest, earlier], &[(clone, run_of(3)), (surveyed, run_of(start))])
-                .is_err()
+            let heard = [(clone, run_of(3)), (surveyed, run_of(start))];
+            found("tower", Some(surveyed), &[latest, earlier], &heard, |_, _| Likeness::Same).is_err()
         };
         assert_eq!([0, 4, 3].map(refuses), [true, true, false]);
     }

@@ -63,8 +63,11 @@ fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
     network.add_editor("edna");
     network.run(&["audit", "--home", "edna"]).ok();
 
-    assert_eq!(network.run(&["admin", "resurvey", "paris"]).ok().matches("in the boot that is running").count(), 2);
-    network.await_proved(1);
+    let refusal = network.run(&["admin", "resurvey", "paris", "--steady", "true"]);
+    let (keys, _) = refusal.err.split_once(&format!(" at {}", network.address(7401))).expect("it lists the machines");
+    network.run(&["admin", "resurvey", keys.rsplit(' ').next().unwrap()]).ok();
+    network.run(&["admin", "resurvey", "paris"]).fails(2, "your word is about one");
+    network.await_proved(2);
 }
 
 #[test]
@@ -93,10 +96,32 @@ fn a_proved_disc_falls_when_its_root_is_no_longer_stated_steady() {
     network.kill("endpoint-7400");
     network.boot("endpoint-7400");
     network.await_proved(1);
+    // Neither word gives the bureau its old place.
+    for steady in ["false", "true"] {
+        assert!(!network.run(&["admin", "resurvey", "paris", "--steady", steady]).ok().contains("is within"));
+    }
+    network.await_proved(1);
     network.run(&["admin", "resurvey", "tower", "--steady", "false"]).ok();
     await_problem(&network, &["place_unconfirmed"], "paris");
-    network.run(&["admin", "resurvey", "tower", "--steady", "true"]).ok();
+    network.run(&["admin", "resurvey", "tower", PLACE, "--steady", "true"]).ok();
     network.await_proved(1);
+}
+
+#[test]
+fn another_machine_at_an_anchors_address_gets_neither_its_steadiness_nor_its_place() {
+    let (mut network, _) = start();
+    let address = network.address(7400).to_string();
+    network.kill("endpoint-7400");
+    network.boot_another_machine("endpoint-7400");
+    await_problem(&network, &["nobody_can_send"], "paris");
+    for word in [&["paris"][..], &["--all"], &["paris", "--steady", "true"]] {
+        network.run(&[&["admin", "resurvey"], word].concat()).fails(1, "a machine that you have not vouched for");
+    }
+    network.run(&["admin", "resurvey", "paris", PLACE, "--at", &address]).fails(0, "paris is not stated steady");
+    assert_eq!(status(&network)["bureaus"][0]["carries_payload"], false);
+    network.run(&["admin", "resurvey", "paris", "--steady", "true"]).ok();
+    network.await_proved(0);
+    network.prove("ana", "harbour", "hello");
 }
 
 #[test]

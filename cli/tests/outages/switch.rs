@@ -38,13 +38,23 @@ pub fn start_with(service: SocketAddr) -> (Network, Switch) {
 impl Network {
     /// Starts a node in a new boot of its machine, in which it stays through later starts.
     pub fn boot(&mut self, name: &str) {
+        self.renew(name, alibi_survey::REBOOTS_VARIABLE);
+        self.start_node(name);
+    }
+
+    /// The same, on another machine that has the first one's address.
+    pub fn boot_another_machine(&mut self, name: &str) {
+        self.renew(name, alibi_survey::MACHINE_VARIABLE);
+        self.boot(name);
+    }
+
+    fn renew(&mut self, name: &str, variable: &'static str) {
         let (home, boot) = (self.home_of(name).display().to_string(), rand::random::<u64>().to_string());
         let before = std::mem::replace(&mut self.environment, Box::new(|_| Vec::new()));
         self.environment = Box::new(move |arguments| {
-            let own = arguments.contains(&&*home).then(|| (alibi_survey::REBOOTS_VARIABLE, boot.clone()));
+            let own = arguments.contains(&&*home).then(|| (variable, boot.clone()));
             before(arguments).into_iter().chain(own).collect()
         });
-        self.start_node(name);
     }
 }
 

@@ -144,7 +144,9 @@ fn a_survey_that_was_contradicted_after_the_backup_does_not_return_with_it_whate
 #[test]
 fn anchors_that_are_not_steady_and_were_stopped_after_the_backup_return_only_by_their_own_surveys() {
     let (mut network, switch) = with_mast_and_spire();
-    UNMOVED.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "false"]).ok()));
+    UNMOVED.iter().for_each(|name| {
+        drop(network.run(&["admin", "resurvey", name, "--radius-m", "1000", "--steady", "false"]).ok())
+    });
     eventually("their return", || network.run(&["status"]).out.find("3 landmarks, 1 endpoint").ok_or(()));
     network.run(&["admin", "backup", "backup"]).ok();
     switch.delay(MAST, 0);
@@ -161,7 +163,9 @@ fn anchors_that_are_not_steady_and_were_stopped_after_the_backup_return_only_by_
         let is_none_listed = status.contains("0 landmarks, 0 endpoints") && status.matches("a restore").count() == 4;
         if is_none_listed { Ok(()) } else { Err(status) }
     });
-    UNMOVED.iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, "--steady", "true"]).ok()));
+    UNMOVED.iter().for_each(|name| {
+        drop(network.run(&["admin", "resurvey", name, "--radius-m", "1000", "--steady", "true"]).ok())
+    });
     network.await_status("3 landmarks");
     network.await_send();
 }

@@ -128,7 +128,7 @@ pub struct Confer {
     pub dispatch: Dispatch,
     pub seal: [u8; 32],
 }
-call!(Confer, "directory.confer", Conferred, 1 << 20);
+call!(Confer, "directory.confer-2", Conferred, 1 << 20);
 
 impl Confer {
     pub const PURPOSE: &str = "alibi dispatch 1";
@@ -205,7 +205,7 @@ call!(IsClosed, "directory.is-closed", bool, 0);
 /// From the operator.
 #[derive(Serialize, Deserialize)]
 pub struct GetSurveys;
-call!(GetSurveys, "directory.surveys", Surveys, 0);
+call!(GetSurveys, "directory.surveys-2", Surveys, 0);
 
 /// From the operator: the orders that were carried out, and the position from which the last restore counted on.
 #[derive(Serialize, Deserialize)]

@@ -329,7 +329,7 @@ impl Listing {
         if self.surveys.get(key).is_some_and(|anchor| anchor.stopped_by.is_some()) {
             return Err(Standing::Contradicted);
         }
-        record.entry(key, roster, place)
+        record.entry(key, roster, place, self.surveys.is_steady(key))
     }
 }
 
@@ -344,6 +344,7 @@ impl Record {
         key: &PublicKey,
         roster: &Roster,
         place: impl Fn() -> Result<Place, Standing>,
+        steady: bool,
     ) -> Result<Entry, Standing> {
         let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
         if [key, &endorsement.operator].iter().any(|key| roster.role(key).is_some_and(Role::is_bar)) {
@@ -356,10 +357,10 @@ impl Record {
         }
         let place = || place().map(|Place { disc, root, is_proved }| (disc, is_proved.then(|| root.into())));
         let kind = match roster.get(key) {
-            Some(&Member { role: Role::Landmark { steady, .. }, .. }) => {
+            Some(Member { role: Role::Landmark { .. }, .. }) => {
                 place().map(|(surveyed, root)| Kind::Landmark { surveyed, steady, root })?
             }
-            Some(&Member { role: Role::Endpoint { steady, .. }, ref name, .. }) => {
+            Some(Member { role: Role::Endpoint { .. }, name, .. }) => {
                 place().map(|(surveyed, root)| Kind::Endpoint { name: name.clone(), surveyed, steady, root })?
             }
             // A private address is not checked, and would lead into a reporter's own network.

@@ -24,13 +24,13 @@ use crate::listing::Listing;
 use crate::marks::Marks;
 use crate::reporters::Reporters;
 use crate::succession::{RosterPart, Succession};
-use crate::surveys::{Boot, Surveys};
+use crate::surveys::{Boot, ReleasedSurveys, Surveys};
 use crate::trail::Trail;
 use crate::view::Event;
 use crate::{Ledger, Order, View, key_changes};
 
-/// Those before it are [`released`].
-const FORMAT: u8 = 6;
+/// Format 6 differs in its surveys, and those before it are [`released`].
+const FORMAT: u8 = 7;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 
@@ -63,7 +63,7 @@ pub struct State {
 
 /// What [`State::save`] writes, in this order.
 #[derive(Default, Deserialize)]
-pub struct Saved {
+pub struct Saved<S = Surveys> {
     pub view: View,
     pub reporters: Reporters,
     pub listing: Listing,
@@ -73,7 +73,7 @@ pub struct Saved {
     pub trail: Trail,
     pub last_order: Option<u64>,
     pub unheard: BTreeSet<PublicKey>,
-    pub surveys: Surveys,
+    pub surveys: S,
     pub revoked: BTreeSet<PublicKey>,
     pub marks: Marks,
     pub joinings: Joinings,
@@ -90,37 +90,15 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let saved = match saved {
-            None => Saved::default(),
-            Some([FORMAT, state @ ..]) => codec::decode(state).map_err(io::Error::other)?,
-            Some([format @ 1..FORMAT, state @ ..]) => released::open(*format, state)?,
-            Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
-        };
-        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, mut surveys, .. } = saved;
-        let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, leapt_from, .. } = saved;
-        surveys.follow(&view.roster);
-        let listing = listing.with(unheard, surveys, revoked);
-        let (reporters, trail) = (saved.reporters.with_pages(&files)?, trail.with_filed(&files)?);
-        let (history, recent) = (History::open(files.clone(), view.anchors.clone())?, VecDeque::new());
-        Ok(Self {
-            view,
-            reporters,
-            files,
-            listing,
-            founded,
-            leapt_to,
-            ledger,
-            trail,
-            last_order,
-            marks,
-            joinings,
-            is_closed,
-            sound_from,
-            released_marks,
-            leapt_from,
-            history,
-            recent,
-        })
+        match saved {
+            None => Self::of::<Surveys>(Saved::default(), files),
+            Some([FORMAT, state @ ..]) => Self::of::<Surveys>(codec::decode(state).map_err(io::Error::other)?, files),
+            Some([6, state @ ..]) => {
+                Self::of::<ReleasedSurveys>(codec::decode(state).map_err(io::Error::other)?, files)
+            }
+            Some([format @ 1..6, state @ ..]) => Self::of(released::open(*format, state)?, files),
+            Some(_) => Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
+        }
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -242,6 +220,35 @@ impl Head {
 }
 
 impl State {
+    fn of<S: Into<Surveys>>(saved: Saved<S>, files: Files) -> io::Result<Self> {
+        let Saved { view, listing, founded, leapt_to, ledger, trail, last_order, unheard, .. } = saved;
+        let Saved { revoked, marks, joinings, is_closed, sound_from, released_marks, leapt_from, .. } = saved;
+        let mut surveys = saved.surveys.into();
+        surveys.follow(&view.roster);
+        let listing = listing.with(unheard, surveys, revoked);
+        let (reporters, trail) = (saved.reporters.with_pages(&files)?, trail.with_filed(&files)?);
+        let (history, recent) = (History::open(files.clone(), view.anchors.clone())?, VecDeque::new());
+        Ok(Self {
+            view,
+            reporters,
+            files,
+            listing,
+            founded,
+            leapt_to,
+            ledger,
+            trail,
+            last_order,
+            marks,
+            joinings,
+            is_closed,
+            sound_from,
+            released_marks,
+            leapt_from,
+            history,
+            recent,
+        })
+    }
+
     /// The number of the next snapshot.
     pub fn next_number(&self) -> u64 {
         self.leapt_to.max(self.view.number() + 1)

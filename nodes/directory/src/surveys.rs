@@ -4,18 +4,23 @@
 //! *proved disc*. A steady anchor in service has timed it, and no signal outruns light, so it is within that anchor's
 //! disc widened by half the way that light goes in that time. By induction every disc holds its machine, if the survey at
 //! its root does and its timers are steady. Delay can only widen a disc, and silence can only withhold one.
+//!
+//! Steadiness is a machine's, and so outlasts a reboot. Any other machine that holds the anchor's key is not steady.
+
+mod machine;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{Hash, PublicKey};
 use alibi_onion::survey::Pass;
 use alibi_proof::{Disc, Point};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Roster};
 use alibi_records::snapshot::{CircuitKey, Root};
+use machine::Machine;
+pub use machine::{Boot, Host, Likeness};
 use serde::{Deserialize, Serialize};
 
 /// Half the way that light goes in a vacuum, which is 149.9 m, on a clock that is 200 ppm slow.
@@ -23,8 +28,6 @@ const METRES_PER_US: u32 = 150;
 /// A new disc ends its anchor's circuits, so it must be narrower by one part in this many, and by this much.
 const WORTH_A_PART_IN: u32 = 5;
 const WORTH_M: u32 = 5_000;
-/// Two processes read the time asleep alike to within less than this, and no machine is carried anywhere in it.
-const ASLEEP_TOLERANCE: Duration = Duration::from_millis(2);
 
 /// The surveys of all anchors. The directory keeps it, and gives each anchor a copy.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -32,12 +35,19 @@ pub struct Surveys {
     /// It rises with each order and each passed trial, and so numbers them.
     count: u64,
     anchors: BTreeMap<PublicKey, Anchor>,
+    /// An anchor has none until a survey has named one of its boots.
+    machines: BTreeMap<PublicKey, Machine>,
 }
+
+/// As release 0.7 saved them.
+#[derive(Default, Deserialize)]
+pub(crate) struct ReleasedSurveys(u64, BTreeMap<PublicKey, Anchor>);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Anchor {
     surveyed: Disc,
-    pub steady: bool,
+    /// The operator's word on its machine. See [`Surveys::is_steady`].
+    steady: bool,
     /// That of its survey. Surveys of one order share it.
     pub number: u64,
     /// Its surveys from this number on all stand. They differ only in their boots.
@@ -62,13 +72,6 @@ enum Named {
     FirstBoot,
     Boot(Boot),
     Nothing,
-}
-
-/// A stretch in which a machine has neither rebooted nor slept.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Boot {
-    id: Hash,
-    asleep: Duration,
 }
 
 /// One start of an anchor's process.
@@ -132,14 +135,15 @@ pub struct Conflict {
     pub roots: [(PublicKey, u64); 2],
 }
 
-impl Boot {
-    pub fn new(id: &str, asleep: Duration) -> Self {
-        Self { id: Hash::of("alibi boot 1", id), asleep }
-    }
-
-    pub fn is(self, other: Self) -> bool {
-        (self.id == other.id || planted(Fault::SurveyOutlastsBoot))
-            && (self.asleep.abs_diff(other.asleep) <= ASLEEP_TOLERANCE || planted(Fault::SurveyOutlastsSleep))
+impl From<ReleasedSurveys> for Surveys {
+    fn from(ReleasedSurveys(count, anchors): ReleasedSurveys) -> Self {
+        let mut surveys = Self { count, anchors: anchors.clone(), machines: BTreeMap::new() };
+        for (key, anchor) in anchors {
+            if let Named::Boot(boot) = anchor.named {
+                surveys.name_machine(key, boot);
+            }
+        }
+        surveys
     }
 }
 
@@ -150,6 +154,22 @@ impl Surveys {
 
     pub fn iter(&self) -> impl Iterator<Item = (&PublicKey, &Anchor)> {
         self.anchors.iter()
+    }
+
+    /// Whether an anchor's latest run is on a machine that the operator has stated steady.
+    pub fn is_steady(&self, key: &PublicKey) -> bool {
+        self.latest_likeness(key) == Some(Likeness::Same) && self.anchors[key].steady
+    }
+
+    /// Whether a boot at an address is one of the machine that the operator's word on an anchor is about.
+    pub fn likeness(&self, key: &PublicKey, boot: Boot, address: SocketAddr) -> Likeness {
+        self.machines.get(key).map_or(Likeness::Unknown, |machine| machine.likeness(boot, address))
+    }
+
+    /// The same for its latest run, once that has declared its boot.
+    pub fn latest_likeness(&self, key: &PublicKey) -> Option<Likeness> {
+        let run = self.anchors.get(key)?.run?;
+        Some(self.likeness(key, run.declared?.0, run.address))
     }
 
     /// The place with which an anchor's latest run may be listed, or why it has none.
@@ -184,17 +204,24 @@ impl Surveys {
 
     /// Takes the operator's word on these members, with the boots that she found running.
     ///
-    /// The survey of one that `is_new` is left open for its first boot.
+    /// The survey of one that `is_new` is left open for its first boot. Without a boot, her word is about the same machine
+    /// as before, and only a new place lifts a stop.
     pub fn order(&mut self, members: &[Member], boots: &[(PublicKey, Boot)], is_new: impl Fn(&PublicKey) -> bool) {
         let number = self.count + 1;
         for Member { key, role, .. } in members {
             let Some(terms) = role.surveyed().map(|disc| (disc, role.is_steady())) else { continue };
             let boot = boots.iter().find(|(named, _)| named == key).map(|&(_, boot)| boot);
+            if let Some(boot) = boot {
+                self.name_machine(*key, boot);
+            }
             let is_open = self.anchors.get(key).map_or_else(|| is_new(key), |old| old.named == Named::FirstBoot);
             let named = boot.map_or(if is_open { Named::FirstBoot } else { Named::Nothing }, Named::Boot);
             let Some(old) = self.anchors.get_mut(key).filter(|old| old.terms() == terms && old.stopped_by.is_none())
             else {
-                self.survey_anew(*key, terms, named, number);
+                let unplaced = self.anchors.get(key).filter(|old| boot.is_none() && old.surveyed == terms.0);
+                let stop = unplaced.map_or((None, 0), |old| (old.stopped_by, old.stopped_at));
+                let new = self.survey_anew(*key, terms, named, number);
+                (new.stopped_by, new.stopped_at) = stop;
                 continue;
             };
             // The survey of the earlier boot was true of that boot, so the discs that it proved stand.
@@ -209,6 +236,7 @@ impl Surveys {
     pub fn follow(&mut self, roster: &Roster) {
         for gone in Vec::from_iter(self.anchors.keys().copied().filter(|key| roster.surveyed(key).is_none())) {
             self.anchors.remove(&gone);
+            self.machines.remove(&gone);
             self.drop_discs_on(&gone);
         }
         for Member { key, role, .. } in roster.nodes() {
@@ -220,12 +248,13 @@ impl Surveys {
         }
     }
 
-    /// Call this at a restore. What was lost may have held a first boot, a stop, and any number below `count`.
+    /// Call this at a restore. What was lost may have held a first boot, a stop, a new machine, and any number below `count`.
     pub fn void(&mut self, count: u64) {
         let number = self.count.max(count) + 1;
         for (key, old) in self.anchors.clone() {
             self.survey_anew(key, old.terms(), Named::Nothing, number).stopped_by = old.stopped_by;
         }
+        self.machines.values_mut().for_each(|machine| machine.is_in_doubt = true);
         self.count = number;
     }
 
@@ -236,6 +265,7 @@ impl Surveys {
         let is_elsewhere = |run: &Run| run.address != address;
         anchor.earlier_run = replaced.filter(is_elsewhere).or(anchor.earlier_run.filter(is_elsewhere));
         anchor.run = Some(Run { address, circuit_key, claimed, declared: anchor.run.and_then(|run| run.declared) });
+        self.keep_up_with_machine(key);
     }
 
     /// Takes a dispatch whose seal was checked. Its timings count only if the sender `is_listed`.
@@ -245,12 +275,14 @@ impl Surveys {
         let Some(run) = anchor.run.as_mut().filter(|run| run.circuit_key == dispatch.run) else { return };
         let (boot, _) = *run.declared.get_or_insert((dispatch.boot, dispatch.pass));
         if anchor.named == Named::FirstBoot {
-            anchor.named = if dispatch.is_first_boot || planted(Fault::AnyBootIsFirst) {
-                Named::Boot(boot)
-            } else {
-                Named::Nothing
-            };
+            anchor.named = Named::Nothing;
+            if dispatch.is_first_boot || planted(Fault::AnyBootIsFirst) {
+                anchor.named = Named::Boot(boot);
+                self.name_machine(*key, boot);
+            }
         }
+        self.keep_up_with_machine(key);
+        let Some(anchor) = self.anchors.get_mut(key) else { return };
         if dispatch.number != anchor.number || anchor.stopped_by.is_some() {
             return;
         }
@@ -268,7 +300,7 @@ impl Surveys {
 
     /// The disc that a timing proves, if its target needs one, and has none that is about as narrow.
     pub fn proved_by(&self, timer: &PublicKey, timing: &Timing) -> Option<Place> {
-        let is_steady = || self.anchors[timer].steady || planted(Fault::UnsteadyTimer);
+        let is_steady = || self.is_steady(timer) || planted(Fault::UnsteadyTimer);
         let own = self.place(timer).ok().filter(|_| is_steady() && *timer != timing.target)?;
         let target = self.anchors.get(&timing.target).filter(|target| target.number == timing.number)?;
         target.run.filter(|run| run.circuit_key == timing.run)?;
@@ -294,8 +326,10 @@ impl Surveys {
             self.anchors.get(&roots[side].0).filter(|anchor| anchor.since <= roots[side].1 && is_heard(anchor))
         };
         let holders = [*timer, target];
-        let [Some(own), Some(other), Some(own_root), Some(other_root)] =
-            [self.anchors.get(timer), self.anchors.get(&target), standing(0), standing(1)]
+        // A conflict outlasts a restart, so a run that has yet to declare its boot goes by the operator's word.
+        let is_steady = |key| Some(self.anchors.get(key)?.steady && self.latest_likeness(key) != Some(Likeness::Other));
+        let ([Some(own_is_steady), Some(other_is_steady)], [Some(own_root), Some(other_root)]) =
+            (holders.each_ref().map(is_steady), [standing(0), standing(1)])
         else {
             return false;
         };
@@ -307,12 +341,12 @@ impl Surveys {
                 && was_there
                 && !planted(Fault::NewcomerStopsOthers)
         };
-        let (keys, blamed) = if own.steady && other.steady {
+        let (keys, blamed) = if own_is_steady && other_is_steady {
             let own_is_new = is_newcomer(own_root, roots[0].1, other_root, roots[1].1);
             let other_is_new = is_newcomer(other_root, roots[1].1, own_root, roots[0].1);
             (roots.map(|(key, _)| key), [!other_is_new, !own_is_new])
         } else {
-            (holders, [!own.steady, !other.steady])
+            (holders, [!own_is_steady, !other_is_steady])
         };
         let mut is_news = false;
         for side in (0..2).filter(|&side| blamed[side]) {
@@ -323,6 +357,25 @@ impl Surveys {
             }
         }
         is_news
+    }
+
+    fn name_machine(&mut self, key: PublicKey, boot: Boot) {
+        let mut runs = self.anchors.get(&key).into_iter().flat_map(|it| [it.run, it.earlier_run]).flatten();
+        let address = runs.find(|run| run.declared.is_some_and(|(its, _)| its == boot)).map(|run| run.address);
+        let old = self.machines.insert(key, Machine { address, ..Machine::in_boot(boot) });
+        // That boot was timed while nothing said that its machine stays put.
+        if old.zip(address).is_none_or(|(old, address)| old.likeness(boot, address) != Likeness::Same) {
+            self.anchors.entry(key).and_modify(|anchor| anchor.proved = None);
+        }
+    }
+
+    /// Follows an anchor's machine through a reboot, or a change of address, but never through both at once.
+    fn keep_up_with_machine(&mut self, key: &PublicKey) {
+        if self.latest_likeness(key) == Some(Likeness::Same)
+            && let Some(Run { address, declared: Some((boot, _)), .. }) = self.anchors[key].run
+        {
+            self.machines.insert(*key, Machine { address: Some(address), ..Machine::in_boot(boot) });
+        }
     }
 
     /// Voids an anchor's surveys and its proved disc, and all that rests on them.

@@ -15,8 +15,6 @@ use tokio::task::JoinHandle;
 use crate::note::Note;
 use crate::timer::Timer;
 
-/// A test sets this to have a process pass for a later boot. It is added to the real id, so it can hide no reboot.
-pub const REBOOTS_VARIABLE: &str = "ALIBI_REBOOTS";
 /// Holds the boot in which this home was first started.
 const FIRST_BOOT: &str = "first-boot-1";
 /// Holds the conflicts that the directory has not recorded.
@@ -54,9 +52,8 @@ impl Keeper {
         directory: Follower,
         runtime: Handle,
     ) -> io::Result<Self> {
-        let id = clock::boot_id()? + &std::env::var(REBOOTS_VARIABLE).unwrap_or_default();
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
-        let (started, boot) = (clock::now(), Boot::new(&id, clock::asleep_since_boot()));
+        let (started, boot) = (clock::now(), crate::host::boot()?);
         let is_first_boot = is_first_boot(home, boot)
             .inspect_err(|error| tracing::warn!(%error, "cannot tell whether this is this node's first boot"))
             .unwrap_or(false);
@@ -90,7 +87,7 @@ impl Keeper {
         let view = self.directory.view();
         let role = view.roster.role(&self.key).filter(|role| role.surveyed().is_some());
         let doubt = role.map_or(Some(Standing::Unchecked), |_| self.timer.doubt(now));
-        self.hold.confirmation.set_steady(role.is_some_and(|role| role.is_steady()));
+        self.hold.confirmation.set_steady(role.is_some_and(|role| role.is_steady()) && self.timer.is_steady());
         self.hold.confirmation.set(self.started, doubt);
         match doubt {
             _ if doubt == self.doubt => {}

@@ -7,6 +7,7 @@
 //! Each anchor also has a [`Timer`], whose times prove discs for those that have rebooted, and show a wrong survey.
 
 mod driver;
+mod host;
 mod keeper;
 mod note;
 mod places;
@@ -17,7 +18,7 @@ mod targets;
 mod timer;
 
 pub use driver::{REPORT_EVERY, next_turn, run, start};
-pub use keeper::REBOOTS_VARIABLE;
+pub use host::{MACHINE_VARIABLE, REBOOTS_VARIABLE};
 pub use surveyor::Surveyor;
 pub use timer::Timer;
 

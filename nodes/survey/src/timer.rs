@@ -114,6 +114,11 @@ impl Timer {
         }
     }
 
+    /// Whether this run is on a machine that the operator has stated steady.
+    pub fn is_steady(&self) -> bool {
+        self.is_declared() && self.surveys.is_steady(&self.key)
+    }
+
     /// What it has found and the directory has not recorded. Keep it on disk, so that a restart clears nothing.
     pub fn conflicts(&self) -> &[Conflict] {
         &self.conflicts

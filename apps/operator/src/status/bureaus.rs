@@ -42,7 +42,7 @@ impl Session {
                 key: node.key,
                 answers: checkup.is_some(),
                 carries_payload: node.role.is_steady()
-                    && unlisted.is_none()
+                    && view.anchors.get(&node.key).is_some_and(|entry| entry.is_steady())
                     && checkup.as_ref().is_some_and(|checkup| checkup.in_place),
                 saves_to: shards.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| shard).collect(),
                 checkup,

@@ -16,7 +16,8 @@ use futures_util::future::join_all;
 use serde::Serialize;
 
 use super::{Cause, Instance, Problem, TIMEOUT, landmarks};
-use crate::{Session, not_steady};
+use crate::Session;
+use crate::surveys::why_unsteady;
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
 
@@ -52,7 +53,10 @@ struct Anchor {
     name: String,
     key: PublicKey,
     is_endpoint: bool,
+    /// Whether it runs on a machine that is stated steady.
     steady: bool,
+    #[serde(skip)]
+    advice: Option<String>,
     /// That of the disc with which it is listed.
     radius_m: Option<u32>,
     /// The anchor whose survey is at the root of its disc, if that is a proved one.
@@ -154,11 +158,12 @@ fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> (Vec<Problem>, Vec<String>)
 
 fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {
     let name = |key| format!("{} ({key:?})", view.roster.get(&key).map_or("a revoked anchor", |it| &it.name));
-    let anchor = |&Member { key, name: ref own, ref role }: &Member| Anchor {
+    let anchor = |member @ &Member { key, name: ref own, ref role }: &Member| Anchor {
         name: own.clone(),
         key,
         is_endpoint: matches!(role, Role::Endpoint { .. }),
-        steady: role.is_steady(),
+        steady: why_unsteady(member, surveys).is_none(),
+        advice: why_unsteady(member, surveys),
         radius_m: view.anchors.get(&key).and_then(|entry| Some(entry.surveyed()?.radius_m)),
         proved_from: view.anchors.get(&key).and_then(|entry| Some(name(entry.root()?.anchor))),
         stopped_by: surveys.get(&key).and_then(|it| it.stopped_by).map(name),
@@ -251,7 +256,7 @@ impl fmt::Display for Listing {
             writeln!(f, "  reporters can join once three relays are listed, one of them a volunteer's")?;
         }
         writeln!(f, "  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned")?;
-        for Anchor { name, key, steady, radius_m, proved_from, stopped_by, .. } in &self.anchors {
+        for Anchor { name, key, advice, radius_m, proved_from, stopped_by, .. } in &self.anchors {
             if let Some((radius_m, root)) = radius_m.zip(proved_from.as_ref()) {
                 writeln!(
                     f,
@@ -263,8 +268,8 @@ impl fmt::Display for Listing {
             if let Some(other) = stopped_by {
                 writeln!(f, "{name} ({key:?}) is stopped: it is nearer to {other} than their places allow.")?;
             }
-            if !steady {
-                writeln!(f, "{}", not_steady(name))?;
+            if let Some(advice) = advice {
+                writeln!(f, "{advice}")?;
             }
         }
         for shard in &self.full_shards {

@@ -180,8 +180,63 @@ fn only_a_steady_anchor_proves_a_disc_and_calling_one_steady_names_no_earlier_bo
 }
 
 #[test]
+fn steadiness_outlasts_a_reboot_but_passes_to_no_other_machine() {
+    let mut world = World::of(&[PARIS, PARIS]);
+    let is_steady = |world: &mut World| {
+        assert_eq!(world.run(2), [0; 0]);
+        world.surveys.is_steady(&key(0))
+    };
+    world.reboot(0, city(PARIS));
+    assert!(is_steady(&mut world));
+    world.machines[0].host = "another at its address";
+    world.reboot(0, city(PARIS));
+    assert!(!is_steady(&mut world));
+    world.machines[0].host = "";
+    world.reboot(0, city(PARIS));
+    assert!(is_steady(&mut world));
+
+    let copy = world.clone_of(0, city(PARIS));
+    world.start(copy);
+    assert!(!is_steady(&mut world));
+    world.call_steady(0, true);
+    assert!(!is_steady(&mut world));
+    world.reboot(1, city(PARIS));
+    assert_eq!(world.run(3), [1], "the copy proves no disc");
+    world.resurvey(&[copy], true);
+    assert!(is_steady(&mut world));
+    world.register(0);
+    assert!(!is_steady(&mut world));
+}
+
+#[test]
+fn after_a_restore_no_machine_is_steady_until_it_is_surveyed() {
+    let mut world = World::of(&[PARIS, PARIS]);
+    world.surveys.void(0);
+    world.resurvey(&[1], true);
+    assert_eq!(world.run(3), [0; 0]);
+    assert_eq!([0, 1].map(|anchor| world.surveys.is_steady(&key(anchor))), [false, true]);
+}
+
+#[test]
+fn a_word_on_steadiness_gives_no_place_and_lifts_no_stop() {
+    let mut world = World::of(&[PARIS, FRANKFURT]);
+    world.reboot(0, city(MADRID));
+    for steady in [true, false, true] {
+        world.call_steady(0, steady);
+        assert!(world.run(2).is_empty() && is_proved(&world, 0));
+    }
+    (world.is_sound, world.machines[0].truth) = (false, city(FRANKFURT));
+    world.resurvey(&[0], true);
+    for steady in [true, false, true, true] {
+        assert_eq!(world.run(2), [0]);
+        world.call_steady(0, steady);
+    }
+}
+
+#[test]
 fn a_survey_is_open_only_for_the_very_first_boot() {
-    let mut world = World::founded(&[PARIS, FRANKFURT, WARSAW], 1);
+    let mut world = World::founded(&[PARIS, FRANKFURT, WARSAW, PARIS], 1);
+    world.start(3);
     // The first was booted where the directory did not hear it.
     world.cut_off = [0].into();
     world.start(0);
@@ -197,7 +252,7 @@ fn a_survey_is_open_only_for_the_very_first_boot() {
     // The last may have been booted before a restore that lost that.
     world.surveys.void(0);
     world.start(copies[1]);
-    assert_eq!(world.run(3), [0, 1, 2]);
+    assert_eq!(world.run(3), [0, 1, 2, 3]);
 }
 
 #[test]

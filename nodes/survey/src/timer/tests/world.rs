@@ -55,6 +55,8 @@ pub struct Machine {
     pub delay_us: u64,
     /// The share of its challenges for whose whole flight its clock stands.
     pub stutter: f64,
+    /// What it says of itself.
+    pub host: &'static str,
     boot: (u64, Duration),
     first_boot: Option<Boot>,
     pub running: Option<(NodeKeys, Timer)>,
@@ -96,17 +98,17 @@ impl World {
             let (anchor, (delay_us, stutter, first_boot, running)) = (self.machines.len(), Default::default());
             let role = Role::Landmark { surveyed: Disc::new(claimed, 1000), steady: true };
             members.push(Member { key: key(anchor), name: String::new(), role });
-            let boot = (self.random.random(), Duration::ZERO);
-            self.machines.push(Machine { anchor, truth, claimed, delay_us, stutter, boot, first_boot, running });
+            let (host, boot) = ("", (self.random.random(), Duration::ZERO));
+            self.machines.push(Machine { anchor, truth, claimed, delay_us, stutter, host, boot, first_boot, running });
         }
         self.order(&members, &[]);
     }
 
     /// A second machine, with a disk that has never been started.
     pub fn clone_of(&mut self, anchor: usize, truth: Point) -> usize {
-        let (delay_us, stutter, first_boot, running) = Default::default();
+        let (delay_us, stutter, host, first_boot, running) = Default::default();
         let (claimed, boot) = (self.machines[anchor].claimed, (self.random.random(), Duration::ZERO));
-        self.machines.push(Machine { anchor, truth, claimed, delay_us, stutter, boot, first_boot, running });
+        self.machines.push(Machine { anchor, truth, claimed, delay_us, stutter, host, boot, first_boot, running });
         self.machines.len() - 1
     }
 
@@ -119,6 +121,12 @@ impl World {
             boots.extend(machine.running.as_ref().map(|_| (key(machine.anchor), machine.boot())));
         }
         self.order(&members, &boots);
+    }
+
+    /// Her word on steadiness alone.
+    pub fn call_steady(&mut self, anchor: usize, steady: bool) {
+        let role = Role::Landmark { surveyed: self.roster.surveyed(&key(anchor)).unwrap(), steady };
+        self.order(&[Member { key: key(anchor), name: String::new(), role }], &[]);
     }
 
     fn order(&mut self, members: &[Member], boots: &[(PublicKey, Boot)]) {
@@ -226,6 +234,6 @@ impl World {
 
 impl Machine {
     fn boot(&self) -> Boot {
-        Boot::new(&self.boot.0.to_string(), self.boot.1)
+        Boot::new(&self.boot.0.to_string(), self.boot.1).on(self.host)
     }
 }
