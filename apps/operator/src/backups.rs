@@ -40,7 +40,7 @@ pub(crate) struct Contents {
 
 /// Those of the backup in a folder, if there is one.
 pub(crate) fn contents_of(folder: &Path, network: &Network) -> Result<Option<Contents>, BadInput> {
-    if !folder.join(CONTENTS).exists() {
+    if !folder.join(CONTENTS).try_exists().map_err(|why| files::blame(folder, why))? {
         return Ok(None);
     }
     let contents: Contents = files::read_toml(&folder.join(CONTENTS))?;

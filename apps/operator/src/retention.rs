@@ -17,6 +17,7 @@ use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::Session;
+use crate::strays::{advice, started};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 /// After this, the folder's own list of shards will do.
@@ -34,15 +35,27 @@ pub struct Retention<'a> {
 impl Session {
     pub async fn retention(&self) -> anyhow::Result<Retention<'_>> {
         let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1));
-        let listed = match timeout(if known.is_empty() { CALL_TIME } else { DIRECTORY_TIME }, self.log_groups()).await {
-            Ok(Ok(listed)) => listed,
-            Ok(Err(why)) if known.is_empty() => return Err(why),
-            _ => known,
-        };
-        ensure!(!listed.is_empty(), "the directory lists no log");
+        // A shard starts only once it is listed, so these are read first.
+        let mut started = started(&self.registers().await?);
+        let (listed, is_by_directory) =
+            match timeout(if known.is_empty() { CALL_TIME } else { DIRECTORY_TIME }, self.log_groups()).await {
+                Ok(Ok(listed)) => (listed, true),
+                Ok(Err(why)) if known.is_empty() => return Err(why),
+                _ => (known, false),
+            };
+        let mut shards = Vec::from_iter(listed.into_iter().map(|shard| shard.members));
+        let strays = started.split_off(&(shards.len() as u16));
+        for (&shard, voters) in &strays {
+            let listed = shards.len() as u16;
+            // Another copy of the folder may have added it.
+            let may_be_listed = !is_by_directory && shard == listed;
+            ensure!(may_be_listed, "this needs log-{shard} too: {}", advice(&strays, shard, listed));
+            shards.push(voters.clone());
+        }
+        ensure!(!shards.is_empty(), "the directory lists no log");
         Ok(Retention {
             session: self,
-            shards: listed.iter().map(|shard| Group::new(&self.node, &shard.members)).collect(),
+            shards: shards.iter().map(|replicas| Group::new(&self.node, replicas)).collect(),
         })
     }
 }

@@ -64,6 +64,7 @@ fn no_audit_runs_without_a_forgotten_shard_though_the_bureau_is_down_and_add_tak
     let sent = network.forget_a_shard(|network| network.kill("endpoint-7400"));
     network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, FORGOTTEN);
     network.await_the_problem();
+    network.run(&["retention", "prune", "--keep-days", "1"]).fails(1, "this needs log-1 too");
     network.add_shard(7130).fails(2, "there is already a log-1");
     network.add_shard(7120).ok();
     network.start_node("endpoint-7400");

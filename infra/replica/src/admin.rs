@@ -172,7 +172,7 @@ impl Admin {
         }
         let refused = |why| Err(AdminError::Refused(format!("{} {why}: back up into a new folder", folder.display())));
         let held = Manifest::read(&disk.manifest())?;
-        if held.is_none() && disk.manifest().exists() {
+        if held.is_none() && disk.manifest().try_exists()? {
             return refused("has a damaged manifest, so it may hold what the group does not");
         }
         let (held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
@@ -195,7 +195,7 @@ impl Admin {
             let copy = Copy { node: &self.node, from, disk: &disk, save: &save };
             let copied = match copy.extends(&needed).await {
                 Ok(false) => return refused("holds what the group does not, and may be its only copy"),
-                Ok(true) => copy.files(&Manifest::default()).await,
+                Ok(true) => copy.all_files(&held).await,
                 Err(error) => Err(error),
             };
             match copied {

@@ -1,6 +1,7 @@
 //! Founding a group: from nothing, or from a backup.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,14 +12,13 @@ use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use serde::Serialize;
 
 use crate::raft::{self, Entry, LEAP, LogId, Members};
-use crate::state::apply_to;
 use crate::store::blocks;
 use crate::store::disk::{self, Disk};
 use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
-use crate::{Epoch, Files, Machine, blocking};
+use crate::{Epoch, Files, Machine, Source, blocking};
 
 /// Formats one replica of a new group. Every member must be formatted with the same list before any can serve.
 pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
@@ -35,24 +35,23 @@ pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
 ///
 /// Every member must be restored with the same arguments. What the source lacks is lost.
 pub async fn restore(
-    source: &Path,
+    source: &Source,
     data: &Path,
     members: &[Peer],
     epoch: Epoch,
     start: u64,
     then: &[impl Serialize],
 ) -> io::Result<()> {
-    let (source, data, members) = (source.to_owned(), data.to_owned(), members.to_vec());
+    let (source, data, members) = (source.clone(), data.to_owned(), members.to_vec());
     let then: Vec<_> = then.iter().map(|it| EntryPayload::Normal(raft::Command(codec::encode(it).into()))).collect();
     let (disk, save, wal, records) = blocking(move || {
-        let mut save = last_save(&source)?;
-        let source = Arc::new(Disk::open(&source)?);
-        verify(source.clone(), &save)?;
-        let disk = open_empty(&data)?;
-        let tail = Wal::peek(source.clone(), save.applied)?;
-        for name in save.files.keys().filter(|name| source.files().join(name).exists()) {
-            std::fs::copy(source.files().join(name), disk.files().join(name))?;
-            disk::sync(&disk.files().join(name))?;
+        source.verify()?;
+        let (disk, mut save, tail) = (open_empty(&data)?, source.save.clone(), &source.tail);
+        for (name, _) in save.files.iter().filter(|(_, extent)| extent.len > 0) {
+            // The source's files may be read-only, and these must not be.
+            let mut file = File::create(disk.files().join(name))?;
+            io::copy(&mut File::open(source.disk.files().join(name))?, &mut file)?;
+            file.sync_all()?;
         }
         disk::sync(&disk.files())?;
 
@@ -64,7 +63,7 @@ pub async fn restore(
         raft::note_departures(&mut save.departed, &before, &save.members);
         save.rules = RULES;
         // Commands past the save may have been confirmed, so they stay.
-        let kept = tail.range(..).map(|entry| entry.payload.clone()).filter(|it| matches!(it, EntryPayload::Normal(_)));
+        let kept = source.commands().map(|entry| entry.payload.clone());
         let entry = |(index, payload)| Record::Entry(Entry { log_id: raft::log_id(start, index), payload });
         let entries = (start + 1..).zip(kept.chain(then)).map(entry);
         let records = entries.chain([Record::Vote(raft::spent_vote(start))]).collect();
@@ -95,8 +94,7 @@ pub struct Examined {
 }
 
 pub fn examine(source: &Path) -> io::Result<Examined> {
-    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
-    let tail = Wal::peek(disk.clone(), save.applied)?;
+    let Source { disk, save, tail, .. } = Source::read(source)?;
     Ok(Examined {
         members: raft::nodes(&save.members).collect(),
         epoch: save.epoch,
@@ -110,44 +108,20 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     })
 }
 
-/// Reads all that a restore from this source would, so that a damaged one is refused before the group is fenced.
-pub fn verify_source(source: &Path) -> io::Result<()> {
-    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
-    verify(disk.clone(), &save).and_then(|()| Wal::peek(disk, save.applied).map(drop))
-}
-
 /// Whether the source is a copy of another group than that of these replicas, present or past.
 pub fn is_foreign(source: &Path, replicas: &[Peer]) -> io::Result<bool> {
-    Ok(last_save(source)?.is_foreign_to(replicas.iter().map(|peer| peer.key)))
+    Ok(Source::read(source)?.save.is_foreign_to(replicas.iter().map(|peer| peer.key)))
 }
 
 /// The machine as a restore from this source would begin it, in memory.
 pub fn replay<M: Machine>(source: &Path, config: &M::Config) -> io::Result<M> {
-    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
-    let tail = Wal::peek(disk.clone(), save.applied)?;
-    let mut machine = M::open(config, save.blob.as_deref(), files_of(disk, &save))?;
-    tail.range(save.applied.next_index()..).try_for_each(|entry| apply_to(&mut machine, entry).map(drop))?;
-    Ok(machine)
+    Source::read(source)?.replay(config)
 }
 
 pub(crate) fn files_of(disk: Arc<Disk>, save: &Manifest) -> Files {
     let files = Files::new(disk, Box::new(|_, _| None));
     files.reset(save);
     files
-}
-
-fn last_save(source: &Path) -> io::Result<Manifest> {
-    let unsound = || io::Error::other(format!("{} holds no sound backup or replica", source.display()));
-    Manifest::read(&Disk::manifest_in(source))?.filter(|save| save.applied.is_some()).ok_or_else(unsound)
-}
-
-/// Every member starts from this one copy, so none could repair another.
-fn verify(disk: Arc<Disk>, save: &Manifest) -> io::Result<()> {
-    let files = files_of(disk, save);
-    for (name, extent) in &save.files {
-        blocks::chunks(0..extent.len).try_for_each(|chunk| files.piece(name, chunk, false).map(drop))?;
-    }
-    Ok(())
 }
 
 pub(crate) fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Members> {
@@ -165,7 +139,7 @@ pub(crate) fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Member
 fn open_empty(data: &Path) -> io::Result<Arc<Disk>> {
     let disk = Arc::new(Disk::open(data)?);
     // The log comes last, since a running replica may remove a part of it meanwhile.
-    let has_files = disk.manifest().exists() || disk.files().read_dir()?.next().is_some();
+    let has_files = disk.manifest().try_exists()? || disk.files().read_dir()?.next().is_some();
     if has_files || Wal::peek(disk.clone(), None)?.term() > 0 {
         return Err(io::Error::new(
             io::ErrorKind::AlreadyExists,

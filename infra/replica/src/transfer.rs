@@ -1,10 +1,11 @@
 //! Copying the machine's files between nodes: to catch up, to back up, and to repair.
 //!
-//! Every replica's file is a prefix of the same bytes, so a copy is written in place, and only where it is missing.
+//! Every replica's file is a prefix of the same bytes, so a copy is written in place, and fetched only where it is missing.
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -91,22 +92,39 @@ pub(crate) struct Copy<'a> {
 impl Copy<'_> {
     /// Makes the save's files durable here. Those of `held`, an earlier save of its epoch, are not looked at again.
     pub async fn files(&self, held: &Manifest) -> io::Result<()> {
+        self.files_from(held, |synced| synced).await
+    }
+
+    /// The same, and what `held` has is checked and mended too.
+    pub async fn all_files(&self, held: &Manifest) -> io::Result<()> {
+        let paths = Vec::from_iter(held.files.keys().map(|name| self.disk.files().join(name)));
+        // An earlier mend may have failed to sync.
+        let uncache = |path: &PathBuf| if path.try_exists()? { disk::sync_and_uncache(path) } else { Ok(()) };
+        blocking(move || paths.iter().try_for_each(uncache)).await?;
+        self.files_from(held, |_| 0).await
+    }
+
+    /// `start` gives where a file's copy begins, from its length in `held`.
+    async fn files_from(&self, held: &Manifest, start: fn(u64) -> u64) -> io::Result<()> {
         let wanted = self.save;
         if let Some(name) = wanted.files.keys().find(|name| !blocks::is_name(name)) {
             return Err(io::Error::other(format!("{name:?} cannot name a file")));
         }
-        let start = |name| held.files.get(name).map_or(0, |held| held.len);
-        let ends = wanted.files.iter().map(|(name, &extent)| End { name, extent, start: start(name) });
+        let synced = |name| held.files.get(name).map_or(0, |held| held.len);
+        let ends = wanted.files.iter().map(|(name, &extent)| End {
+            name,
+            extent,
+            start: start(synced(name)),
+            synced: synced(name),
+        });
         let ends: Vec<_> = ends.filter(|end| end.start < end.extent.len).collect();
         // The disk may hold sound blocks of some other epoch.
         let again: Vec<_> = self.ends(&ends, true).await?.into_iter().map(|end| End { start: 0, ..end }).collect();
         if let Some(End { name, .. }) = self.ends(&again, false).await?.first() {
             return Err(io::Error::other(format!("the chunks of file {name} do not join up")));
         }
-        // Reused blocks may have been left unsynced by a killed process.
         let folder = self.disk.files();
-        let mut paths = Vec::from_iter(ends.iter().map(|end| folder.join(end.name))).into_iter().chain([folder]);
-        blocking(move || paths.try_for_each(|path| disk::sync(&path))).await
+        blocking(move || disk::sync(&folder)).await
     }
 
     /// Whether each file of `held` has only grown since, or the machine is known to have removed those very bytes.
@@ -178,8 +196,15 @@ impl Copy<'_> {
         let (path, place) = (self.disk.files().join(name), extent.stored(&blocks));
         if reuse {
             let (path, mut stored) = (path.clone(), vec![0; (place.end - place.start) as usize]);
-            let check =
-                move || Ok(blocks::read_stored(&path, place.start, &mut stored).and_then(|()| extent.decode(&stored)));
+            let (disk, is_synced) = (self.disk.clone(), blocks.end <= of.synced);
+            let check = move || {
+                let piece = blocks::read_stored(&path, place.start, &mut stored).and_then(|()| extent.decode(&stored));
+                // Bytes whose sync has failed read back sound, and only writing them again gets them to the disk.
+                if piece.is_some() && !is_synced {
+                    disk.write_at(&path, place.start, &stored)?;
+                }
+                Ok(piece)
+            };
             if let Some(Piece { crc_before, crc_after, .. }) = blocking(check).await? {
                 return Ok(Copied { of, crc_before, crc_after, fetched_in: None });
             }
@@ -203,6 +228,8 @@ struct End<'a> {
     name: &'a str,
     extent: Extent,
     start: u64,
+    /// So much is covered by a save of this disk.
+    synced: u64,
 }
 
 /// A chunk that is on the disk, with its file's CRC before and after it.

@@ -70,7 +70,12 @@ impl Ledger {
         self.lacked = true;
     }
 
-    /// Another copy of her folder may have given orders to a directory on old disks. What those took away stays away.
+    /// The keys whose last order is none of these.
+    pub(crate) fn changed_beyond<'a>(&'a self, orders: &'a BTreeSet<u64>) -> impl Iterator<Item = PublicKey> + 'a {
+        self.last_about.iter().filter(|(_, id)| !orders.contains(id)).map(|(key, _)| *key)
+    }
+
+    /// An order that the restore did not recall came after all that the operator saw, so it stands.
     pub(crate) fn spare_later_orders(
         &self,
         mut part: RosterPart,

@@ -1,15 +1,19 @@
 //! Making a replica that goes on from an old copy of the directory, without going back on anything.
 
-use std::collections::BTreeSet;
+mod forks;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Peer, PublicKey, codec};
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SnapshotId;
-use alibi_replica::Epoch;
+use alibi_records::witness::Held;
+use alibi_replica::{Doubt, Epoch, Source};
 use serde::{Deserialize, Serialize};
 
+use crate::head::Head;
 use crate::listing::anchors_of;
 use crate::state::{Command, State};
 use crate::succession::{PARTS, RosterPart, Succession};
@@ -30,6 +34,9 @@ pub struct Seen {
     /// Her folder keeps the reporters and their joinings in pages, which [`Self::with`] adds.
     #[serde(skip)]
     pub joinings: Vec<u64>,
+    /// The keys of former nodes, which her folder keeps apart too.
+    #[serde(skip)]
+    pub former_nodes: BTreeSet<PublicKey>,
 }
 
 impl Seen {
@@ -37,6 +44,7 @@ impl Seen {
         Self {
             orders,
             joinings: Vec::new(),
+            former_nodes: BTreeSet::new(),
             position: view.position,
             snapshot: view.snapshot(),
             members: view.roster.members().cloned().collect(),
@@ -61,87 +69,103 @@ pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
 
 /// A restore of the directory. Give every replica the same.
 pub struct Restoring<'a> {
-    /// A backup, or a stopped replica's folder.
-    pub source: &'a Path,
+    source: Source,
+    /// The state that the source has.
+    copy: State,
     /// Its roster replaces the source's if that is older, or lacks an order.
-    pub seen: &'a Seen,
-    pub legacy: Legacy,
+    seen: &'a Seen,
+    legacy: Legacy,
+    /// How many of the source's orders are left out, since the directory went on without them.
+    pub dropped_orders: usize,
 }
 
-impl Restoring<'_> {
+impl<'a> Restoring<'a> {
+    /// From a backup, or a stopped replica's folder.
+    pub fn new(source: &Path, seen: &'a Seen, register: &Held) -> io::Result<Self> {
+        let (mut source, mut dropped_orders) = (Source::read(source)?, 0);
+        let head = source.last_value(register).and_then(|value| codec::decode::<Head>(&value.head).ok());
+        // She has then seen every order that was confirmed in the source's epoch.
+        if head.and_then(|head| head.last_order).is_some_and(|last| seen.orders.contains(&last)) {
+            source.omit::<State>(register, |command, doubt| {
+                let Command::Order(order, _) = command else { return false };
+                let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
+                let is_dropped = doubt == Doubt::Overtaken && !is_empty && !seen.orders.contains(&order.id);
+                dropped_orders += usize::from(is_dropped);
+                is_dropped
+            });
+        }
+        Ok(Self { copy: source.replay(&())?, source, seen, legacy: Legacy::of(register)?, dropped_orders })
+    }
+
     /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
-    pub fn lacks_orders(&self) -> io::Result<bool> {
+    pub fn lacks_orders(&self) -> bool {
         let Legacy { last_order, joinings, .. } = &self.legacy;
         let has_all = |done: &BTreeSet<u64>, joined: &mut dyn Iterator<Item = &u64>| {
             last_order.is_none_or(|id| done.contains(&id)) && (joinings.go_on_from(done) || joinings.go_on_from(joined))
         };
-        if has_all(&self.seen.orders, &mut self.seen.joinings.iter()) {
-            return Ok(false);
-        }
-        let copy = alibi_replica::replay::<State>(self.source, &())?;
-        Ok(!has_all(&copy.ledger.done, &mut copy.reporters.table().joinings().iter()))
+        !has_all(&self.seen.orders, &mut self.seen.joinings.iter())
+            && !has_all(&self.copy.ledger.done, &mut self.copy.reporters.table().joinings().iter())
     }
 
     /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
-    pub fn closes(&self) -> io::Result<bool> {
-        Ok(self.legacy.reached.is_none() || self.legacy.is_closed || self.lacks_orders()?)
+    pub fn closes(&self) -> bool {
+        self.legacy.reached.is_none() || self.legacy.is_closed || self.lacks_orders()
+    }
+
+    /// The names of the members on whom the two sides of a fork differ. Each gets the stricter word.
+    pub fn disputed(&self) -> BTreeSet<String> {
+        self.roster().1
+    }
+
+    /// Whether the copy lacks an order that she saw. None of its own is then known to be later than hers.
+    fn has_parted(&self) -> bool {
+        !self.seen.orders.is_subset(&self.copy.ledger.done)
+    }
+
+    /// The members to recall, and the [disputed](Self::disputed) ones' names.
+    fn roster(&self) -> (Vec<Member>, BTreeSet<String>) {
+        let Self { copy, seen, legacy, .. } = self;
+        let mut members = BTreeMap::from_iter(seen.members.iter().map(|member| (member.key, member.clone())));
+        let mut disputed = BTreeSet::new();
+        let is_copy_last =
+            legacy.last_order.is_some_and(|id| !seen.orders.contains(&id) && copy.ledger.done.contains(&id));
+        let has_parted = self.has_parted();
+        for key in copy.ledger.changed_beyond(&seen.orders).filter(|_| has_parted) {
+            let (hers, its) = (members.remove(&key), copy.member(&key));
+            disputed.extend(
+                hers.iter().chain(&its).filter(|_| hers != its).map(|it| format!("{} ({key:.12})", it.name)).next(),
+            );
+            let agreed = if is_copy_last { forks::stricter(its, hers) } else { forks::stricter(hers, its) };
+            members.extend(agreed.map(|member| (key, member)));
+        }
+        (members.into_values().collect(), disputed)
     }
 
     /// Formats one replica. Snapshots and positions count on from `start`, which must be above all that were ever used.
     pub async fn fill(&self, data: &Path, replicas: &[Peer], epoch: Epoch, start: u64) -> io::Result<()> {
-        let Self { source, seen, legacy } = self;
+        let (Self { source, copy, seen, legacy, .. }, (members, _)) = (self, self.roster());
         if legacy.reached >= Some(start) {
             return Err(io::Error::other(format!("the directory has already counted past {start}")));
         }
         let recall = |part| {
             let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
-            part.members = seen.members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
+            part.members = members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
             Command::Recall(part)
         };
-        let ids = Vec::from_iter(seen.orders.iter().copied());
+        // After a fork, that roster has taken account of the copy's orders too.
+        let weighed = if self.has_parted() { &copy.ledger.done } else { &seen.orders };
+        let ids = Vec::from_iter(seen.orders.union(weighed).copied());
         let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
         let joined = seen.joinings.chunks(IDS_A_COMMAND).map(|some| Command::RecallJoinings(some.into()));
-        let closes = self.closes()?;
+        let closes = self.closes();
+        let former = Command::WereAnchors(seen.former_nodes.iter().copied().collect());
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
         let Legacy { reached, last_order, key_changes, joinings, marks, .. } = legacy.clone();
         let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
-        let then = Vec::from_iter(orders.chain(joined).chain((0..PARTS).map(recall)).chain([last]));
+        let then = Vec::from_iter(orders.chain(joined).chain((0..PARTS).map(recall)).chain([former, last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::joinings::Joinings;
-
-    #[test]
-    fn a_joining_that_no_longer_fits_in_the_head_is_owed_as_an_order_is() {
-        let (folder, first) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
-        let source = &folder.path().join("source");
-        alibi_replica::create(source, &[Peer { key: first, address: ([192, 0, 2, 1], 1).into() }]).unwrap();
-        let lacks = |joinings: &Joinings, joined: &[u64]| {
-            let seen = &Seen { joinings: joined.into(), ..Seen::default() };
-            let legacy = Legacy { joinings: joinings.clone(), ..Legacy::default() };
-            Restoring { source, seen, legacy }.lacks_orders().unwrap()
-        };
-        let (mut joinings, other) = (Joinings::default(), PublicKey([2; 32]));
-        joinings.note(&first, &first);
-        (1..crate::joinings::MOST).for_each(|_| joinings.note(&other, &other));
-        assert!(!lacks(&joinings, &[]));
-        joinings.note(&other, &other);
-        assert!(lacks(&joinings, &[]) && !lacks(&joinings, &[Ledger::id_of_joining(&first)]));
-    }
-
-    #[tokio::test]
-    async fn an_order_that_is_given_up_is_still_owed_from_the_first_entry_on() {
-        let folder = tempfile::tempdir().unwrap();
-        let (source, data) = (&folder.path().join("source"), folder.path().join("data"));
-        let replicas = [Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() }];
-        alibi_replica::create(source, &replicas).unwrap();
-        let legacy = Legacy { last_order: Some(7), ..Legacy::default() };
-        let restoring = Restoring { source, seen: &Seen::default(), legacy };
-        restoring.fill(&data, &replicas, Epoch::after(Epoch::default()), 1000).await.unwrap();
-        assert_eq!(alibi_replica::replay::<State>(&data, &()).unwrap().last_order, Some(7));
-    }
-}
+mod tests;

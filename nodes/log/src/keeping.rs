@@ -50,6 +50,15 @@ pub fn unheld<'a>(
     Ok(unheld)
 }
 
+/// Whether [`unheld`] could keep a segment that a restore has parted from its log, whatever that log's other segments held.
+///
+/// Any session that a hold takes may have been followed from its dates, in a segment that is lost or in another shard.
+pub fn may_be_held(files: &Source, segment: &Segment, holds: &[Filter]) -> bool {
+    let undated = holds.iter().map(|hold| Filter { from: None, to: None, ..hold.clone() });
+    let holds = Vec::from_iter(undated.chain(holds.iter().cloned()));
+    !unheld(files, &[], &holds, std::iter::once(segment)).is_ok_and(|unheld| unheld.len() == 1)
+}
+
 /// Those of the holds that take no session of the segment.
 pub fn foreign_to(files: &Source, segment: &Segment, mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
     let dictionary = Dictionaries::default().get(files, segment)?;

@@ -42,7 +42,7 @@ pub use node::{Config, Server, create, run};
 use orders::FirstOrders;
 pub use orders::{Hold, Orders, Pruning};
 pub use released_mark::pass_on_marks;
-pub use restoring::{Loss, Restoring};
+pub use restoring::{Loss, Plan, Restoring};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::{Shards, is_archived};
 pub use status::{Status, Totals};

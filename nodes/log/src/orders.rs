@@ -63,11 +63,70 @@ impl Orders {
         }
         self.pruned = pruned.into_values().collect();
     }
+
+    /// Takes in the holds of a copy that is being restored. Returns the names of those that stand although one side
+    /// lacks them or has released them, since nothing shows which word is the later.
+    ///
+    /// Versions show that only along one history. A copy from before an earlier restore `may_have_forked`.
+    pub(crate) fn join(&mut self, copy: BTreeMap<String, Hold>, may_have_forked: bool) -> BTreeSet<String> {
+        let (mut kept, mut displaced) = (BTreeSet::new(), Vec::new());
+        for (name, theirs) in copy {
+            let own = self.holds.entry(name.clone()).or_insert_with(|| theirs.clone());
+            if theirs.version < own.version {
+                continue;
+            }
+            if own.filter == theirs.filter || theirs.version > own.version && !may_have_forked {
+                *own = theirs;
+                continue;
+            }
+            // The operator's word on a hold that has no version is the later.
+            if theirs.version == 0 {
+                continue;
+            }
+            own.version = theirs.version + 1;
+            match own.filter {
+                Some(_) => displaced.extend(theirs.filter.map(|filter| (name.clone(), filter))),
+                None => own.filter = theirs.filter,
+            }
+            kept.insert(name);
+        }
+        for (name, filter) in displaced {
+            let hold = Hold { version: 1, filter: Some(filter) };
+            let is_free = |name: &String| self.holds.get(name).is_none_or(|other| *other == hold);
+            let name = (2..).map(|number| format!("{name}-{number}")).find(is_free).expect("the names have no end");
+            self.holds.insert(name.clone(), hold);
+            kept.insert(name);
+        }
+        kept
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restored_copy_ends_a_hold_only_if_its_release_is_known_to_be_the_later() {
+        let filter = |day| Filter { to: Some(alibi_records::receipts::Day(day)), ..Filter::default() };
+        let holds = |(version, day): (u64, Option<u16>)| {
+            BTreeMap::from([("case".to_owned(), Hold { version, filter: day.map(filter) })])
+        };
+        for (folder, copy, may_have_forked, standing) in [
+            ((1, Some(1)), (2, None), false, &[][..]),
+            ((1, Some(1)), (2, None), true, &[1]),
+            ((2, Some(1)), (2, None), false, &[1]),
+            ((2, None), (1, Some(1)), true, &[]),
+            ((1, Some(1)), (3, Some(2)), false, &[2]),
+            ((1, Some(1)), (3, Some(2)), true, &[1, 2]),
+            ((1, Some(1)), (1, Some(2)), false, &[1, 2]),
+        ] {
+            let mut orders = Orders { holds: holds(folder), pruned: Vec::new() };
+            orders.join(holds(copy), may_have_forked);
+            assert!(orders.holds["case"].version > copy.0 || orders.holds == holds(copy));
+            let days = orders.holds.into_values().filter_map(|hold| Some(hold.filter?.to?.0));
+            assert_eq!(Vec::from_iter(days), standing, "{folder:?} {copy:?}");
+        }
+    }
 
     #[test]
     fn the_newest_version_of_a_hold_wins_and_a_tie_keeps_receipts() {

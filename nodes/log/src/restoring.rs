@@ -1,13 +1,13 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
 
 use alibi_base::Peer;
 use alibi_records::receipts::Day;
-use alibi_records::witness::Held;
+use alibi_records::witness::{Epoch, Held};
 use alibi_replica::Machine;
 use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
@@ -15,10 +15,10 @@ use tokio::task::spawn_blocking;
 
 use crate::calls::Retained;
 use crate::days::Span;
-use crate::keeping::foreign_to;
+use crate::keeping::{foreign_to, may_be_held};
 use crate::machine::{Archival, Command, Log};
 use crate::store::{Archive, Limits, Source};
-use crate::{Filter, FirstOrders, Head, Orders, Pruning};
+use crate::{Filter, FirstOrders, Head, Hold, Orders, Pruning};
 
 /// A shard was restored, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,85 +78,105 @@ pub struct Restoring<'a> {
     pub moved: &'a Held,
 }
 
+/// What a restore does to a copy, and what the operator must hear of that.
+pub struct Plan {
+    source: alibi_replica::Source,
+    epoch: Epoch,
+    commands: Vec<Command>,
+    /// Whether a hold was placed or released that neither the source nor the orders have.
+    pub lacks_a_hold: bool,
+    /// The holds that stand, although the source or the orders may have their release.
+    pub kept_holds: BTreeSet<String>,
+    /// The days of the source's prunings that are left out, since they may never have taken effect.
+    pub doubtful_days: BTreeSet<Day>,
+    /// The pruned days of which it keeps a segment, since that may have a held receipt which was never pruned.
+    pub unpruned_days: BTreeSet<Day>,
+}
+
 impl Restoring<'_> {
+    /// Tries the orders out on a copy in memory.
+    pub async fn plan(&self) -> io::Result<Plan> {
+        let (mut source, mut orders, shard) =
+            (alibi_replica::Source::read(self.source)?, self.orders.clone(), self.shard);
+        let (mut kept_holds, mut doubtful_days) = (BTreeSet::new(), BTreeSet::new());
+        source.omit::<Log>(self.moved, |command, _| match command {
+            Command::Hold { name, hold: Hold { version, filter: None } } => {
+                let stands =
+                    orders.holds.get(&name).is_none_or(|own| (own.version, own.filter.is_none()) < (version, true));
+                kept_holds.extend(stands.then_some(name));
+                stands
+            }
+            Command::Prune { doomed, .. } => {
+                let mut known = orders.pruned.iter().map(|it| &it.record);
+                let is_known =
+                    known.any(|it| (it.shard, it.leaves.start, it.day) == (shard, doomed.leaves.start, doomed.day));
+                doubtful_days.extend((!is_known).then_some(doomed.day));
+                !is_known
+            }
+            _ => false,
+        });
+        // The newest head has all that earlier ones do, since a restored shard passes on the spans that it lacks.
+        let with_heads = self.moved.before.iter().filter(|register| !register.head.is_empty());
+        let last = with_heads.max_by_key(|register| (register.epoch, register.committed));
+        let may_have_forked = last.is_none_or(|last| last.epoch != source.epoch());
+        let head = last.and_then(|last| Head::decode(&last.head));
+        let (spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
+        let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
+        let (absent_on, epoch) = (self.absent_on, self.moved.epoch);
+        spawn_blocking(move || {
+            let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
+            let mut known = orders.clone();
+            known.learn(&[Retained { holds: copy.holds(), ..Retained::default() }]);
+            let lacks_a_hold = known.holds.values().map(|hold| hold.version).sum::<u64>() < hold_changes;
+            kept_holds.extend(orders.join(copy.holds(), may_have_forked));
+            let archive = store.map(|store| Archive::new(vec![store]).into());
+            let done = carry_out(&mut copy, archive, &orders, shard, spans)?;
+            let commands = absent_on.map(Command::Date).into_iter().chain(done).collect();
+            let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
+            let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
+            Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days })
+        })
+        .await?
+    }
+}
+
+impl Plan {
     /// Formats one of the `replicas`. `start` is as for [`alibi_replica::restore`].
     pub async fn fill(&self, data: &Path, replicas: &[Peer], start: u64) -> io::Result<()> {
-        let spans = self.last_head().map(|head| head.spans).unwrap_or_default();
-        let mut then = Vec::from_iter(self.absent_on.map(Command::Date));
-        if let Some(folder) = self.archive {
-            let copy = alibi_replica::replay(self.source, &Limits::FORMAT_1)?;
-            let store = Store::in_folder(folder).map_err(io::Error::other)?;
-            let (archive, orders, shard) = (Archive::new(vec![store]).into(), self.orders.clone(), self.shard);
-            then.extend(spawn_blocking(move || sparing(&copy, archive, &orders, shard)).await?);
+        alibi_replica::restore(&self.source, data, replicas, self.epoch, start, &self.commands).await
+    }
+}
+
+/// Has a copy go on in the place of a shard that had these spans, and returns the commands that did that.
+pub(crate) fn carry_out(
+    copy: &mut Log,
+    archive: Option<Arc<Archive>>,
+    orders: &Orders,
+    shard: u16,
+    spans: Vec<Span>,
+) -> io::Result<Vec<Command>> {
+    let mut done = Vec::new();
+    let mut apply = |copy: &mut Log, command: Command| copy.apply(command.clone()).map(|_| done.push(command));
+    orders.holds.clone().into_iter().try_for_each(|(name, hold)| apply(copy, Command::Hold { name, hold }))?;
+    let holds = Vec::from_iter(copy.holds().into_values().filter_map(|hold| hold.filter));
+    let (files, mut forks) = (Source { archive, ..copy.source() }, Vec::new());
+    for Pruning { record, forked, branches } in orders.pruned.iter().filter(|it| it.record.shard == shard) {
+        let Some(segment) = copy.still_has(record).map(|number| copy.segments()[number].clone()) else { continue };
+        // No command reads the archive. One that cannot be read spares nothing, so audits of its day fail.
+        if files.is_away(&segment.runs_file())
+            && !holds.is_empty()
+            && let Ok(spared) = foreign_to(&files, &segment, holds.clone())
+        {
+            apply(copy, Command::Archive(Archival::Spare(segment.leaves.start, spared)))?;
         }
-        then.extend(carrying_out(self.orders, self.shard, spans));
-        alibi_replica::restore(self.source, data, replicas, self.moved.epoch, start, &then).await
-    }
-
-    /// Whether a hold was placed or released that neither the source nor the orders have.
-    pub fn lacks_a_hold(&self) -> io::Result<bool> {
-        let Some(head) = self.last_head().filter(|head| head.hold_changes > 0) else { return Ok(false) };
-        let mut orders = self.orders.clone();
-        let holds = alibi_replica::replay::<Log>(self.source, &Limits::FORMAT_1)?.holds();
-        orders.learn(&[Retained { holds, ..Retained::default() }]);
-        Ok(orders.holds.values().map(|hold| hold.version).sum::<u64>() < head.hold_changes)
-    }
-
-    /// The pruned days of which it keeps a segment, since that has a held receipt which may never have been pruned.
-    pub fn unpruned_days(&self) -> io::Result<BTreeSet<Day>> {
-        if !self.orders.pruned.iter().any(|it| it.forked) {
-            return Ok(BTreeSet::new());
+        if *forked {
+            forks.extend((!may_be_held(&files, &segment, &holds)).then(|| Command::PruneAgain(record.clone())));
+            apply(copy, Command::PruneShared(record.clone(), branches.iter().copied().collect()))?;
+        } else {
+            apply(copy, Command::PruneAgain(record.clone()))?;
         }
-        left_unpruned(alibi_replica::replay(self.source, &Limits::FORMAT_1)?, self.orders, self.shard)
     }
-
-    /// The newest has all that earlier ones do, since a restored shard passes on the spans that it lacks.
-    fn last_head(&self) -> Option<Head> {
-        let with_heads = self.moved.before.iter().filter(|register| !register.head.is_empty());
-        Head::decode(&with_heads.max_by_key(|register| (register.epoch, register.committed))?.head)
-    }
-}
-
-/// The commands that say which holds a dropped segment has nothing of, for each that the copy must prune again.
-///
-/// One that cannot be read gets none, so that audits of its day fail.
-pub(crate) fn sparing(copy: &Log, archive: Arc<Archive>, orders: &Orders, shard: u16) -> Vec<Command> {
-    let files = Source { archive: Some(archive), ..copy.source() };
-    let holds = BTreeMap::from_iter(copy.holds().into_iter().chain(orders.holds.clone()));
-    let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
-    let pruned = orders.pruned.iter().filter(|it| it.record.shard == shard && !holds.is_empty());
-    let spare = |gone: &Pruning| {
-        let segment = copy.segments().iter().find(|segment| segment.leaves.start == gone.record.leaves.start)?;
-        let spared = files.is_away(&segment.runs_file()).then(|| foreign_to(&files, segment, holds.clone()))?;
-        Some(Command::Archive(Archival::Spare(segment.leaves.start, spared.ok()?)))
-    };
-    pruned.filter_map(spare).collect()
-}
-
-/// Tries the orders out on a copy in memory.
-pub(crate) fn left_unpruned(mut copy: Log, orders: &Orders, shard: u16) -> io::Result<BTreeSet<Day>> {
-    carrying_out(orders, shard, Vec::new()).into_iter().try_for_each(|command| copy.apply(command).map(drop))?;
-    let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
-    Ok(pruned
-        .filter(|gone| {
-            copy.segments()
-                .iter()
-                .any(|it| it.pruned.is_none() && (it.leaves.start, it.day) == (gone.leaves.start, gone.day))
-        })
-        .map(|gone| gone.day)
-        .collect())
-}
-
-/// The commands by which a copy goes on, in the place of a shard that had these spans.
-pub(crate) fn carrying_out(orders: &Orders, shard: u16, spans: Vec<Span>) -> Vec<Command> {
-    let own = || orders.pruned.iter().filter(|it| it.record.shard == shard);
-    let again = own().map(|Pruning { record, forked, branches }| match forked {
-        true => Command::PruneShared(record.clone(), branches.iter().copied().collect()),
-        false => Command::PruneAgain(record.clone()),
-    });
-    let pruned = own().filter(|it| it.forked).map(|it| it.record.clone()).collect();
-    let unless_held = FirstOrders { pruned, ..FirstOrders::default() };
-    let restored = Command::Restored { orders: unless_held, today: Loss::UNDATED };
-    let holds = orders.holds.clone().into_iter().map(|(name, hold)| Command::Hold { name, hold });
-    holds.chain(again).chain([restored, Command::Compare(spans)]).collect()
+    apply(copy, Command::Restored { orders: FirstOrders::default(), today: Loss::UNDATED })?;
+    forks.into_iter().chain([Command::Compare(spans)]).try_for_each(|command| apply(copy, command))?;
+    Ok(done)
 }

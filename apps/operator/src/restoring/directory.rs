@@ -19,6 +19,9 @@ const CLOSES: &str = "Orders may be lost, so the directory will admit nobody, an
     admin stories`, and run `alibi admin confirm-members`.";
 const VOIDED: &str = "Every survey is void, so nobody can send until you have checked the anchors' places and run `alibi \
     admin resurvey`.";
+const DROPPED: &str = "The copy has an order that the directory never carried out, and it is left out.";
+const FORKED: &str = "The copy and this folder each have orders that the other lacks, so the stricter word stands. Look for \
+    these in `alibi admin members`";
 
 pub(super) fn legacy_in(register: Option<&Held>) -> io::Result<Legacy> {
     register.map_or_else(|| Ok(Legacy::default()), Legacy::of)
@@ -34,16 +37,19 @@ impl Folder {
     ) -> anyhow::Result<Vec<String>> {
         let (seen, legacy) = (&self.seen()?, legacy_in(register)?);
         self.keys_unless_outdated(&legacy.key_changes)?;
-        let restoring = Restoring { source, seen, legacy };
-        ensure!(asked.give_up_orders || !restoring.lacks_orders()?, BadInput::new(LACKS_ORDERS));
+        let restoring = Restoring::new(source, seen, register.unwrap_or(&Held::default()))?;
+        ensure!(asked.give_up_orders || !restoring.lacks_orders(), BadInput::new(LACKS_ORDERS));
 
         let unlisted = seen.members.iter().filter(|member| seen.unlisted.contains(&member.key));
         let unlisted = Vec::from_iter(unlisted.map(|anchor| anchor.name.as_str())).join(", ");
         let mut notes =
-            Vec::from_iter(restoring.closes()?.then_some(CLOSES).into_iter().chain([VOIDED]).map(str::to_owned));
+            Vec::from_iter(restoring.closes().then_some(CLOSES).into_iter().chain([VOIDED]).map(str::to_owned));
         notes.extend(
             (!unlisted.is_empty()).then(|| format!("These were out of service at your last command: {unlisted}.")),
         );
+        notes.extend((restoring.dropped_orders > 0).then(|| DROPPED.to_owned()));
+        let disputed = Vec::from_iter(restoring.disputed()).join(", ");
+        notes.extend((!disputed.is_empty()).then(|| format!("{FORKED}: {disputed}.")));
         Ok(notes)
     }
 }

@@ -5,6 +5,7 @@
 
 mod directory;
 mod heard;
+mod shard;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -13,11 +14,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, files};
-use alibi_directory::Seen;
 use alibi_log::Restoring;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{GroupName, Held};
-use alibi_replica::{Examined, TENURE};
+use alibi_replica::{Examined, Source, TENURE};
 use anyhow::{Context, ensure};
 
 use self::directory::legacy_in;
@@ -98,7 +98,7 @@ impl Session {
         let folder = self.folder.lock()?;
         for Copy { group, held, .. } in &copies {
             folder.homes_of(&folder.group(group.shard)?)?;
-            held.iter().try_for_each(|(copy, _)| alibi_replica::verify_source(copy))?;
+            held.iter().try_for_each(|(copy, _)| Source::read(copy)?.verify())?;
         }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
@@ -287,41 +287,32 @@ impl Folder {
             if held.is_none() {
                 clear(&nothing).and_then(|()| alibi_replica::create(&nothing, &group.members))?;
             }
-            let shard =
-                |shard| Restoring { source: copy, archive, shard, absent_on: *absent_on, orders: &orders.log, moved };
-            let shard = group.shard.map(shard);
-            if shard.as_ref().map_or(Ok(false), Restoring::lacks_a_hold)? {
-                tell(format!(
-                    "{group} had a hold placed or released that neither the copy nor this folder has: repeat it before you prune."
-                ));
-            }
-            for day in shard.as_ref().map(Restoring::unpruned_days).transpose()?.unwrap_or_default() {
-                tell(format!(
-                    "{group} keeps a whole segment of {day}, which was pruned, for a held receipt that may have been lost before \
-                     that. Pruned receipts may be back with it: prune again once the hold is released."
-                ));
-            }
-            // Every replica must be given the same.
-            let seen = &if shard.is_none() { self.seen()? } else { Seen::default() };
-            for home in self.homes_of(&group)? {
+            let own = self.homes_of(&group)?;
+            for home in &own {
                 // The folder's `network.toml` may have been put right by hand.
                 if self.has_keys_in_use() {
-                    self.furnish(&home)?;
+                    self.furnish(home)?;
                 } else {
                     files::write_toml(&home.network_path(), &self.network)?;
                 }
-                let data = fresh(&home);
-                clear(&data)?;
-                match &shard {
-                    Some(shard) => shard.fill(&data, &group.members, start).await?,
-                    None => {
-                        let legacy = legacy_in(Some(moved))?;
-                        let directory = alibi_directory::Restoring { source: copy, seen, legacy };
-                        directory.fill(&data, &group.members, moved.epoch, start).await?
-                    }
-                }
-                homes.push(home);
+                clear(&fresh(home))?;
             }
+            if let Some(shard) = group.shard {
+                let restoring =
+                    Restoring { source: copy, archive, shard, absent_on: *absent_on, orders: &orders.log, moved };
+                let plan = restoring.plan().await?;
+                shard::notes(&plan).for_each(|note| tell(format!("{group} {note}")));
+                for home in &own {
+                    plan.fill(&fresh(home), &group.members, start).await?;
+                }
+            } else {
+                let seen = self.seen()?;
+                let directory = alibi_directory::Restoring::new(copy, &seen, moved)?;
+                for home in &own {
+                    directory.fill(&fresh(home), &group.members, moved.epoch, start).await?;
+                }
+            }
+            homes.extend(own);
         }
         clear(&nothing)?;
         // Nothing moves until all is copied, since the source may be one of these.

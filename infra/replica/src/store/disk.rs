@@ -56,6 +56,15 @@ enum Fault {
 impl Disk {
     /// Makes the folders if need be. A failed write is an error until [`Disk::set_patient`] is called.
     pub fn open(folder: &Path) -> io::Result<Self> {
+        let disk = Self::as_it_is(folder);
+        disk.make_folders()?;
+        sync(&folder.join(".."))?;
+        disk.measure();
+        Ok(disk)
+    }
+
+    /// For reading only. The disk may take no write, and no sync.
+    pub fn as_it_is(folder: &Path) -> Self {
         let disk = Self {
             folder: folder.into(),
             patient: false.into(),
@@ -67,10 +76,8 @@ impl Disk {
             fault_file: std::env::var_os(FAULTS_VARIABLE).map(PathBuf::from),
             fault: None.into(),
         };
-        disk.make_folders()?;
-        sync(&folder.join(".."))?;
         disk.measure();
-        Ok(disk)
+        disk
     }
 
     fn make_folders(&self) -> io::Result<()> {
@@ -106,11 +113,7 @@ impl Disk {
     }
 
     pub fn manifest(&self) -> PathBuf {
-        Self::manifest_in(&self.folder)
-    }
-
-    pub fn manifest_in(folder: &Path) -> PathBuf {
-        folder.join("manifest")
+        self.folder.join("manifest")
     }
 
     /// An empty file, which says that the group has had a register.
@@ -277,4 +280,13 @@ fn uncache(file: &File, written: Range<u64>) {
 /// Syncs a file or a folder.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Syncs a file that another process wrote, and has the next reads come from the disk.
+///
+/// Linux reports a failed sync only once. The pages then stay readable, and no later sync writes them.
+pub fn sync_and_uncache(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    file.sync_all()?;
+    Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
 }

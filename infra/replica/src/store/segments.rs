@@ -1,12 +1,12 @@
 //! The write-ahead log's files, and the thread that writes them with one sync for all that is waiting.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use openraft::LogIdOptionExt;
 
-use super::disk::{self, Disk};
+use super::disk::Disk;
 use super::record;
 use super::suffix::{Record, Suffix};
 
@@ -31,17 +31,22 @@ pub struct Segments {
 
 impl Segments {
     /// Replays every file. A torn or damaged record costs the rest of its file, which makes the disk an old one.
-    /// So does a file that cannot be read, if `forgive` lets its error pass.
-    pub fn read(disk: Arc<Disk>, forgive: impl Fn(io::Error) -> io::Result<()>) -> io::Result<(Self, Suffix)> {
-        let names = std::fs::read_dir(disk.wal())?.map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    /// So does a file that cannot be read, if `forgive` lets its error pass. Each is first given to `prepare`.
+    pub fn read(
+        disk: Arc<Disk>,
+        prepare: fn(&Path) -> io::Result<()>,
+        forgive: impl Fn(io::Error) -> io::Result<()>,
+    ) -> io::Result<(Self, Suffix)> {
+        // A backup's folder is empty, so a copy of the backup may lack it.
+        let files = disk.wal().try_exists()?.then(|| disk.wal().read_dir()).transpose()?;
+        let names = files.into_iter().flatten().map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect();
         numbers.sort_unstable();
         let mut segments = Self { disk, files: Vec::new(), len: 0, unwritten: Vec::new() };
         let mut suffix = Suffix::default();
         for number in numbers {
-            // A killed process leaves writes that were never synced, and from here on they count as durable.
             let path = segments.path(number);
-            let synced = disk::sync(&path).map_err(|cause| record::Unreadable::at(&path, cause));
+            let synced = prepare(&path).map_err(|cause| record::Unreadable::at(&path, cause));
             let read = record::read(&path).and_then(|read| synced.map(|()| read));
             let (records, whole) = read.or_else(|error| forgive(error).map(|()| (Vec::new(), false)))?;
             if !whole && path.metadata().is_ok_and(|it| it.len() > 0) {

@@ -11,7 +11,7 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
-use super::disk::Disk;
+use super::disk::{self, Disk};
 use super::segments::{Done, Job, Segments};
 use super::suffix::{Record, Suffix};
 use crate::raft::{self, Entry, LogId, Types, Vote};
@@ -41,7 +41,8 @@ impl Wal {
         saved: Option<LogId>,
         forgive: impl Fn(io::Error) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let (segments, mut suffix) = Segments::read(disk, forgive)?;
+        // A killed process leaves writes that were never synced, and from here on they count as durable.
+        let (segments, mut suffix) = Segments::read(disk, disk::sync_and_uncache, forgive)?;
         suffix.purge(saved);
         let election_ends = Arc::new(Some(Instant::now()).into());
         let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()?, election_ends };
@@ -51,7 +52,7 @@ impl Wal {
 
     /// What [`Wal::open`] would hold, without writing anything.
     pub fn peek(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Suffix> {
-        let (_, mut suffix) = Segments::read(disk, Err)?;
+        let (_, mut suffix) = Segments::read(disk, |_| Ok(()), Err)?;
         suffix.purge(saved);
         Ok(suffix)
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use alibi_replica::{AdminError, Epoch, Phase, create, examine, restore};
+use alibi_replica::{AdminError, Epoch, Phase, Source, create, examine, restore};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, PATIENCE};
@@ -29,7 +29,9 @@ impl Cluster {
         hosts.iter().for_each(|&host| self.kill(host));
         for &host in hosts {
             fs::remove_dir_all(self.data(host)).unwrap();
-            restore(source, &self.data(host), &self.hints, epoch, start, &[(); 0]).await.unwrap();
+            restore(&Source::read(source).unwrap(), &self.data(host), &self.hints, epoch, start, &[(); 0])
+                .await
+                .unwrap();
             self.start(host);
         }
     }
@@ -213,7 +215,7 @@ async fn most_of_a_restored_group_wait_for_the_last_since_it_may_alone_have_what
     let (mut cluster, history) = (restored_but_for_one(3).await, History::default());
     let (backup, last, epoch) = (cluster.path("backup"), cluster.peers[2], cluster.register().await.epoch);
     fs::remove_dir_all(cluster.data(2)).unwrap();
-    restore(&backup, &cluster.data(2), &cluster.hints, epoch, HIGH, &[(); 0]).await.unwrap();
+    restore(&Source::read(&backup).unwrap(), &cluster.data(2), &cluster.hints, epoch, HIGH, &[(); 0]).await.unwrap();
     cluster.start(2);
     cluster.settle(0..3).await;
     history.fill(&cluster.group(), 3, 1).await;
@@ -283,7 +285,16 @@ async fn a_lone_replica_that_was_moved_does_not_wait_for_the_one_that_it_replace
     cluster.kill(1);
     cluster.hints = cluster.peers[..3].into();
     let epoch = cluster.move_on(&cluster.peers[2..3]).await;
-    restore(&cluster.path("backup"), &cluster.data(2), &cluster.peers[2..3], epoch, HIGH, &[(); 0]).await.unwrap();
+    restore(
+        &Source::read(&cluster.path("backup")).unwrap(),
+        &cluster.data(2),
+        &cluster.peers[2..3],
+        epoch,
+        HIGH,
+        &[(); 0],
+    )
+    .await
+    .unwrap();
     cluster.start(2);
     history.check(&cluster, 2..3).await;
 }

@@ -1,7 +1,7 @@
 //! Changing members, forcing a group up, and backups.
 
 use alibi_base::Identity;
-use alibi_replica::{AdminError, Epoch, Phase, create, examine, restore, status};
+use alibi_replica::{AdminError, Epoch, Phase, Source, create, examine, restore, status};
 use alibi_rpc::{Error, Node};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
@@ -115,12 +115,41 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
     let first = admin.backup(&backup).await.unwrap();
     corrupt(&backup.join("files/rows-0"), 0.5);
     let refused =
-        restore(&backup, &cluster.data(3), &cluster.peers[3..], Epoch::default(), 0, &[(); 0]).await.unwrap_err();
+        restore(&Source::read(&backup).unwrap(), &cluster.data(3), &cluster.peers[3..], Epoch::default(), 0, &[(); 0])
+            .await
+            .unwrap_err();
     assert!(refused.to_string().contains("damaged"), "{refused}");
     history.fill(&cluster.group(), 3, 7).await;
     assert!(admin.backup(&backup).await.unwrap() > first);
     (0..3).for_each(|host| cluster.kill(host));
     restore_on_spares(&mut cluster, &backup, &history).await;
+}
+
+/// A failed sync leaves them so: sound to read, and under no manifest. Only a write has the system try again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_writes_again_all_that_a_failed_one_has_left() {
+    let (cluster, _) = filled().await;
+    let (admin, backup, long_ago) = (cluster.admin(), cluster.path("backup"), std::time::SystemTime::UNIX_EPOCH);
+    admin.backup(&backup).await.unwrap();
+    let file = std::fs::File::open(backup.join("files/rows-0")).unwrap();
+    file.set_modified(long_ago).unwrap();
+    admin.backup(&backup).await.unwrap();
+    assert_eq!(file.metadata().unwrap().modified().unwrap(), long_ago);
+    std::fs::remove_file(backup.join("manifest")).unwrap();
+    admin.backup(&backup).await.unwrap();
+    assert!(file.metadata().unwrap().modified().unwrap() > long_ago);
+}
+
+#[tokio::test]
+async fn a_restore_makes_nothing_in_its_source() {
+    let folder = tempfile::tempdir().unwrap();
+    let (source, data) = (folder.path().join("source"), folder.path().join("data"));
+    let members = [alibi_base::Peer { key: Identity::generate().public(), address: ([192, 0, 2, 1], 1).into() }];
+    create(&source, &members).unwrap();
+    ["wal", "files"].iter().for_each(|empty| std::fs::remove_dir(source.join(empty)).unwrap());
+    examine(&source).unwrap();
+    restore(&Source::read(&source).unwrap(), &data, &members, Epoch::default(), 0, &[(); 0]).await.unwrap();
+    assert_eq!(source.read_dir().unwrap().count(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -137,7 +166,7 @@ async fn restore_on_spares(cluster: &mut Cluster, source: &std::path::Path, hist
     cluster.hints = cluster.peers[3..].into();
     let epoch = cluster.move_on(&cluster.hints).await;
     for host in 3..6 {
-        restore(source, &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0]).await.unwrap();
+        restore(&Source::read(source).unwrap(), &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0]).await.unwrap();
         cluster.start(host);
     }
     history.fill(&cluster.group(), 3, 1).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_replica::{AdminError, Group, GroupError, Phase, Status, Unavailable, examine, restore};
+use alibi_replica::{AdminError, Group, GroupError, Phase, Source, Status, Unavailable, examine, restore};
 use futures_util::future::select_all;
 use rustix::process::Signal;
 
@@ -102,7 +102,9 @@ async fn a_restore_onto_new_hosts_fences_the_old_ones() {
         assert!(cluster.node.call(cluster.peers[host], &WitnessedCount, PATIENCE).await.unwrap().is_err());
     }
     for host in 3..6 {
-        restore(&backup, &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0]).await.unwrap();
+        restore(&Source::read(&backup).unwrap(), &cluster.data(host), &cluster.hints, epoch, 0, &[(); 0])
+            .await
+            .unwrap();
         cluster.start(host);
     }
     history.fill(&cluster.group(), 2, 1).await;

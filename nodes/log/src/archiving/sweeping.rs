@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use alibi_replica::Files;
 
-use crate::keeping::unheld;
+use crate::keeping::may_be_held;
 use crate::machine::Inventory;
-use crate::store::{Archive, Catalogue, Contents, Custody, Entry, Object, Source, with_eve};
+use crate::store::{Archive, Catalogue, Contents, Custody, Entry, Object, Source};
 
 /// The inventory must be of a moment after the store was found to have these objects.
 pub(crate) fn sweep<'a>(
@@ -27,7 +27,7 @@ pub(crate) fn sweep<'a>(
         let is_pruned = match inventory.segment(named.leaves.start).filter(|own| own.day == named.day) {
             Some(own) if own.pruned.is_none() => false,
             _ if inventory.catalogue.pruned.contains(&object.hash) => true,
-            _ => Some(named.day) <= last_pruned && !may_be_held(archive, &object, inventory, files),
+            _ => Some(named.day) <= last_pruned && !is_kept(archive, &object, inventory, files),
         };
         if is_pruned {
             archive.stores[store].remove_all(&inventory.catalogue.key.folder.path(path))?;
@@ -36,21 +36,19 @@ pub(crate) fn sweep<'a>(
     Ok(())
 }
 
-fn may_be_held(
+fn is_kept(
     archive: &Arc<Archive>,
     stray: &Object,
     Inventory { catalogue, holds, .. }: &Inventory,
     files: &Files,
 ) -> bool {
-    let is_unheld = || {
+    let is_held = || {
         let first = archive.blocks(&catalogue.keyed(stray), [0].into()).ok()?;
         let object = Object { contents: Contents::in_block(first.get(&0)?)?, hash: stray.hash };
         let Contents::Segment(segment) = object.contents.clone() else { return None };
         let entries = [(object.contents.id(), Entry { object, custody: Custody::Dropped })].into();
         let catalogue = Some(Catalogue { entries, ..Catalogue::new(catalogue.key, catalogue.cut) }.into());
-        let (source, only) = (Source { disk: files.clone(), catalogue, archive: Some(archive.clone()) }, [segment]);
-        unheld(&source, &only, holds, only.iter()).ok().map(|unheld| !unheld.is_empty())
+        Some(may_be_held(&Source { disk: files.clone(), catalogue, archive: Some(archive.clone()) }, &segment, holds))
     };
-    let is_covered = |day| holds.iter().any(|hold| with_eve(hold).takes_day(day));
-    matches!(&stray.contents, Contents::Segment(named) if is_covered(named.day)) && is_unheld() != Some(true)
+    !holds.is_empty() && is_held() != Some(false)
 }

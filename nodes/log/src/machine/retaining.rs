@@ -67,7 +67,7 @@ impl Log {
     }
 
     /// The number of the segment that was deleted there, if this copy has it.
-    fn still_has(&self, gone: &Pruned) -> Option<usize> {
+    pub fn still_has(&self, gone: &Pruned) -> Option<usize> {
         // After an earlier restore, later days' records may have taken those leaves.
         self.kept_segment(gone.leaves.start).filter(|&number| self.state.segments[number].day == gone.day)
     }
@@ -82,7 +82,7 @@ impl Log {
         if self.still_has(gone).is_some_and(is_shared) { self.prune_again(gone) } else { Ok(()) }
     }
 
-    /// Carries out again what was ordered after this copy of the shard was made.
+    /// Carries out the orders that a restore by a release up to 0.7 has logged.
     pub(super) fn repeat(&mut self, FirstOrders { holds, pruned }: FirstOrders) -> io::Result<()> {
         holds.into_iter().for_each(|(name, filter)| self.set_filter(name, filter));
         for gone in pruned {
@@ -118,7 +118,7 @@ impl Log {
         self.remove_files(&contents)
     }
 
-    /// One that was dropped counts as held by any hold on its day.
+    /// As those releases' commands judged it. One that was dropped counts as held by any hold on its day.
     pub(super) fn is_held(&self, segment: &Segment) -> io::Result<bool> {
         let mut holds = self.state.holds.values().filter(|hold| hold.takes_day(segment.day)).peekable();
         if holds.peek().is_none() {

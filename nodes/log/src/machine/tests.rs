@@ -3,6 +3,7 @@
 mod archiving;
 mod items;
 mod losing;
+mod restoring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
@@ -23,7 +24,7 @@ use super::state::FORMAT;
 use super::*;
 use crate::calls::{Cursor, Page, Read, Retained, Submit};
 use crate::keeping::{older, unheld};
-use crate::restoring::carrying_out;
+use crate::restoring::carry_out;
 use crate::store::{ReadError, Snapshot};
 use crate::{Filter, Orders, TILE_LEAVES};
 
@@ -478,7 +479,7 @@ async fn a_restore_that_repeats_a_prune_still_knows_which_held_stories_it_spared
     prunable(&pruned, Day(5)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
     hold(&mut pruned, "too late", 1, Some(story(4)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    carrying_out(&orders, 0, Vec::new()).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
     assert_eq!(days_left(&copy), [2, 9]);
     let is_whole = |filter| copy.view(Arc::default()).page(&filter, copy.tree().size, Cursor::default()).is_ok();
     assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
@@ -489,12 +490,14 @@ async fn log_of(clients: &[u8]) -> Log {
     let mut log = new_log(SMALL).await;
     for (place, &client) in clients.iter().enumerate() {
         let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
-        let commands = match client {
-            0 => [carrying_out(&Orders::default(), 0, Vec::new()), vec![Command::Name(clients[place + 1].into())]]
-                .concat(),
-            _ => vec![append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])],
+        let command = match client {
+            0 => {
+                carry_out(&mut log, None, &Orders::default(), 0, Vec::new()).unwrap();
+                Command::Name(clients[place + 1].into())
+            }
+            _ => append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))]),
         };
-        commands.into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+        log.apply(command).unwrap();
     }
     log
 }
@@ -510,7 +513,7 @@ async fn orders_after_pruning() -> Orders {
 
 async fn restored_after_pruning(copy: &[u8]) -> Log {
     let (mut log, orders) = (log_of(copy).await, orders_after_pruning().await);
-    carrying_out(&orders, 0, Vec::new()).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    carry_out(&mut log, None, &orders, 0, Vec::new()).unwrap();
     log
 }
 
@@ -518,9 +521,25 @@ async fn restored_after_pruning(copy: &[u8]) -> Log {
 async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     // The last two have a held receipt that was lost, and that nobody had deleted.
     for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 2), (&[1, 0, 6], 2)] {
-        assert_eq!(days_left(&restored_after_pruning(copy).await).len(), left, "{copy:?}");
-        let told = crate::restoring::left_unpruned(log_of(copy).await, &orders_after_pruning().await, 0).unwrap();
-        assert_eq!(told.first(), Some(&Day(1)).filter(|_| left > 0), "{copy:?}");
+        let log = restored_after_pruning(copy).await;
+        assert_eq!(days_left(&log).len(), left, "{copy:?}");
+        let is_told = log.still_has(&orders_after_pruning().await.pruned[0].record).is_some();
+        assert_eq!(is_told, left > 0, "{copy:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_restore_keeps_each_lost_receipt_that_a_prune_might_have_kept() {
+    let look_alike = Filter { stories: Some(["STORY-2".to_owned()].into()), ..Filter::default() };
+    let from = |day, filter| Filter { from: Some(Day(day)), ..filter };
+    let on_the_next_day = Filter { to: Some(Day(2)), ..from(2, story(3)) };
+    for (filter, left) in
+        [(look_alike, 2), (from(2, story(2)), 2), (from(7, story(2)), 2), (on_the_next_day, 2), (story(3), 0)]
+    {
+        let (mut copy, mut orders) = (log_of(&[1, 2]).await, orders_after_pruning().await);
+        orders.holds = [("case".into(), Hold { version: 1, filter: Some(filter.clone()) })].into();
+        carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
+        assert_eq!(days_left(&copy).len(), left, "{filter}");
     }
 }
 

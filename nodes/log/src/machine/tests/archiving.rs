@@ -10,7 +10,6 @@ use tokio::time::{Instant, advance};
 use super::*;
 use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
-use crate::restoring::sparing;
 use crate::store::{Archive, Contents, Custody, Key, Keyed, Object, Packer, SEALED_BYTES, Source};
 
 const BOTH: [usize; 2] = [0, 1];
@@ -244,6 +243,18 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
 }
 
 #[tokio::test]
+async fn the_rest_of_a_held_session_stays_in_the_stores_after_a_restore_has_lost_it() {
+    let mut restored = log_of_days(&[(3, 5), (9, 9)]).await;
+    with_archived_days(&[(1, 2), (1, 3), (2, 4), (9, 9)], move |_, stores, _| {
+        restored.apply(begin()).unwrap();
+        hold(&mut restored, "case", 1, Some(Filter { from: Some(Day(2)), to: Some(Day(2)), ..story(1) }));
+        stores.prune(&mut restored, Day(6));
+        assert_eq!(stores.swept(&restored), [2, 3]);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_restore_that_repeats_the_prune_of_a_dropped_segment_knows_which_held_stories_it_spared() {
     let days = [(4, 1), (1, 2), (9, 9)];
     let (mut pruned, mut orders) = (log_of_days(&days).await, Orders::default());
@@ -252,8 +263,7 @@ async fn a_restore_that_repeats_the_prune_of_a_dropped_segment_knows_which_held_
     hold(&mut pruned, "too late", 1, Some(story(4)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
     with_archived_days(&days, move |mut copy, stores, _| {
-        let commands = [sparing(&copy, stores.open(), &orders, 0), carrying_out(&orders, 0, Vec::new())].concat();
-        commands.into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+        carry_out(&mut copy, Some(stores.open()), &orders, 0, Vec::new()).unwrap();
         let is_whole = |filter| stores.view(&copy).page(&filter, copy.tree().size, Cursor::default()).is_ok();
         assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
         assert_eq!(stores.swept(&copy), [2]);

@@ -39,7 +39,7 @@ impl Shard {
 
     /// Restores it in the place of a shard whose head had these spans.
     fn restore(&mut self, spans: &[Span], today: u16) {
-        carrying_out(&Orders::default(), 0, spans.into()).into_iter().for_each(|command| self.apply(command));
+        self.commands.extend(carry_out(&mut self.log, None, &Orders::default(), 0, spans.into()).unwrap());
         self.apply(Command::Date(Day(today)));
     }
 

@@ -1,0 +1,22 @@
+//! What the operator is told of a shard's restore.
+
+use alibi_log::Plan;
+
+/// Each follows the shard's name.
+pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
+    let lacking =
+        "had a hold placed or released that neither the copy nor this folder has: repeat it before you prune.";
+    let kept = plan.kept_holds.iter().map(|name| {
+        format!("keeps the hold {name:?}, on which the copy and this folder differ: release it if it has ended.")
+    });
+    let doubtful = plan.doubtful_days.iter().map(|day| {
+        format!("leaves out a pruning of {day} that the copy has, and that may never have taken effect: prune again.")
+    });
+    let unpruned = plan.unpruned_days.iter().map(|day| {
+        format!(
+            "keeps a whole segment of {day}, which was pruned, for a held receipt that may have been lost before that. \
+             Pruned receipts may be back with it: prune again once the hold is released."
+        )
+    });
+    plan.lacks_a_hold.then(|| lacking.to_owned()).into_iter().chain(kept).chain(doubtful).chain(unpruned)
+}

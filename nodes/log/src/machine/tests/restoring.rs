@@ -1,0 +1,72 @@
+//! Restores from folders whose logs end with orders that may never have been committed.
+
+use alibi_base::Peer;
+use alibi_records::witness::{EntryId, Epoch, Held, Register};
+
+use super::*;
+use crate::{Plan, Restoring};
+
+/// The term of a survivor's commands, and the index before the first.
+const START: u64 = 1 << 30;
+
+/// Restores from a survivor that has logged these commands. The witnesses last heard of that entry.
+async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (Log, Plan) {
+    let folder = tempfile::tempdir().unwrap();
+    let [empty, source, data] = ["empty", "source", "data"].map(|name| folder.path().join(name));
+    let (replicas, epoch) = ([Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() }], Epoch::default());
+    alibi_replica::create(&empty, &replicas).unwrap();
+    let empty = alibi_replica::Source::read(&empty).unwrap();
+    alibi_replica::restore(&empty, &source, &replicas, epoch, START, logged).await.unwrap();
+    let head = new_log(SMALL).await.head();
+    let last = Register { epoch, voters: replicas.into(), next: Vec::new(), committed: Some(witnessed), head };
+    let moved = &Held { epoch: Epoch::after(epoch), before: vec![last], ..Held::default() };
+    let restoring = Restoring { source: &source, archive: None, shard: 0, absent_on: None, orders, moved };
+    let plan = restoring.plan().await.unwrap();
+    plan.fill(&data, &replicas, 2 * START).await.unwrap();
+    (alibi_replica::replay(&data, &Limits::FORMAT_1).unwrap(), plan)
+}
+
+/// The commands that save a receipt on each of two days, and the log that they give.
+async fn two_days() -> (Vec<Command>, Log) {
+    let (mut log, mut rng, context) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(0), context(1, 0));
+    let saves = [1, 2].map(|day| {
+        let save = append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))]);
+        log.apply(save.clone()).unwrap();
+        save
+    });
+    (saves.into(), log)
+}
+
+fn held() -> Orders {
+    Orders { holds: [("case".into(), Hold { version: 1, filter: Some(story(1)) })].into(), pruned: Vec::new() }
+}
+
+/// Where the witnesses may stand when a log has so many commands, and whether that shows the last to be committed.
+fn endings(commands: usize) -> [(EntryId, bool); 4] {
+    let at = |term, index| EntryId { term: START + term, index: START + index as u64 };
+    [(at(0, commands), true), (at(0, commands - 1), false), (at(1, commands), false), (at(1, commands + 9), false)]
+}
+
+#[tokio::test]
+async fn a_prune_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed() {
+    let (mut logged, log) = two_days().await;
+    logged.push(order_to_prune(prunable(&log, Day(2)).remove(0)));
+    for (witnessed, is_committed) in endings(logged.len()) {
+        let (log, plan) = restored(&logged, witnessed, &held()).await;
+        assert_eq!(days_left(&log), [1, 2][usize::from(is_committed)..], "{witnessed:?}");
+        assert_eq!(plan.doubtful_days.is_empty(), is_committed);
+    }
+}
+
+#[tokio::test]
+async fn a_release_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed() {
+    let change = |version, filter| Command::Hold { name: "case".into(), hold: Hold { version, filter } };
+    let logged = [change(1, Some(story(1))), change(2, None)];
+    for (witnessed, is_committed) in endings(logged.len()) {
+        for orders in [held(), Orders::default()] {
+            let (log, plan) = restored(&logged, witnessed, &orders).await;
+            assert_eq!(log.holds()["case"].filter.is_none(), is_committed, "{witnessed:?}");
+            assert_eq!(plan.kept_holds.is_empty(), is_committed);
+        }
+    }
+}
