@@ -71,7 +71,7 @@ fn an_area_is_read_only_once_and_settings_shows_where_it_lies() {
 fn no_command_sends_her_key_or_a_part_of_her_policy_or_less_than_she_gave() {
     let network = Network::start();
     let invitation = network.invite("ana");
-    network.run(&["join", &invitation, "--home", "ana", "--never", "FR"]).fails(1, "a region that you forbid");
+    network.run(&["join", &invitation, "--home", "ana", "--never", "FR"]).fails(1, "the bureau is in FR");
     network.run(&["join", &invitation, "--home", "ana", "--never", FAR]).ok();
     let key = fs::read_to_string(network.path("ana/identity.key")).unwrap();
     let area = r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#;
@@ -94,7 +94,8 @@ fn no_command_sends_her_key_or_a_part_of_her_policy_or_less_than_she_gave() {
             ("--never China Iran", "the rest of the list"),
             ("/dev/stdin", "nothing came from it"),
         ] {
-            run(command, typed, std::io::pipe().unwrap().0.into()).fails(2, cause);
+            let ended = std::io::pipe().unwrap().0;
+run(command, typed, ended.into()).fails(2, cause);
         }
     }
     run("send", "-", file("ana/identity.key")).fails(2, "your secret key");

@@ -49,6 +49,12 @@ impl Default for Policy {
 }
 
 impl Policy {
+    /// Its countries in which some of the disc may lie.
+    pub fn countries_touched(&self, disc: Disc) -> Vec<Country> {
+        let regions = |country| crate::Borders::current().regions(&Self::new([country], false));
+        self.never.iter().copied().filter(|&country| regions(country).is_ok_and(|it| it.touches(disc))).collect()
+    }
+
     /// These limits keep an encoded policy under 4.5 KB.
     pub const MOST_AREAS: usize = 256;
     pub const MOST_ALLIANCES: usize = 8;

@@ -157,6 +157,19 @@ impl Contacts {
         Self { volunteers: self.volunteers.clone(), landmarks: self.landmarks.clone(), bureaus }
     }
 
+    /// These, and then whatever else the older ones name.
+    pub fn before(mut self, older: &Self) -> Self {
+        let Self { mut volunteers, mut landmarks, mut bureaus } = older.clone();
+        for relays in [&mut volunteers, &mut landmarks] {
+            relays.retain(|(it, _)| self.volunteers.iter().chain(&self.landmarks).all(|(known, _)| known.key != it.key));
+        }
+        bureaus.retain(|it| self.bureaus.iter().all(|known| known.peer.key != it.peer.key));
+        self.volunteers.append(&mut volunteers);
+        self.landmarks.append(&mut landmarks);
+        self.bureaus.append(&mut bureaus);
+        self
+    }
+
     /// Whether a client could start from these alone.
     pub fn suffice(&self) -> bool {
         !self.volunteers.is_empty() && !self.bureaus.is_empty()

@@ -20,7 +20,7 @@ mod reassembly;
 use std::time::Duration;
 
 pub use far::{Bell, Streams};
-pub use near::{Carrier, Program, Proof, Stream, StreamError};
+pub use near::{Amend, Carrier, Program, Proof, Stream, StreamError};
 pub use owner::{FarEnd, Guests, Stranger};
 
 /// The most that a request or a reply adds to its bytes.

@@ -158,20 +158,18 @@ impl Reporter {
     /// What the latest command that connected was told, and then whatever else her invitation names.
     pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
-        let mut all: Contacts = cached.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
-        let Contacts { mut volunteers, mut landmarks, mut bureaus } = (*self.contacts).clone();
-        for relays in [&mut volunteers, &mut landmarks] {
-            relays.retain(|(it, _)| all.volunteers.iter().chain(&all.landmarks).all(|(known, _)| known.key != it.key));
-        }
-        bureaus.retain(|it| all.bureaus.iter().all(|known| known.peer.key != it.peer.key));
-        all.volunteers.append(&mut volunteers);
-        all.landmarks.append(&mut landmarks);
-        all.bureaus.append(&mut bureaus);
-        Ok(all)
+        Ok(cached.and_then(|bytes| codec::decode::<Contacts>(&bytes).ok()).unwrap_or_default().before(&self.first_contacts()))
+    }
+
+    /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
+    fn first_contacts(&self) -> Arc<Contacts> {
+        read::<Contacts>(&found_path(&self.home)).map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
     }
 
     /// Makes these the contacts that her next command starts from.
     pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
+        // A program that is running may put its older ones back into the store.
+        write(&found_path(&self.home), contacts)?;
         let (mut store, _) = Store::open(&self.home.data(), || {})?;
         store.write(self.identity.public(), Slot::Contacts, Some(codec::encode(contacts)), true);
         store.close().context(Refusal::Storage)
@@ -210,7 +208,7 @@ impl Reporter {
             hint: self.town()?.map(|town| town.place),
             timing: crate::timing(steady == Some(true)),
             bureaus,
-            contacts: self.contacts.clone(),
+            contacts: self.first_contacts(),
             policy,
             start_anywhere: start_anywhere == Some(true),
             max_unproved,
@@ -230,6 +228,10 @@ pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
 
 pub(super) fn contacts_path(home: &Home) -> PathBuf {
     home.path().join("contacts.toml")
+}
+
+fn found_path(home: &Home) -> PathBuf {
+home.path().join("found.toml")
 }
 
 fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {

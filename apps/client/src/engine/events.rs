@@ -169,6 +169,15 @@ impl Core {
         }
     }
 
+    /// Takes the contacts that another of her programs has, if its own lead nowhere.
+    pub fn hear_of_contacts(&mut self, contacts: Contacts, now: alibi_base::Stamp, shared: &mut super::DriverState) {
+        let turn = &mut Turn::new(now, shared);
+        if self.control().is_none() && self.dialer.trouble(self.is_ipv6_only(), now).is_some() {
+            self.take_contacts(contacts, turn);
+            self.dialer.start_afresh();
+        }
+    }
+
     fn take_contacts(&mut self, contacts: Contacts, turn: &mut Turn) {
         if contacts.suffice() {
             turn.keep(Slot::Contacts, &contacts);

@@ -71,9 +71,15 @@ impl Core {
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
                     self.dialer.trouble(self.is_ipv6_only(), turn.now)
                 }
+                // Nor does a node's silence say anything of that node while no relay answers her.
+                Refusal::Plan(plan) if plan.cause == Cause::NoPlanner && self.is_offline(turn) => Some(Refusal::NoRelayAnswers),
                 refusal => Some(refusal),
             }
         })
+    }
+
+    fn is_offline(&self, turn: &Turn) -> bool {
+        self.dialer.trouble(self.is_ipv6_only(), turn.now) == Some(Refusal::NoRelayAnswers)
     }
 
     /// Names her bureau in place of circuits that fail, if that is where they stop. Another bureau may be serving her plans.

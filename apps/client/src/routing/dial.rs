@@ -12,8 +12,9 @@ use alibi_base::{Peer, PublicKey, Stamp, codec};
 use alibi_onion::Outgoing;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
-use alibi_protocol::{Bureau, Contact, Contacts, Dismissal};
+use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, advice};
 use alibi_records::receipts::Link;
+use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::roll_call::RollCall;
@@ -91,6 +92,10 @@ pub struct Dialer {
     hidden_from: Option<Policy>,
     /// The volunteers outside that policy's regions. No packet goes to any other relay.
     doors: Vec<Contact>,
+    /// Volunteers of her earlier plans, which stand in for the contacts that her policy takes away.
+    spares: Vec<Contact>,
+    /// What to say if it takes all.
+    shut_in: Option<Box<Refusal>>,
     /// The name of every bureau that she has heard of. Contacts leave out one that is down.
     pub names: BTreeSet<String>,
     /// The wait before a second circuit races the first.
@@ -129,7 +134,7 @@ impl Dialer {
             invited,
             cached,
             hidden_from,
-            doors: Vec::new(),
+            doors: Vec::new(), spares: Vec::new(), shut_in: None,
             stagger,
             lanes: Default::default(),
             calling_since: None,
@@ -152,8 +157,34 @@ impl Dialer {
         self.find_doors();
     }
 
+    /// Takes the relays of her earlier plans.
+    pub fn stand_by<'a>(&mut self, planned: impl Iterator<Item = &'a Entry> + Clone) {
+        if self.doors.len() < self.volunteers().count() {
+            self.spares = Contacts::naming(planned.filter(|relay| !relay.is_anchor()));
+            self.find_doors();
+        }
+    }
+
     fn find_doors(&mut self) {
-        self.doors = outside(self.hidden_from.as_ref(), self.volunteers());
+        let policy = self.hidden_from.as_ref();
+        let mut doors = outside(policy, self.volunteers());
+        for spare in outside(policy, self.spares.iter().copied()) {
+            if !doors.contains(&spare) && self.volunteers().all(|(known, _)| known.key != spare.0.key) {
+                doors.push(spare);
+            }
+        }
+        doors.truncate(self.volunteers().count());
+        self.shut_in = policy.filter(|_| doors.is_empty()).map(|policy| self.why_shut_in(policy).into());
+        self.doors = doors;
+    }
+
+    /// No other relay would help if she forbids every bureau too.
+    fn why_shut_in(&self, policy: &Policy) -> Refusal {
+        let countries = Vec::from_iter(self.bureaus().map(|bureau| policy.countries_touched(bureau.place)));
+        if countries.is_empty() || countries.iter().any(Vec::is_empty) {
+            return Refusal::OnlyForbiddenRelays;
+        }
+        advice::Cause::EndpointInside(BTreeSet::from_iter(countries.concat()).into_iter().collect()).into()
     }
 
     pub fn cache(&mut self, contacts: Contacts) {
@@ -368,7 +399,7 @@ impl Dialer {
         let knows = |ipv6| of_family(self.doors.iter().copied(), ipv6).next().is_some();
         (!knows(ipv6_only)).then(|| match ipv6_only {
             _ if self.volunteers().next().is_none() => Refusal::NoVolunteerKnown,
-            _ if self.doors.is_empty() => Refusal::OnlyForbiddenRelays,
+            _ if let Some(cause) = &self.shut_in => Refusal::clone(cause),
             true => Refusal::NoIpv6Relay,
             false => Refusal::NoIpv6Route,
         })
@@ -376,8 +407,10 @@ impl Dialer {
 
     /// Why no circuit is open, once she can tell. One lost circuit must not pass for silence.
     pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
-        let calls = &self.lanes.iter().find(|lane| lane.roll_call.is_answered()).unwrap_or(&self.lanes[0]).roll_call;
+let is_heard = |lane: &&Lane| lane.roll_call.is_answered() && !lane.roll_call.has_fallen_silent();
+        let calls = &self.lanes.iter().find(is_heard).unwrap_or(&self.lanes[0]).roll_call;
         let silence = match self.reach {
+            _ if calls.has_fallen_silent() => Refusal::NoRelayAnswers,
             // On such a link any hop can seem silent.
             _ if calls.is_answered() && !calls.is_clear() => Refusal::RelaysAnswerLate,
             Reach::AllRelays => Refusal::BureauSilent,

@@ -2,6 +2,7 @@
 
 use alibi_base::{Hash, codec};
 use alibi_protocol::advice::Goal;
+use alibi_records::snapshot::Entry;
 
 use crate::platform::store::{Kept, Slot};
 use crate::routing::chooser::Memory;
@@ -31,6 +32,10 @@ impl Memories {
     pub fn put(&mut self, name: Hash, memory: Memory) {
         self.0.insert(0, (name, memory));
         self.0.truncate(GOALS_REMEMBERED);
+    }
+
+    pub fn planned_relays(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.0.iter().flat_map(|(_, memory)| memory.planned_relays())
     }
 
     pub fn forget_plans(&mut self) {

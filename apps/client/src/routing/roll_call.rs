@@ -27,12 +27,15 @@ const FIRST_CALLED: usize = 12;
 const PROMPT: Duration = Duration::from_millis(600);
 /// From the first call until all have been called, and a circuit through one that answered has had time to open.
 const FAIR_TRY: Duration = Duration::from_secs(2);
+const SILENT_CALLS: u32 = 8;
 
 #[derive(Default)]
 pub struct RollCall {
     /// The one that was called longest ago comes first.
     roll: Vec<Called>,
     calls: u32,
+    /// The calls since any relay last answered.
+    unanswered: u32,
     first_at: Option<Stamp>,
     next_at: Option<Stamp>,
     /// Whether a prompt answer has come since the call before the latest.
@@ -85,6 +88,7 @@ impl RollCall {
         self.roll.iter().filter(|it| it.due).for_each(|it| turn.open(LinkId(it.nonce), link, it.relay));
         self.roll.sort_by_key(|called| called.due);
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
+self.unanswered += 1;
         (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
     }
 
@@ -121,7 +125,7 @@ impl RollCall {
         if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
             self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);
             self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + self.prompt_within);
-            called.answered = true;
+(called.answered, self.unanswered) = (true, 0);
         }
         was_silent && self.is_answered()
     }
@@ -139,6 +143,11 @@ impl RollCall {
     /// Whether it has gone on for long enough that silence means anything.
     pub fn has_tried(&self, now: Stamp) -> bool {
         self.first_at.is_some_and(|at| at + FAIR_TRY <= now)
+    }
+
+    /// Whether all has been silent for so long that earlier answers say nothing of her link now.
+    pub fn has_fallen_silent(&self) -> bool {
+        self.unanswered > SILENT_CALLS
     }
 
     pub fn is_answered(&self) -> bool {

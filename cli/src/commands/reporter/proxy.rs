@@ -52,7 +52,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     warning.abort();
     let (tally, saved) = running::close(&line).await;
     eprintln!("{}", running::in_words(&tally));
-    Ok(if saved && tally.unproved.trips == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if saved && tally.unproved.trips + tally.pending.trips == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Ends if the client does.

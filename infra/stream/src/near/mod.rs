@@ -1,5 +1,6 @@
 //! A client's stream: it moves bytes between a program's connection and round trips.
 
+mod amend;
 pub(crate) mod state;
 
 use std::io;
@@ -7,6 +8,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, Token};
+pub use amend::Amend;
+use amend::Amended;
 use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
@@ -103,7 +106,7 @@ impl<C: Carrier> Stream<C> {
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
     pub async fn carry(&self, program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
-        self.carry_through(program, |reader| Box::new(reader), nudge).await
+        self.carry_through(program, |reader| Box::new(reader), (), nudge).await
     }
 
     /// The same, but the service gets what `filter` makes of the program's bytes.
@@ -111,11 +114,13 @@ impl<C: Carrier> Stream<C> {
         &self,
         mut program: Program,
         filter: impl for<'a> FnOnce(ReadHalf<'a>) -> Box<dyn AsyncRead + Unpin + Send + 'a>,
+amend: impl Amend,
         nudge: &Notify,
     ) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
-        let has_left = |writer: &WriteHalf<'_>| FarEnd::has_left(writer.as_ref());
-        program.finished = self.pump(filter(reader), writer, end_cleanly, has_left, None, nudge).await?;
+let has_left = |writer: &Amended<'_, _>| FarEnd::has_left(writer.0.as_ref());
+let end = async |writer: &mut Amended<'_, _>| end_cleanly(&mut writer.0).await;
+program.finished = self.pump(filter(reader), Amended(writer, amend), end, has_left, None, nudge).await?;
         Ok(())
     }
 

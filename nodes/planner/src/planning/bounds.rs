@@ -250,9 +250,3 @@ pub(super) fn disc(anchor: &Node) -> Disc {
 }
 
 /// The forbidden countries that a disc touches.
-pub(super) fn countries_touched(policy: &Policy, disc: Disc) -> Vec<Country> {
-    let touches = |country: &Country| {
-        Borders::current().regions(&Policy::new([*country], false)).is_ok_and(|regions| regions.touches(disc))
-    };
-    policy.never.iter().copied().filter(touches).collect()
-}

@@ -5,7 +5,6 @@ use alibi_protocol::advice::{Cause, Goal, Request};
 use rand::Rng;
 
 use super::Planning;
-use super::bounds::countries_touched;
 use super::graph::has_a_way;
 use super::scene::Scene;
 use super::score::{FAIR_SLACK, LEAST_SLACK};
@@ -23,7 +22,7 @@ impl Planning {
         let Setting { map, request, her, bounds, supply, .. } = search.scene.setting;
         if let Some(disc) = her.surely(|disc| bounds.forbids(disc)) {
             let cause = if her.basis == Basis::Said { Cause::TownInside } else { Cause::ClientInside };
-            return cause(countries_touched(&request.goal.policy, disc));
+            return cause(request.goal.policy.countries_touched(disc));
         }
         if her.surely(|disc| bounds.is_beside_bureau(disc)).is_some() {
             return Cause::SameCountry;

@@ -7,7 +7,7 @@ use alibi_protocol::advice::{Cause, LastMile, Purpose, Request};
 use foldhash::HashSet;
 
 use super::Planning;
-use super::bounds::{Bounds, countries_touched, disc};
+use super::bounds::{Bounds, disc};
 use super::score::{Class, Deviations, Stage};
 use super::whereabouts::Whereabouts;
 use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
@@ -97,7 +97,7 @@ impl<'a> Setting<'a> {
     pub fn hopeless(&self) -> Option<Cause> {
         let (policy, endpoint) = (&self.request.goal.policy, disc(self.endpoint));
         if self.bounds.forbids(endpoint) {
-            return Some(Cause::EndpointInside(countries_touched(policy, endpoint)));
+            return Some(Cause::EndpointInside(policy.countries_touched(endpoint)));
         }
         (!self.endpoint.entry.is_steady()).then_some(Cause::UnsteadyEndpoint)
     }

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::wire::{self, Ask, Call, Terms, Told};
+use super::wire::{self, Ask, Call, HEARTBEAT, Terms, Told};
 use crate::app::handle::{Order, Tellers, Waiters};
 use crate::{Client, Profile, Reporter, Status, Unfinished};
 
@@ -79,7 +79,7 @@ struct Borrowed {
 impl Borrowed {
     async fn run(mut self, mut orders: UnboundedReceiver<Order>, mut told: UnboundedReceiver<Told>) {
         let mut is_abandoned = false;
-        let gone = || Told::Status(Status::Stopped(Err(Unfinished::Failed("your app, which ran it, is gone".into()))));
+        let gone = || Told::Status(Status::Stopped(Err(Unfinished::Failed("your app, which ran it, is gone or stopped".into()))));
         while !matches!(*self.tellers.status.borrow(), Status::Stopped(_)) {
             tokio::select! {
                 order = orders.recv() => {
@@ -88,7 +88,7 @@ impl Borrowed {
                     self.pass_on(order);
                 }
                 told = told.recv() => self.hear(told.unwrap_or_else(gone)),
-                () = tokio::time::sleep(PATIENCE), if is_abandoned => self.hear(gone()),
+                () = tokio::time::sleep(if is_abandoned { PATIENCE } else { 4 * HEARTBEAT }) => self.hear(gone()),
             }
         }
     }
@@ -117,6 +117,7 @@ impl Borrowed {
 
     fn hear(&mut self, told: Told) {
         match told {
+Told::Alive => {}
             Told::Status(status) => drop(self.tellers.status.send_replace(status)),
             Told::Flow(flow) => drop(self.tellers.flow.send_replace(flow)),
             Told::Bell(stream) => drop(self.tellers.bells.send(stream)),
@@ -131,5 +132,22 @@ impl Borrowed {
                 self.waiters.remove(&number).zip(saved).map(|(waiters, saved)| waiters.saved.send(saved));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_waits_for_its_app_only_while_that_shows_life() {
+        let ((asks, _asked), (tell, told), (order, orders)) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+        let (_client, tellers) = Client::over(move |it| drop(order.send(it)));
+        let loan = tokio::spawn(Borrowed { asks, tellers, waiters: HashMap::default(), offers: 0, stop: None }.run(orders, told));
+        for _ in 0..20 {
+            tokio::time::sleep(HEARTBEAT).await;
+            tell.send(Told::Alive).unwrap();
+        }
+        assert!(tokio::time::timeout(5 * HEARTBEAT, loan).await.is_ok());
     }
 }

@@ -7,22 +7,27 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use alibi_protocol::Contacts;
+use alibi_records::Network;
 use alibi_protocol::mail::read_frame;
 use alibi_records::receipts::LENT_FOR;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::wire::{self, Ask, Call, MAX_FRAME_BYTES, Terms, Told};
+use super::wire::{self, Ask, Call, HEARTBEAT, MAX_FRAME_BYTES, Terms, Told};
 use crate::platform::standing_counts::StandingCounts;
 use crate::{Client, NoReply, Profile, Reporter, Settings, Status, Trip};
 
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
-/// Each client follows every other's ledger, so 40 would use up the files that a program may usually open.
+const ACCEPT_WAIT: Duration = Duration::from_millis(200);
+/// Each client has threads and open files. Commands beyond these start their own.
+const MOST_LENT: usize = 16;
 const MOST_IDLE: usize = 16;
 
 /// The socket at which her commands find the app.
@@ -36,8 +41,18 @@ pub struct Lender {
 struct Stock {
     reporter: Reporter,
     stop: CancellationToken,
+places: Semaphore,
     /// Each with a ticket, by which the task that put it back finds it again.
-    idle: Mutex<Vec<(u64, Terms, Client)>>,
+    idle: Mutex<Vec<(u64, Basis, Client)>>,
+}
+
+/// All that a client was started from.
+#[derive(PartialEq)]
+struct Basis {
+    terms: Terms,
+    network: Network,
+    contacts: Arc<Contacts>,
+    start_anywhere: bool,
 }
 
 impl Lender {
@@ -49,7 +64,7 @@ impl Lender {
         listener.set_nonblocking(true)?;
         Ok(Self {
             listener: listener.try_into()?,
-            stock: Arc::new(Stock { reporter, stop, idle: Mutex::default() }),
+            stock: Arc::new(Stock { reporter, stop, places: Semaphore::new(MOST_LENT), idle: Mutex::default() }),
             _home,
         })
     }
@@ -58,10 +73,12 @@ impl Lender {
     pub async fn serve(self) {
         let (Self { listener, stock, _home }, mut loans) = (self, JoinSet::new());
         loans.spawn(stock.clone().close_what_was_left());
-        while let Some(Ok((command, _))) = stock.stop.run_until_cancelled(listener.accept()).await {
-            if wire::is_own(&command) && !stock.stop.is_cancelled() {
-                loans.spawn(stock.clone().answer(command));
-            }
+while let Some(accepted) = stock.stop.run_until_cancelled(listener.accept()).await {
+match accepted {
+Ok((command, _)) if wire::is_own(&command) && !stock.stop.is_cancelled() => _ = loans.spawn(stock.clone().answer(command)),
+Ok(_) => {}
+Err(_) => sleep(ACCEPT_WAIT).await,
+}
             while loans.try_join_next().is_some() {}
         }
         drop(listener);
@@ -85,11 +102,22 @@ impl Stock {
             Call::Key => return Ok(command.write_all(&self.reporter.identity.seed()).await?),
             Call::Borrow(terms) => terms,
         };
-        let client = match self.take(|(_, its, client)| *its == terms && is_ready(client)) {
-            Some(client) => client,
-            None => self.start(terms.clone())?,
-        };
-        let (told, asks) = wire::channels(command);
+let place = self.places.try_acquire()?;
+let (reporter, profile) = self.read_home(terms.clone())?;
+let (network, contacts) = (reporter.network.clone(), profile.contacts.clone());
+let basis = Basis { terms, network, contacts, start_anywhere: profile.start_anywhere };
+let client = match self.take(|(_, its, client)| *its == basis && is_ready(client)) {
+    Some(client) => client,
+    None => Client::start_to_lend(&reporter, profile)?,
+};
+let (told, asks) = wire::channels(command);
+let beats = told.downgrade();
+tokio::spawn(async move {
+sleep(HEARTBEAT).await;
+    while beats.upgrade().is_some_and(|told| told.send(Told::Alive).is_ok()) {
+        sleep(HEARTBEAT).await;
+    }
+});
         let mut loan = Loan::new(client.clone(), told.clone());
         if self.stop.run_until_cancelled(loan.run(asks)).await != Some(Ending::Returned) {
             client.withdraw();
@@ -99,9 +127,9 @@ impl Stock {
             return Ok(());
         }
         let ticket = rand::random();
-        let oldest = self.put_back(ticket, terms, client);
+        let oldest = self.put_back(ticket, basis, client);
         told.send(Told::Status(Status::Stopped(Ok(())))).ok();
-        drop((loan, told));
+        drop((loan, told, place));
         let linger = async {
             timeout(LENT_FOR, self.stop.cancelled()).await.ok();
             close(self.take(|(its, ..)| *its == ticket)).await
@@ -111,21 +139,23 @@ impl Stock {
     }
 
     /// Returns the one that there is then no room for.
-    fn put_back(&self, ticket: u64, terms: Terms, client: Client) -> Option<Client> {
+    fn put_back(&self, ticket: u64, basis: Basis, client: Client) -> Option<Client> {
         let mut idle = self.idle.lock();
-        idle.push((ticket, terms, client));
+        idle.push((ticket, basis, client));
         (idle.len() > MOST_IDLE).then(|| idle.remove(0).2)
     }
 
     /// The one that was put back last, so that any others can close.
-    fn take(&self, is_wanted: impl Fn(&(u64, Terms, Client)) -> bool) -> Option<Client> {
+    fn take(&self, is_wanted: impl Fn(&(u64, Basis, Client)) -> bool) -> Option<Client> {
         let mut idle = self.idle.lock();
         idle.iter().rposition(is_wanted).map(|place| idle.remove(place).2)
     }
 
-    fn start(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<Client> {
-        let profile = self.reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
-        Client::start_to_lend(&self.reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile })
+    /// Her other commands may have changed it since the app started.
+    fn read_home(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<(Reporter, Profile)> {
+        let reporter = Reporter::open_with(self.reporter.home.clone(), Some(self.reporter.identity.clone()))?;
+        let profile = reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
+        Ok((reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile }))
     }
 }
 

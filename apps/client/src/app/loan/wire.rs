@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 use alibi_base::{Home, codec, version};
 use alibi_proof::{Policy, Timing, Timings, Verdict};
@@ -20,6 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use crate::{Bureaus, Flow, NoReply, Profile, Status};
 
 pub const MAX_FRAME_BYTES: u32 = 1 << 20;
+pub const HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// What a command says first.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub enum Told {
         number: u64,
         saved: Option<(ClaimId, Verdict)>,
     },
+    /// Comes at each [`HEARTBEAT`].
+    Alive,
 }
 
 impl Terms {

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,8 @@ pub struct Others {
     folder: PathBuf,
     /// How the names of this program's own files begin.
     own: String,
-    followed: Vec<(OsString, File, Replay)>,
+    /// Each with the bytes read of it. None is kept open, since many clients of one program would each keep all.
+    followed: Vec<(OsString, u64, Replay)>,
     /// The folder's version, and when that was first seen.
     seen: Option<(Version, Instant)>,
     /// The version under which it was listed so late that any further change must make another.
@@ -50,6 +51,17 @@ impl Others {
 
     /// Tells all that other programs had written when this was called, unless it was told before.
     pub fn look(&mut self, mut tell: impl FnMut(Values)) -> io::Result<()> {
+        // A file is removed only once another holds what it did, so then there is one more to find.
+        loop {
+            self.list_if_changed()?;
+            match self.read(&mut tell) {
+                Err(why) if why.kind() == io::ErrorKind::NotFound && self.list()? => self.listed = None,
+                read => return read,
+            }
+        }
+    }
+
+    fn list_if_changed(&mut self) -> io::Result<()> {
         if self.listed.as_ref().is_none_or(|(folder, listed)| version(folder) != Some(*listed)) {
             self.listed = None;
             let folder = File::open(&self.folder)?;
@@ -59,33 +71,31 @@ impl Others {
             self.list()?;
             self.listed = settled.map(|(version, _)| (folder, version));
         }
-        for (_, file, replay) in &mut self.followed {
-            if file.read_to_end(&mut replay.unread)? > 0 {
+        Ok(())
+    }
+
+    fn read(&mut self, tell: &mut impl FnMut(Values)) -> io::Result<()> {
+        for (name, offset, replay) in &mut self.followed {
+            let (mut file, before) = (File::open(self.folder.join(name))?, replay.unread.len());
+            file.seek(SeekFrom::Start(*offset))?;
+            let count = file.read_to_end(&mut replay.unread).inspect_err(|_| replay.unread.truncate(before))?;
+            if count > 0 {
+                *offset += count as u64;
                 tell(replay.advance().ok_or_else(|| io::Error::other("a ledger has another format"))?.values);
             }
         }
         Ok(())
     }
 
-    fn list(&mut self) -> io::Result<()> {
-        let list = || ledger::names(&self.folder, &[ledger::EXTENSION]);
-        // A file is removed only once another holds what it did, so then there is one more to find.
-        'listing: loop {
-            let mut names = list()?;
-            let listed = names.clone();
-            names.retain(|name| !name.as_encoded_bytes().starts_with(self.own.as_bytes()));
-            self.followed.retain(|(name, ..)| names.contains(name));
-            names.retain(|name| self.followed.iter().all(|(known, ..)| known != name));
-            for name in names {
-                match File::open(self.folder.join(&name)) {
-                    Err(why) if why.kind() == io::ErrorKind::NotFound && list()? != listed => {
-                        continue 'listing;
-                    }
-                    file => self.followed.push((name, file?, Replay::default())),
-                }
-            }
-            return Ok(());
-        }
+    /// Returns whether one that it followed has gone.
+    fn list(&mut self) -> io::Result<bool> {
+        let (mut names, before) = (ledger::names(&self.folder, &[ledger::EXTENSION])?, self.followed.len());
+        names.retain(|name| !name.as_encoded_bytes().starts_with(self.own.as_bytes()));
+        self.followed.retain(|(name, ..)| names.contains(name));
+        let has_gone = self.followed.len() < before;
+        names.retain(|name| self.followed.iter().all(|(known, ..)| known != name));
+        self.followed.extend(names.into_iter().map(|name| (name, 0, Replay::default())));
+        Ok(has_gone)
     }
 }
 
@@ -102,6 +112,17 @@ mod tests {
         let times = [[0, 0], [10_000_000; 2], [123_456_789, 0], [123_456_700; 2]];
         let waits = times.map(|nanos| settling_time(nanos.map(|nanos| (1, nanos))));
         assert_eq!(waits, [COARSEST_TIME, COARSEST_TIME, COARSEST_TIME, COARSEST_TICK]);
+    }
+
+    #[test]
+    fn following_ledgers_keeps_none_of_them_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let change = ((PublicKey([7; 32]), Slot::Snapshot), Some(vec![1]));
+        Ledger::open(folder.path()).unwrap().commit(Changes::from_iter([change])).unwrap();
+        let (mut others, mut told) = (Others::new(folder.path(), "own"), 0);
+        others.look(|values| told += values.len()).unwrap();
+        let mut open = std::fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|it| it.path().read_link());
+        assert!(told == 1 && open.all(|path| path.parent() != Some(folder.path())));
     }
 
     #[test]

@@ -31,6 +31,10 @@ impl Memory {
         Some(Self { guards, ..Self::default() })
     }
 
+    pub fn planned_relays(&self) -> &[Entry] {
+        self.plan.as_ref().map_or(&[], |plan| &plan.relays)
+    }
+
     pub fn without_plan(&self) -> Self {
         Self { guards: self.guards.clone(), sample: self.sample.clone(), ..Self::default() }
     }

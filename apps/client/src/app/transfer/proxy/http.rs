@@ -9,7 +9,6 @@ use super::uplink::Body;
 use super::{Asked, Complaint, Denial};
 
 const LONGEST_HEAD: usize = 64 * 1024;
-const MOST_HEADERS: usize = 256;
 /// These are for the proxy, or are written anew.
 const NOT_PASSED_ON: [&str; 7] =
     ["host", "connection", "proxy-connection", "proxy-authorization", "keep-alive", "upgrade", "te"];
@@ -34,7 +33,7 @@ fn complaint(bytes: &[u8], why: String) -> Complaint {
 
 /// `None` until the head is whole.
 pub fn parse(bytes: &[u8]) -> Result<Option<Asked>, String> {
-    let mut headers = [EMPTY_HEADER; MOST_HEADERS];
+    let mut headers = vec![EMPTY_HEADER; bytes.iter().take(LONGEST_HEAD).filter(|&&byte| byte == b'\n').count()];
     let mut request = httparse::Request::new(&mut headers);
     let early = match request.parse(&bytes[..bytes.len().min(LONGEST_HEAD)]).map_err(|error| error.to_string())? {
         Status::Complete(length) => bytes[length..].to_vec(),
@@ -131,6 +130,12 @@ mod tests {
     async fn a_tunnel_keeps_the_bytes_that_came_with_its_head() {
         let request = "CONNECT [2001:db8::1]:22 HTTP/1.0\r\n\r\nSSH-2.0";
         assert_eq!(passed(request, request.len() - 2).await, Some(("2001:db8::1".into(), 22, "SSH-2.0".into())));
+    }
+
+    #[test]
+    fn only_their_bytes_limit_the_headers() {
+        let request = format!("GET http://wiki/ HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(10_000));
+        assert!(parse(request.as_bytes()).is_ok_and(|asked| asked.unwrap().head.len() > 60_000));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! It has no code that resolves a name or connects anywhere: what a program asks for goes to the endpoint as text.
 
+mod downlink;
 mod http;
 mod socks;
 mod uplink;
@@ -75,6 +76,8 @@ pub enum Complaint {
     AsWebServer(String),
     #[error("refused a connection: {0}")]
     Stranger(Stranger),
+    #[error("sent nothing to {target}: its program closed the connection before the proxy could tell whose it was; have it wait for the answer")]
+    HungUp { target: String },
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
     NotConnect,
     #[error("refused {target}: {MAX_CONNECTIONS} connections are open already, which is all that an endpoint keeps")]
@@ -94,7 +97,7 @@ pub enum Complaint {
 impl Complaint {
     fn denial(&self) -> Option<Denial> {
         Some(match self {
-            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::Cut { .. } => return None,
+            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::HungUp { .. } | Self::Cut { .. } => return None,
             Self::NotConnect | Self::BadHttp(_) => Denial::Unsupported,
             Self::TooMany { .. } => Denial::Other,
             Self::Address { .. } => Denial::Address,
@@ -158,9 +161,9 @@ pub async fn serve(
     timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
 }
 
-/// A program that has hung up is not served, since nothing says whose it was. But she may need to know how it spoke.
+/// A program that has hung up is not served, since nothing says whose it was. But she must be told.
 async fn hear_out(mut program: Program) -> Result<(), Complaint> {
-    hear(&mut program.connection).await.map_or(Ok(()), |(_, asked)| asked.map(drop))
+    hear(&mut program.connection).await.map_or(Ok(()), |(_, asked)| Err(Complaint::HungUp { target: asked?.target() }))
 }
 
 async fn attend(
@@ -181,9 +184,9 @@ async fn attend(
             return Err(complaint);
         }
     };
-    let target = asked.target();
+    let (target, downlink) = (asked.target(), downlink::Downlink::new(!asked.head.is_empty()));
     let ended = tokio::select! {
-        ended = stream.carry_through(program, |rest| Box::new(asked.uplink(rest)), &nudge) => Some(ended),
+        ended = stream.carry_through(program, |rest| Box::new(asked.uplink(rest)), downlink, &nudge) => Some(ended),
         _ = stopping.changed() => None,
         never = news.pass_on(stream.id(), &nudge) => never,
     };
@@ -262,6 +265,15 @@ pub fn reads_as_http(input: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn she_is_told_of_a_request_whose_program_hung_up_too_soon() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (request, is_told) in [("POST http://sink/ HTTP/1.1\r\n\r\n", true), ("", false)] {
+            TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(request.as_bytes()).await.unwrap();
+            assert_eq!(hear_out(Program::new(listener.accept().await.unwrap().0)).await.is_err(), is_told);
+        }
+    }
 
     #[test]
     fn a_bureau_without_the_directory_is_not_taken_for_one_with_too_many_connections() {
