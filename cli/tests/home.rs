@@ -130,7 +130,8 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     assert!(hidden.unwrap_err().to_string().contains("a region that you forbid"));
     let unsigned = alibi_client::find_hosts(&invited, None, &[]).unwrap_err();
     assert_eq!(unsigned.downcast_ref(), Some(&alibi_client::Refusal::UnknownSigner));
-    let ledgers = || fs::read_dir(network.path("ana/data")).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
+    let ledgers =
+        || fs::read_dir(network.path("ana/data")).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
     let older = Vec::from_iter(ledgers().map(|path| (fs::read(&path).unwrap(), path)));
     reporter.find_hosts(None).unwrap();
     // A proxy that has run all along writes its ledger last.

@@ -95,7 +95,7 @@ fn no_command_sends_her_key_or_a_part_of_her_policy_or_less_than_she_gave() {
             ("/dev/stdin", "nothing came from it"),
         ] {
             let ended = std::io::pipe().unwrap().0;
-run(command, typed, ended.into()).fails(2, cause);
+            run(command, typed, ended.into()).fails(2, cause);
         }
     }
     run("send", "-", file("ana/identity.key")).fails(2, "your secret key");

@@ -60,6 +60,18 @@ fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
 }
 
 #[test]
+fn the_app_lends_by_her_home_as_it_is_now() {
+    let room = Newsroom::start();
+    let (path, stranger) = (room.path("ana/network.toml"), alibi_base::Identity::generate().public());
+    let present: alibi_records::Network = alibi_base::files::read_toml(&path).unwrap();
+    let outdated = alibi_records::Network { snapshot_keys: vec![stranger], ..present.clone() };
+    alibi_base::files::write_toml(&path, &outdated).unwrap();
+    let _app = start_app(&room);
+    alibi_base::files::write_toml(&path, &present).unwrap();
+    room.succeed("send note --home ana");
+}
+
+#[test]
 fn a_command_does_without_an_app_that_is_stopped() {
     let room = Newsroom::start();
     let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));

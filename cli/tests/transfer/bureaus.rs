@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::REPORTER;
-use crate::common::{Network, PLACE, echo_service, own_ip};
+use crate::common::{Network, PLACE, echo_service, eventually, own_ip};
 use crate::files::{Bureau, has_always_resumed};
 
 /// Adds an endpoint, which brings their number to `count`.
@@ -64,6 +64,22 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
     gate.open();
     assert!(bureau.stored(&sending.wait()) == bytes);
     assert!(!bureau.network.path("other/partial").exists());
+
+    bureau.network.kill("endpoint-7400");
+    bureau.network.run(&["admin", "revoke", "paris"]).ok();
+    eventually("a file that was stored can go elsewhere", || {
+        let again = bureau.send("film", "leak").wait();
+        (again.out.contains("Stored as") && again.err.contains("the bureau desk")).then_some(()).ok_or(again)
+    });
+}
+
+#[test]
+fn a_file_whose_last_answer_never_came_may_have_arrived() {
+    let (bureau, gate, _) = Bureau::gated();
+    fs::write(bureau.network.path("note"), "one piece").unwrap();
+    let sending = bureau.send("note", "leak");
+    gate.sees_a_key_withheld();
+    sending.interrupt().fails(1, "may have arrived");
 }
 
 /// The client's own tests say how soon.

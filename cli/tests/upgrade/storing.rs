@@ -2,8 +2,10 @@
 
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{fs, io};
 
+use crate::common::gate::Gate;
 use crate::common::{FAR, Network, Ran, eventually};
 use crate::{
     LISTINGS, SEND_FILM, STORED, STORED_IP, inbox_service, released_program, start_inbox, take_stored_ip, write_film,
@@ -19,6 +21,7 @@ fn a_release_stores_one_of_everything() {
     start_inbox(&mut network);
     enrol_people(&mut network);
     leave_half_an_upload(&mut network);
+    leave_items_and_replies(&network);
     let save = |name: &str, said: String| fs::write(network.path(name), said).unwrap();
     let send = |message| network.run(&["send", "--home", "ana", "--story", "harbour", message]);
 
@@ -62,25 +65,42 @@ fn enrol_people(network: &mut Network) {
     network.await_status("1 banned");
 }
 
-/// The endpoint dies with pieces in flight, which go Unproved. Then the sender is killed, with its session open.
+/// The endpoint stalls with pieces in flight, which go Unproved. Then the sender is killed, with its session open.
 fn leave_half_an_upload(network: &mut Network) {
     write_film(network);
-    let mut sender = network.command(&SEND_FILM).stderr(Stdio::null()).spawn().unwrap();
-    eventually("some pieces arrive", || {
-        let upload = fs::read_dir(network.path("inbox/partial")).ok().and_then(|mut uploads| uploads.next()?.ok());
-        upload.and_then(|upload| fs::read(upload.path().join("pieces")).ok()).filter(|marks| marks[9] == 1).ok_or(())
-    });
-    network.kill("endpoint-7400");
     network.kill("inbox");
-    network.start_node("endpoint-7400");
-    // It exits 1, since the inbox is down.
+    network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &network.address(7801)]);
+    let gate = Gate::start(&network.address(7800), network.address(7801));
+    let mut sender = network.command(&SEND_FILM).stderr(Stdio::null()).spawn().unwrap();
+    gate.pass(10);
+    eventually("a key is withheld", || {
+        gate.cut();
+        network.stall("endpoint-7400", Duration::from_millis(300));
+        gate.sees_a_key_withheld().then_some(()).ok_or(())
+    });
     eventually("the log has an Unproved receipt", || {
         let status = network.run(&["status"]);
         if status.out.contains("Unproved") { Ok(()) } else { Err(status) }
     });
     sender.kill().unwrap();
     sender.wait().unwrap();
+    drop(gate);
+    network.kill("inbox");
     start_inbox(network);
+}
+
+/// An item that is fetched, one that is stored and one that waits; a reply that is fetched, and one that is stored.
+fn leave_items_and_replies(network: &Network) {
+    network.join("cy");
+    let run = |line: &str| network.run(&Vec::from_iter(line.split(' '))).ok();
+    let item = run("post --home cy --story sealed -m fetched area.json");
+    run("desk fetch --home edna --out items");
+    run(&format!("desk reply --home edna {} read", item.trim()));
+    run("replies --home cy");
+    run(&format!("desk reply --home edna {} unread", item.trim()));
+    run("post --home cy --story sealed -m stored");
+    run("post --home cy --story sealed -m waiting --later");
+    run("inbox backup --folder inbox --to inbox-backup");
 }
 
 /// The log dies while a message waits in front of the inbox, so after it has saved the session's opening.

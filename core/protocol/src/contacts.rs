@@ -161,7 +161,8 @@ impl Contacts {
     pub fn before(mut self, older: &Self) -> Self {
         let Self { mut volunteers, mut landmarks, mut bureaus } = older.clone();
         for relays in [&mut volunteers, &mut landmarks] {
-            relays.retain(|(it, _)| self.volunteers.iter().chain(&self.landmarks).all(|(known, _)| known.key != it.key));
+            relays
+                .retain(|(it, _)| self.volunteers.iter().chain(&self.landmarks).all(|(known, _)| known.key != it.key));
         }
         bureaus.retain(|it| self.bureaus.iter().all(|known| known.peer.key != it.peer.key));
         self.volunteers.append(&mut volunteers);

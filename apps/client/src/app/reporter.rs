@@ -158,12 +158,16 @@ impl Reporter {
     /// What the latest command that connected was told, and then whatever else her invitation names.
     pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
-        Ok(cached.and_then(|bytes| codec::decode::<Contacts>(&bytes).ok()).unwrap_or_default().before(&self.first_contacts()))
+        Ok(cached
+            .and_then(|bytes| codec::decode::<Contacts>(&bytes).ok())
+            .unwrap_or_default()
+            .before(&self.first_contacts()))
     }
 
     /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
     fn first_contacts(&self) -> Arc<Contacts> {
-        read::<Contacts>(&found_path(&self.home)).map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
+        read::<Contacts>(&found_path(&self.home))
+            .map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
     }
 
     /// Makes these the contacts that her next command starts from.
@@ -231,7 +235,7 @@ pub(super) fn contacts_path(home: &Home) -> PathBuf {
 }
 
 fn found_path(home: &Home) -> PathBuf {
-home.path().join("found.toml")
+    home.path().join("found.toml")
 }
 
 fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {

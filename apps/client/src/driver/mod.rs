@@ -197,9 +197,11 @@ impl Driver {
         let mut news = Vec::new();
         let is_readable = *self.looked.get_or_insert_with(|| {
             let tell = |key, slot, value: &[u8]| {
-                if slot == Slot::Contacts && let Ok(contacts) = codec::decode::<alibi_protocol::Contacts>(value) {
+                if slot == Slot::Contacts
+                    && let Ok(contacts) = codec::decode::<alibi_protocol::Contacts>(value)
+                {
                     for (id, seat) in (0..).zip(seats.iter_mut()).filter(|(_, seat)| seat.core.key() == key) {
-                        seat.core.hear_of_contacts(contacts.clone(), clock::now(), shared);
+                        seat.core.hear_of_contacts(contacts.clone(), clock::now());
                         timers.set(ClientId(id), 0, 0);
                     }
                 }

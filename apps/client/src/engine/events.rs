@@ -170,23 +170,27 @@ impl Core {
     }
 
     /// Takes the contacts that another of her programs has, if its own lead nowhere.
-    pub fn hear_of_contacts(&mut self, contacts: Contacts, now: alibi_base::Stamp, shared: &mut super::DriverState) {
-        let turn = &mut Turn::new(now, shared);
-        if self.control().is_none() && self.dialer.trouble(self.is_ipv6_only(), now).is_some() {
-            self.take_contacts(contacts, turn);
+    pub fn hear_of_contacts(&mut self, contacts: Contacts, now: alibi_base::Stamp) {
+        if contacts.suffice() && self.dialer.trouble(self.is_ipv6_only(), now).is_some() {
+            self.use_contacts(contacts);
             self.dialer.start_afresh();
+            (self.dialer.stale, self.dialer.is_current) = (true, false);
         }
     }
 
     fn take_contacts(&mut self, contacts: Contacts, turn: &mut Turn) {
         if contacts.suffice() {
             turn.keep(Slot::Contacts, &contacts);
-            self.dialer.cache(contacts);
-            self.list_bureaus();
-            // A wait that was the chooser's begins again, and one that was for these is over.
-            if matches!(self.progress.activity, Activity::Until(_)) {
-                self.progress.enter(Activity::Free);
-            }
+            self.use_contacts(contacts);
+        }
+    }
+
+    fn use_contacts(&mut self, contacts: Contacts) {
+        self.dialer.cache(contacts);
+        self.list_bureaus();
+        // A wait that was the chooser's begins again, and one that was for these is over.
+        if matches!(self.progress.activity, Activity::Until(_)) {
+            self.progress.enter(Activity::Free);
         }
     }
 

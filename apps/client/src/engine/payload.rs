@@ -72,7 +72,9 @@ impl Core {
                     self.dialer.trouble(self.is_ipv6_only(), turn.now)
                 }
                 // Nor does a node's silence say anything of that node while no relay answers her.
-                Refusal::Plan(plan) if plan.cause == Cause::NoPlanner && self.is_offline(turn) => Some(Refusal::NoRelayAnswers),
+                Refusal::Plan(plan) if plan.cause == Cause::NoPlanner && self.is_offline(turn) => {
+                    Some(Refusal::NoRelayAnswers)
+                }
                 refusal => Some(refusal),
             }
         })

@@ -127,7 +127,7 @@ impl Core {
             Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
         }
         let memories = Memories::recall(kept);
-dialer.stand_by(memories.planned_relays());
+        dialer.stand_by(memories.planned_relays());
         shared.actions.extend(released::replace_choices(kept, || memories.encode(None)));
         Self {
             credential: recall(kept, Slot::Credential),

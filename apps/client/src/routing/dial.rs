@@ -134,7 +134,9 @@ impl Dialer {
             invited,
             cached,
             hidden_from,
-            doors: Vec::new(), spares: Vec::new(), shut_in: None,
+            doors: Vec::new(),
+            spares: Vec::new(),
+            shut_in: None,
             stagger,
             lanes: Default::default(),
             calling_since: None,
@@ -407,7 +409,7 @@ impl Dialer {
 
     /// Why no circuit is open, once she can tell. One lost circuit must not pass for silence.
     pub fn trouble(&self, ipv6_only: bool, now: Stamp) -> Option<Refusal> {
-let is_heard = |lane: &&Lane| lane.roll_call.is_answered() && !lane.roll_call.has_fallen_silent();
+        let is_heard = |lane: &&Lane| lane.roll_call.is_answered() && !lane.roll_call.has_fallen_silent();
         let calls = &self.lanes.iter().find(is_heard).unwrap_or(&self.lanes[0]).roll_call;
         let silence = match self.reach {
             _ if calls.has_fallen_silent() => Refusal::NoRelayAnswers,

@@ -88,7 +88,7 @@ impl RollCall {
         self.roll.iter().filter(|it| it.due).for_each(|it| turn.open(LinkId(it.nonce), link, it.relay));
         self.roll.sort_by_key(|called| called.due);
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
-self.unanswered += 1;
+        self.unanswered += 1;
         (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
     }
 
@@ -125,7 +125,7 @@ self.unanswered += 1;
         if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
             self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);
             self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + self.prompt_within);
-(called.answered, self.unanswered) = (true, 0);
+            (called.answered, self.unanswered) = (true, 0);
         }
         was_silent && self.is_answered()
     }

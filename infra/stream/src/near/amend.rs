@@ -9,7 +9,12 @@ use tokio::net::tcp::WriteHalf;
 
 pub trait Amend: Unpin {
     /// As [`AsyncWrite::poll_write`].
-    fn poll_write(&mut self, to: &mut WriteHalf<'_>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        &mut self,
+        to: &mut WriteHalf<'_>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(to).poll_write(context, bytes)
     }
 }

@@ -13,7 +13,7 @@ use amend::Amended;
 use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::tcp::ReadHalf;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -114,13 +114,13 @@ impl<C: Carrier> Stream<C> {
         &self,
         mut program: Program,
         filter: impl for<'a> FnOnce(ReadHalf<'a>) -> Box<dyn AsyncRead + Unpin + Send + 'a>,
-amend: impl Amend,
+        amend: impl Amend,
         nudge: &Notify,
     ) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
-let has_left = |writer: &Amended<'_, _>| FarEnd::has_left(writer.0.as_ref());
-let end = async |writer: &mut Amended<'_, _>| end_cleanly(&mut writer.0).await;
-program.finished = self.pump(filter(reader), Amended(writer, amend), end, has_left, None, nudge).await?;
+        let has_left = |writer: &Amended<'_, _>| FarEnd::has_left(writer.0.as_ref());
+        let end = async |writer: &mut Amended<'_, _>| end_cleanly(&mut writer.0).await;
+        program.finished = self.pump(filter(reader), Amended(writer, amend), end, has_left, None, nudge).await?;
         Ok(())
     }
 

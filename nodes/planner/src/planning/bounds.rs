@@ -248,5 +248,3 @@ fn limit(time_us: u32) -> i32 {
 pub(super) fn disc(anchor: &Node) -> Disc {
     anchor.entry.surveyed().expect("an anchor is surveyed")
 }
-
-/// The forbidden countries that a disc touches.

@@ -79,7 +79,9 @@ struct Borrowed {
 impl Borrowed {
     async fn run(mut self, mut orders: UnboundedReceiver<Order>, mut told: UnboundedReceiver<Told>) {
         let mut is_abandoned = false;
-        let gone = || Told::Status(Status::Stopped(Err(Unfinished::Failed("your app, which ran it, is gone or stopped".into()))));
+        let gone = || {
+            Told::Status(Status::Stopped(Err(Unfinished::Failed("your app, which ran it, is gone or stopped".into()))))
+        };
         while !matches!(*self.tellers.status.borrow(), Status::Stopped(_)) {
             tokio::select! {
                 order = orders.recv() => {
@@ -117,7 +119,7 @@ impl Borrowed {
 
     fn hear(&mut self, told: Told) {
         match told {
-Told::Alive => {}
+            Told::Alive => {}
             Told::Status(status) => drop(self.tellers.status.send_replace(status)),
             Told::Flow(flow) => drop(self.tellers.flow.send_replace(flow)),
             Told::Bell(stream) => drop(self.tellers.bells.send(stream)),
@@ -141,9 +143,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_command_waits_for_its_app_only_while_that_shows_life() {
-        let ((asks, _asked), (tell, told), (order, orders)) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+        let ((asks, _asked), (tell, told), (order, orders)) =
+            (unbounded_channel(), unbounded_channel(), unbounded_channel());
         let (_client, tellers) = Client::over(move |it| drop(order.send(it)));
-        let loan = tokio::spawn(Borrowed { asks, tellers, waiters: HashMap::default(), offers: 0, stop: None }.run(orders, told));
+        let loan = tokio::spawn(
+            Borrowed { asks, tellers, waiters: HashMap::default(), offers: 0, stop: None }.run(orders, told),
+        );
         for _ in 0..20 {
             tokio::time::sleep(HEARTBEAT).await;
             tell.send(Told::Alive).unwrap();

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alibi_protocol::Contacts;
-use alibi_records::Network;
 use alibi_protocol::mail::read_frame;
+use alibi_records::Network;
 use alibi_records::receipts::LENT_FOR;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -41,7 +41,7 @@ pub struct Lender {
 struct Stock {
     reporter: Reporter,
     stop: CancellationToken,
-places: Semaphore,
+    places: Semaphore,
     /// Each with a ticket, by which the task that put it back finds it again.
     idle: Mutex<Vec<(u64, Basis, Client)>>,
 }
@@ -73,12 +73,14 @@ impl Lender {
     pub async fn serve(self) {
         let (Self { listener, stock, _home }, mut loans) = (self, JoinSet::new());
         loans.spawn(stock.clone().close_what_was_left());
-while let Some(accepted) = stock.stop.run_until_cancelled(listener.accept()).await {
-match accepted {
-Ok((command, _)) if wire::is_own(&command) && !stock.stop.is_cancelled() => _ = loans.spawn(stock.clone().answer(command)),
-Ok(_) => {}
-Err(_) => sleep(ACCEPT_WAIT).await,
-}
+        while let Some(accepted) = stock.stop.run_until_cancelled(listener.accept()).await {
+            match accepted {
+                Ok((command, _)) if wire::is_own(&command) && !stock.stop.is_cancelled() => {
+                    _ = loans.spawn(stock.clone().answer(command))
+                }
+                Ok(_) => {}
+                Err(_) => sleep(ACCEPT_WAIT).await,
+            }
             while loans.try_join_next().is_some() {}
         }
         drop(listener);
@@ -102,22 +104,22 @@ impl Stock {
             Call::Key => return Ok(command.write_all(&self.reporter.identity.seed()).await?),
             Call::Borrow(terms) => terms,
         };
-let place = self.places.try_acquire()?;
-let (reporter, profile) = self.read_home(terms.clone())?;
-let (network, contacts) = (reporter.network.clone(), profile.contacts.clone());
-let basis = Basis { terms, network, contacts, start_anywhere: profile.start_anywhere };
-let client = match self.take(|(_, its, client)| *its == basis && is_ready(client)) {
-    Some(client) => client,
-    None => Client::start_to_lend(&reporter, profile)?,
-};
-let (told, asks) = wire::channels(command);
-let beats = told.downgrade();
-tokio::spawn(async move {
-sleep(HEARTBEAT).await;
-    while beats.upgrade().is_some_and(|told| told.send(Told::Alive).is_ok()) {
-        sleep(HEARTBEAT).await;
-    }
-});
+        let place = self.places.try_acquire()?;
+        let (reporter, profile) = self.read_home(terms.clone())?;
+        let (network, contacts) = (reporter.network.clone(), profile.contacts.clone());
+        let basis = Basis { terms, network, contacts, start_anywhere: profile.start_anywhere };
+        let client = match self.take(|(_, its, client)| *its == basis && is_ready(client)) {
+            Some(client) => client,
+            None => Client::start_to_lend(&reporter, profile)?,
+        };
+        let (told, asks) = wire::channels(command);
+        let beats = told.downgrade();
+        tokio::spawn(async move {
+            sleep(HEARTBEAT).await;
+            while beats.upgrade().is_some_and(|told| told.send(Told::Alive).is_ok()) {
+                sleep(HEARTBEAT).await;
+            }
+        });
         let mut loan = Loan::new(client.clone(), told.clone());
         if self.stop.run_until_cancelled(loan.run(asks)).await != Some(Ending::Returned) {
             client.withdraw();
@@ -152,7 +154,10 @@ sleep(HEARTBEAT).await;
     }
 
     /// Her other commands may have changed it since the app started.
-    fn read_home(&self, Terms { timing, bureaus, policy, max_unproved, story }: Terms) -> anyhow::Result<(Reporter, Profile)> {
+    fn read_home(
+        &self,
+        Terms { timing, bureaus, policy, max_unproved, story }: Terms,
+    ) -> anyhow::Result<(Reporter, Profile)> {
         let reporter = Reporter::open_with(self.reporter.home.clone(), Some(self.reporter.identity.clone()))?;
         let profile = reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, story)?;
         Ok((reporter, Profile { timing, bureaus, max_unproved, stop_after: None, ..profile }))

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alibi_base::Hash;
@@ -55,6 +56,8 @@ pub struct Upload {
     untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
     held_bytes: OnceLock<u64>,
+    /// Whether all that the inbox lacked has been handed to a stream.
+    is_handed_over: AtomicBool,
 }
 
 /// Why a stream ended before the file was stored.
@@ -101,11 +104,22 @@ impl Upload {
             record,
             untagged,
             held_bytes: OnceLock::new(),
+            is_handed_over: false.into(),
         })
     }
 
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// The bureau at which an unfinished attempt began.
+    pub fn begun_at(&self) -> Option<String> {
+        self.record.lock().kept().bureaus.get(&self.choice).cloned()
+    }
+
+    /// Whether the inbox may have stored the file, although it has not said so.
+    pub fn may_have_arrived(&self) -> bool {
+        self.is_handed_over.load(Ordering::Relaxed)
     }
 
     /// What the inbox calls it.
@@ -173,7 +187,11 @@ impl Upload {
         let mut wait = FIRST_WAIT;
         loop {
             let why = match self.try_once(line, told).await {
-                Ok(path) => return Ok(path),
+                Ok(path) => {
+                    // Nothing is left to resume there. If this is not recorded, the file only goes to the same bureau again.
+                    self.record.lock().change(|kept| _ = kept.bureaus.remove(&self.choice)).ok();
+                    return Ok(path);
+                }
                 Err(Setback::Final(why)) => return Err(why),
                 Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
                 Err(Setback::Passing(why)) => why,
@@ -213,6 +231,8 @@ impl Upload {
         for uploads in questions.chunks(RECALLED_AT_ONCE) {
             inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
         }
+        // An offer is all that an empty file takes, or one whose pieces an earlier attempt has sent.
+        self.is_handed_over.fetch_or(self.held_bytes.get().is_none(), Ordering::Relaxed);
         inbox.write_all(&self.offer()).await?;
         let mut wait = Duration::ZERO;
         loop {
@@ -233,6 +253,7 @@ impl Upload {
                 }
                 Answer::Missing { pieces, held_bytes } => {
                     self.held_bytes.get_or_init(|| held_bytes);
+                    self.is_handed_over.store(false, Ordering::Relaxed);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
                     continue;
                 }
@@ -265,6 +286,7 @@ impl Upload {
                 read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
                 writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
             }
+            self.is_handed_over.store(true, Ordering::Relaxed);
             Ok(writer.write_all(&self.offer()).await?)
         };
         let read = async {
@@ -347,6 +369,7 @@ mod tests {
     fn upload(home: &tempfile::TempDir) -> Upload {
         Upload {
             contents: Contents::default(),
+            is_handed_over: false.into(),
             manifest: Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO },
             secret: Hash::ZERO,
             service: String::new(),

@@ -186,3 +186,13 @@ fn with_no_other_relay_she_starts_in_a_forbidden_country_only_if_she_agrees() {
     assert!(sim.try_one().refused == Some(Refusal::OnlyForbiddenRelays) && sim.shown_to.is_empty());
     assert!(with_volunteers_in_a_forbidden_country(1, RELAYS, true).try_one().is_proved());
 }
+
+#[test]
+fn a_link_that_was_slow_before_it_went_away_is_told_as_gone() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.queue = Duration::from_secs(1);
+    assert_eq!(sim.try_one().refused, Some(Refusal::RelaysAnswerLate));
+    sim.dead = (0..RELAYS).collect();
+    sim.run_s(40);
+    assert_eq!(sim.try_one().refused, Some(Refusal::NoRelayAnswers));
+}

@@ -24,7 +24,12 @@ impl Downlink {
         Self { line: is_http.then(Vec::new), owed: b"" }
     }
 
-    fn write(&mut self, mut to: Pin<&mut impl AsyncWrite>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn write(
+        &mut self,
+        mut to: Pin<&mut impl AsyncWrite>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         while !self.owed.is_empty() {
             self.owed = &self.owed[ready!(to.as_mut().poll_write(context, self.owed))?..];
         }
@@ -32,7 +37,9 @@ impl Downlink {
         let rest_of_line = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
         let written = &bytes[..ready!(to.poll_write(context, rest_of_line))?];
         line.extend(written.iter().take(TELLING_BYTES - line.len()));
-        if written.ends_with(b"\n") && matches!(std::mem::take(line).strip_prefix(b"HTTP/1."), Some([_, b' ', b'2'..=b'9'])) {
+        if written.ends_with(b"\n")
+            && matches!(std::mem::take(line).strip_prefix(b"HTTP/1."), Some([_, b' ', b'2'..=b'9']))
+        {
             (self.line, self.owed) = (None, CLOSE);
         }
         Poll::Ready(Ok(written.len()))
@@ -40,7 +47,12 @@ impl Downlink {
 }
 
 impl alibi_stream::Amend for Downlink {
-    fn poll_write(&mut self, to: &mut WriteHalf<'_>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        &mut self,
+        to: &mut WriteHalf<'_>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.write(Pin::new(to), context, bytes)
     }
 }
@@ -54,7 +66,9 @@ mod tests {
     fn given(is_http: bool, answer: &str, step: usize) -> String {
         let (mut downlink, mut rest, mut all) = (Downlink::new(is_http), answer.as_bytes(), Vec::new());
         let context = &mut Context::from_waker(Waker::noop());
-        while let Poll::Ready(Ok(count @ 1..)) = downlink.write(Pin::new(&mut all), context, &rest[..step.min(rest.len())]) {
+        while let Poll::Ready(Ok(count @ 1..)) =
+            downlink.write(Pin::new(&mut all), context, &rest[..step.min(rest.len())])
+        {
             rest = &rest[count..];
         }
         String::from_utf8(all).unwrap()

@@ -76,7 +76,9 @@ pub enum Complaint {
     AsWebServer(String),
     #[error("refused a connection: {0}")]
     Stranger(Stranger),
-    #[error("sent nothing to {target}: its program closed the connection before the proxy could tell whose it was; have it wait for the answer")]
+    #[error(
+        "sent nothing to {target}: its program closed the connection before the proxy could tell whose it was; have it wait for the answer"
+    )]
     HungUp { target: String },
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
     NotConnect,
@@ -97,7 +99,9 @@ pub enum Complaint {
 impl Complaint {
     fn denial(&self) -> Option<Denial> {
         Some(match self {
-            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::HungUp { .. } | Self::Cut { .. } => return None,
+            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::HungUp { .. } | Self::Cut { .. } => {
+                return None;
+            }
             Self::NotConnect | Self::BadHttp(_) => Denial::Unsupported,
             Self::TooMany { .. } => Denial::Other,
             Self::Address { .. } => Denial::Address,
@@ -270,7 +274,12 @@ mod tests {
     async fn she_is_told_of_a_request_whose_program_hung_up_too_soon() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (request, is_told) in [("POST http://sink/ HTTP/1.1\r\n\r\n", true), ("", false)] {
-            TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(request.as_bytes()).await.unwrap();
+            TcpStream::connect(listener.local_addr().unwrap())
+                .await
+                .unwrap()
+                .write_all(request.as_bytes())
+                .await
+                .unwrap();
             assert_eq!(hear_out(Program::new(listener.accept().await.unwrap().0)).await.is_err(), is_told);
         }
     }
