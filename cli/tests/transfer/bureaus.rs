@@ -69,7 +69,7 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
     bureau.network.run(&["admin", "revoke", "paris"]).ok();
     eventually("a file that was stored can go elsewhere", || {
         let again = bureau.send("film", "leak").wait();
-        (again.out.contains("Stored as") && again.err.contains("the bureau desk")).then_some(()).ok_or(again)
+        (again.out.contains("Stored as") && again.out.contains("the bureau desk")).then_some(()).ok_or(again)
     });
 }
 
@@ -78,6 +78,8 @@ fn a_file_whose_last_answer_never_came_may_have_arrived() {
     let (bureau, gate, _) = Bureau::gated();
     fs::write(bureau.network.path("note"), "one piece").unwrap();
     let sending = bureau.send("note", "leak");
+    // These return once she has sent all of it.
+    gate.cut();
     gate.sees_a_key_withheld();
     sending.interrupt().fails(1, "may have arrived");
 }

@@ -54,11 +54,19 @@ impl Accept {
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile_for(&asked.paths)?;
+    let has_choice = !profile.bureaus.is_one();
     let upload = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
-    let (line, outlook) =
-        asked.session.way_in.enter(reporter, profile, running::connect).await.map_err(nothing_sent)?;
+    let connected = asked.session.way_in.enter(reporter, profile, running::connect).await;
+    let (line, outlook) = connected
+        .map_err(|why| match upload.begun_at().filter(|_| has_choice) {
+            Some(bureau) => {
+                why.context(format!("the file resumes at the bureau {bureau}, unless --bureau names another"))
+            }
+            None => why,
+        })
+        .map_err(nothing_sent)?;
     forecast(&upload, &outlook);
     let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
     json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));
@@ -83,7 +91,10 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     json.note(json!({ "stored_as": stored.as_ref().ok(), "bureau": line.client().last_bureau(), "saved": saved }));
     eprintln!("{}", running::in_words(&tally));
     line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
-    let path = stored.context("the file is not delivered yet; the same command resumes it")?;
+    let path = stored.context(match upload.may_have_arrived() {
+        true => "the file may have arrived; the same command finds out, and resumes it if not",
+        false => "the file is not delivered yet; the same command resumes it",
+    })?;
     let (mut account, recorded) = upload.settle(&tally, others);
     account.content = account.content.given(saved);
     recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));

@@ -116,6 +116,11 @@ impl Contents {
             drain(File::open(path)?, path, spool)?
         };
         let (mut header, mut archive) = (tar::Header::new_gnu(), tar::Builder::new(Vec::new()));
+        // A header holds 100 bytes of a path. With no type, some readers take it for a folder's if those end in a slash.
+        // Other headers keep none, since an archive's hash is what ties its attempts together.
+        if inside.get(..inside.floor_char_boundary(100)).is_some_and(|start| start.ends_with('/')) {
+            header.set_entry_type(tar::EntryType::Regular);
+        }
         header.set_size(size);
         header.set_mode(0o644);
         header.set_uid(0);
@@ -226,6 +231,18 @@ mod tests {
         let text = fs::read_to_string(path).unwrap();
         assert_eq!(read(folder.path(), &[path]).unwrap().1, text.as_bytes());
         assert_eq!(unpack(&read(folder.path(), &[path, path]).unwrap().1)[1].1, text);
+    }
+
+    #[test]
+    fn no_header_of_an_archive_reads_as_a_folders() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), |bytes| "a".repeat(bytes));
+        for (bytes, file) in [(99, "note"), (98, "жук")] {
+            let inside = folder.path().join(name(bytes));
+            fs::create_dir(&inside).and_then(|()| fs::write(inside.join(file), "text")).unwrap();
+            let archive = read(folder.path(), &[&name(bytes)]).unwrap().1;
+            let header = tar::Archive::new(&archive[..]).entries().unwrap().next().unwrap().unwrap().header().clone();
+            assert!(header.path_bytes().ends_with(b"/") && header.as_old().linkflag == *b"0");
+        }
     }
 
     #[test]
