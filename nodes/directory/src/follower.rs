@@ -1,5 +1,6 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
+pub(crate) mod canvass;
 mod look_ups;
 
 use std::collections::VecDeque;

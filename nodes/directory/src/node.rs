@@ -26,6 +26,7 @@ use crate::calls::{
 };
 use crate::checkup::Examine;
 use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
+use crate::follower::canvass::Canvass;
 use crate::history::History;
 use crate::ledger::Order;
 use crate::reads::Reads;
@@ -305,6 +306,7 @@ impl Server {
             server.tell(|state| state.is_client(&client)).await
         });
         self.serve(Callers::Gatekeepers, Self::compare);
+        self.serve(Callers::Gatekeepers, |server, _, call: Canvass| call.pass_on(server.node));
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
             server.replica.local(|state| state.released_marks.of(shard))
         });
