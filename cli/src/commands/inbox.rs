@@ -50,6 +50,14 @@ pub enum Task {
         #[arg(long, value_name = "DIR")]
         from: PathBuf,
     },
+    /// Delete messages and files from every store of an inbox, so that they count as removed and not as lost
+    Remove {
+        #[command(flatten)]
+        inbox: Whereabouts,
+        /// Each as `messages/NAME` or `files/ID`, or by its path in a store
+        #[arg(value_name = "ITEM", required = true)]
+        items: Vec<String>,
+    },
     /// List the messages and files that were stored through an endpoint, and are now in no store
     Lost {
         /// The endpoint's home folder
@@ -102,6 +110,11 @@ impl Task {
                 let (held, copies) = (counted(done.held, "item"), counted_as(done.copied, "copy", "copies"));
                 writeln!(stdout(), "Every store has the backup's {held}, after {copies}.")?;
             }
+            Self::Remove { inbox, items } => {
+                let removed = alibi_inbox::remove(&inbox.folder, inbox.stores.as_deref(), &items)?;
+                let whence = if inbox.stores.is_some() { "every store" } else { "that folder" };
+                writeln!(stdout(), "Removed {} from {whence}.", counted(removed, "item"))?;
+            }
             Self::Lost { home, accept } => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let lost = runtime.block_on(alibi_endpoint::lost_items(&own_home(home)?, accept))?;
@@ -113,9 +126,8 @@ impl Task {
                     (_, false) => Some(format!("{items_are} lost")),
                     (_, true) => Some(format!("at least {items_are} lost, and this list may not be whole")),
                 };
-                let none = "Nothing is lost. What was removed from messages/ or files/ counts as taken by an editor.";
                 match found {
-                    None => eprintln!("{none}"),
+                    None => eprintln!("Nothing is lost."),
                     Some(found) if accept => eprintln!("Their loss is accepted: {found}."),
                     Some(found) => anyhow::bail!("{found}; `--accept` gives them up"),
                 }

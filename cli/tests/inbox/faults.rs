@@ -128,7 +128,7 @@ fn a_hung_or_dead_store_costs_no_answer_and_without_a_majority_nothing_is_called
 }
 
 #[test]
-fn what_an_editor_takes_stays_taken_and_is_not_lost() {
+fn what_an_editor_took_under_an_earlier_release_stays_taken_and_is_not_lost() {
     let mut site = site(THREE);
     start(&mut site, "a", PORT);
     let address = site.address(PORT);
@@ -137,6 +137,7 @@ fn what_an_editor_takes_stays_taken_and_is_not_lost() {
     await_copies(&site, &FOLDERS, &stored);
     await_whole(&site, &stored);
     site.kill("a");
+    fs::write(site.path("a/format"), "1\n").unwrap();
     ["a/messages", "a/files"].into_iter().for_each(|folder| lose(&site, folder));
     // The last is destroyed everywhere.
     fs::remove_file(site.path("c").join(&stored[2].path)).unwrap();
@@ -145,6 +146,31 @@ fn what_an_editor_takes_stays_taken_and_is_not_lost() {
     await_copies(&site, &["b"], &stored[..2]);
     await_whole(&site, &stored);
     assert!(!stored.iter().any(|item| has(&site.path("a"), item)));
+}
+
+#[test]
+fn what_is_deleted_by_hand_comes_back_and_what_is_removed_is_gone_until_it_is_sent_again() {
+    let mut site = site(THREE);
+    start(&mut site, "a", PORT);
+    let address = site.address(PORT);
+    let stored = [message(&address, noise(1, 9)), file(&address, noise(2, 9))].map(Result::unwrap);
+    await_copies(&site, &FOLDERS, &stored);
+    ["a/messages", "a/files"].into_iter().for_each(|folder| lose(&site, folder));
+    await_copies(&site, &FOLDERS, &stored);
+
+    let remove = ["inbox", "remove", "--folder", "a", "--stores", "stores.toml", &stored[0].path, &stored[1].path];
+    site.run(&[&remove[..], &["messages/none.txt"]].concat()).fails(2, "nothing was removed");
+    site.run(&remove).ok();
+    await_whole(&site, &stored);
+    assert!(!stored.iter().any(|item| FOLDERS.iter().any(|folder| has(&site.path(folder), item))));
+
+    let again = [file(&address, noise(2, 9)).unwrap()];
+    await_copies(&site, &FOLDERS, &again);
+    assert_eq!(file(&address, noise(2, 9)).unwrap().path, again[0].path);
+    site.kill("a");
+    FOLDERS.into_iter().for_each(|folder| lose(&site, &format!("{folder}/files")));
+    start(&mut site, "a", PORT);
+    assert_eq!(call_roll(&site, &again).missing.len(), 1);
 }
 
 #[test]

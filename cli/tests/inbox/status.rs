@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
 
 use alibi_inbox::Name;
 use alibi_protocol::service::INBOX_IS_WELL;
@@ -55,7 +56,7 @@ fn status_fails_for_a_folder_that_is_older_or_empty_until_it_is_restored_or_the_
     bureau.start_inbox(&[]);
     bureau.network.join("ana");
     let taken = bureau.store("send", "first");
-    fs::remove_file(bureau.network.path("inbox").join(taken)).unwrap();
+    bureau.network.run(&["inbox", "remove", "--folder", "inbox", &taken]).ok();
     let second = bureau.store("send", "second");
     bureau.network.await_status("");
     bureau.network.run(&["inbox", "backup", "--folder", "inbox", "--to", "backup"]).ok();
@@ -79,6 +80,38 @@ fn status_fails_for_a_folder_that_is_older_or_empty_until_it_is_restored_or_the_
     bureau.await_problem("items_lost");
     assert_eq!(bureau.lost(&["--accept"]).ok(), format!("{file}\n"));
     bureau.network.await_status("");
+}
+
+/// Passes each request on to the inbox, and holds back the answers to roll calls.
+fn forward_slowly(listener: TcpListener, inbox: String) {
+    for mut near in listener.incoming().flatten() {
+        let inbox = inbox.clone();
+        thread::spawn(move || {
+            let (mut far, mut answer) = (TcpStream::connect(inbox)?, Vec::new());
+            let (mut asks, mut onward) = (near.try_clone()?, far.try_clone()?);
+            thread::spawn(move || io::copy(&mut asks, &mut onward).and_then(|_| onward.shutdown(Shutdown::Write)));
+            far.read_to_end(&mut answer)?;
+            if answer.starts_with(alibi_inbox::roll::MARK) {
+                thread::sleep(alibi_directory::Examine::TRYING);
+            }
+            near.write_all(&answer).and_then(|()| near.shutdown(Shutdown::Write))
+        });
+    }
+}
+
+#[test]
+fn status_waits_for_a_slow_roll_call_and_repeats_no_earlier_one() {
+    let mut bureau = Bureau::new();
+    let listener = TcpListener::bind(&bureau.address).unwrap();
+    bureau.address = bureau.network.address(PORT + 1);
+    bureau.start_inbox(&[]);
+    let inbox = bureau.address.clone();
+    thread::spawn(move || forward_slowly(listener, inbox));
+    bureau.network.join("ana");
+    let item = bureau.store("send", "news");
+    bureau.network.await_status("");
+    ["inbox", "inbox/kept"].iter().for_each(|it| fs::remove_file(bureau.network.path(it).join(&item)).unwrap());
+    bureau.await_problem("items_lost");
 }
 
 #[test]

@@ -163,7 +163,8 @@ impl Store {
     }
 }
 
-fn version_of(object: &ObjectMeta) -> Hash {
+/// Changes whenever the object is written.
+pub fn version_of(object: &ObjectMeta) -> Hash {
     Hash::of("alibi store version", &(object.size, object.last_modified.timestamp_micros(), &object.e_tag))
 }
 

@@ -51,6 +51,21 @@ pub struct StoresFound {
     pub faults: Vec<String>,
 }
 
+impl StoresFound {
+    /// Starts the fault of an endpoint whose own disk fails it.
+    pub const NO_ROLL: &str = "it cannot write its roll in its home, so it confirms no message or file";
+    const PENDING: &str = "it cannot tell whether its inbox's stores are whole: it is still looking";
+
+    /// The endpoint goes on looking, and tells what it finds when it is asked again with the same nonce.
+    pub fn pending() -> Self {
+        Self { missing: 0, may_be_more: false, faults: vec![Self::PENDING.into()] }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.faults == [Self::PENDING]
+    }
+}
+
 impl Examine {
     /// What an endpoint may spend on trying, which is enough for an election.
     pub const TRYING: Duration = Duration::from_secs(3);

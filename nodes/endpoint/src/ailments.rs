@@ -3,7 +3,7 @@
 //! It judges by its own calls, which pass through no relay and over no reporter's link. So neither can make it seem
 //! ailing. A sign of trouble only starts trials, and an instance that sees none makes none.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,8 +18,6 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::backend::Backend;
-use crate::config::Service;
-use crate::inboxes;
 
 const TRY_INBOX_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -38,10 +36,9 @@ pub struct Ailments {
 
 impl Ailments {
     /// Begins to watch, inside a tokio runtime.
-    pub fn start(node: &Node, backend: &Arc<Backend>, services: &BTreeMap<String, Service>) -> Arc<Self> {
-        let (ailments, mut inboxes) = (Arc::<Self>::default(), services.clone());
-        inboxes.retain(|name, service| service.is_inbox(name));
-        tokio::spawn(ailments.clone().watch_inboxes(backend.clone(), inboxes));
+    pub fn start(node: &Node, backend: &Arc<Backend>) -> Arc<Self> {
+        let ailments = Arc::<Self>::default();
+        tokio::spawn(ailments.clone().watch_inboxes(backend.clone()));
         tokio::spawn(ailments.clone().watch_link(node.clone(), backend.clone()));
         ailments
     }
@@ -59,12 +56,12 @@ impl Ailments {
         }
     }
 
-    async fn watch_inboxes(self: Arc<Self>, backend: Arc<Backend>, inboxes: BTreeMap<String, Service>) {
+    async fn watch_inboxes(self: Arc<Self>, backend: Arc<Backend>) {
         loop {
             if !self.inbox_down.load(Relaxed) {
                 self.service_failed.notified().await;
             }
-            let is_down = has_others(&backend) && inboxes::any_is_down(&inboxes, Examine::TRYING).await;
+            let is_down = has_others(&backend) && backend.inboxes.any_inbox_is_down().await;
             note(&self.inbox_down, is_down, "its inbox is down");
             sleep(TRY_INBOX_EVERY).await;
         }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
-use alibi_directory::{Checkup, Examine};
+use alibi_directory::{Checkup, Examine, StoresFound};
 use alibi_net::clock;
 use alibi_records::DirectoryReplica;
 use alibi_rpc::{Error, GetRelease, Node};
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
 use quick_cache::sync::Cache;
 use tokio::time::timeout;
 
@@ -21,12 +22,15 @@ use crate::inboxes;
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 const KEPT_CHECKUPS: usize = 64;
 
+/// A roll call, which at a large inbox outlasts the question that began it.
+type Search = Shared<BoxFuture<'static, StoresFound>>;
+
 struct Examinee {
     node: Node,
     backend: Arc<Backend>,
     services: BTreeMap<String, Service>,
     /// By nonce. A question waits only for its own checkup, since one can take most of the time allowed.
-    checkups: Cache<u64, Checkup>,
+    checkups: Cache<u64, (Checkup, Search)>,
 }
 
 /// Answers the directory's replicas, which pass on the operator's question.
@@ -42,12 +46,14 @@ pub fn serve(node: &Node, backend: Arc<Backend>, services: BTreeMap<String, Serv
 
 impl Examinee {
     async fn answer(&self, nonce: u64) -> Checkup {
-        let Ok(checkup) =
+        let Ok((checkup, search)) =
             self.checkups.get_or_insert_async(&nonce, async { Ok::<_, Infallible>(self.check().await) }).await;
-        checkup
+        search.now_or_never().map_or(checkup.clone(), |stores| Checkup { stores, ..checkup })
     }
 
-    async fn check(&self) -> Checkup {
+    async fn check(&self) -> (Checkup, Search) {
+        let search = self.backend.stored.clone().find().boxed().shared();
+        tokio::spawn(search.clone());
         let Backend { directory, log, confirmation, .. } = &*self.backend;
         let roster = directory.view().roster.clone();
         let of_directory = Vec::from_iter(self.backend.replicas.read().iter().map(DirectoryReplica::peer));
@@ -62,16 +68,17 @@ impl Examinee {
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             join_all(replicas.chain(roster.planners()).map(unreached)),
             inboxes::any_is_down(&self.services, Examine::TRYING),
-            self.backend.stored.check(Examine::TRYING),
+            timeout(Examine::TRYING, search.clone()),
         );
-        Checkup {
+        let checkup = Checkup {
             in_place: confirmation.is_confirmed(clock::now()),
             reads_directory: matches!(read, Ok(Ok(()))),
             shards,
             inbox_down,
-            stores,
+            stores: stores.unwrap_or_else(|_| StoresFound::pending()),
             flood_per_s: self.backend.failed_setups.lock().flood_per_s(clock::now()),
             unreached: unreached.into_iter().flatten().collect(),
-        }
+        };
+        (checkup, search)
     }
 }

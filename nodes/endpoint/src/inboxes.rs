@@ -1,6 +1,7 @@
 //! Finding out whether a bureau's inboxes would store a message, without giving any of them one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_directory::Examine;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::config::{INBOX, Service};
 use crate::connecting::connect;
 use crate::services::call_plain;
+use crate::stored::Stored;
 
 /// Time for a forwarder to find that its server is down.
 const FORWARDING: Duration = Duration::from_millis(300);
@@ -23,20 +25,31 @@ const TRIAL_LASTS: Duration = Duration::from_millis(500);
 type Tried = Option<(Instant, bool)>;
 
 /// Tries a service when a reporter asks.
-pub struct Trials(BTreeMap<String, (Service, Mutex<Tried>)>);
+pub struct Trials(BTreeMap<String, (Service, Mutex<Tried>)>, Arc<Stored>);
 
 impl Trials {
-    pub fn new(services: &BTreeMap<String, Service>) -> Self {
-        Self(services.iter().map(|(name, service)| (name.clone(), (service.clone(), Mutex::default()))).collect())
+    pub fn new(services: &BTreeMap<String, Service>, stored: Arc<Stored>) -> Self {
+        let untried = services.iter().map(|(name, service)| (name.clone(), (service.clone(), Mutex::default())));
+        Self(untried.collect(), stored)
     }
 
+    /// Whether it would confirm no message for one of its inboxes.
+    pub async fn any_inbox_is_down(&self) -> bool {
+        let inboxes = self.0.iter().filter(|(name, (service, _))| service.is_inbox(name));
+        join_all(Vec::from_iter(inboxes.map(|(name, _)| self.is_down(name)))).await.contains(&true)
+    }
+
+    /// An inbox is as good as down if what it stores cannot be put on the roll.
     pub async fn is_down(&self, name: &str) -> bool {
         let Some((service, last)) = self.0.get(name) else { return false };
         let mut last = last.lock().await;
         match *last {
             Some((ended, is_down)) if ended.elapsed() < TRIAL_LASTS => is_down,
             _ => {
-                let is_down = any_is_down(&[(name.to_owned(), service.clone())].into(), Examine::TRYING).await;
+                let listed = [(name.to_owned(), service.clone())].into();
+                let noting = timeout(Examine::TRYING, self.1.try_noting());
+                let (is_down, noted) = tokio::join!(any_is_down(&listed, Examine::TRYING), noting);
+                let is_down = is_down || service.is_inbox(name) && !matches!(noted, Ok(Ok(())));
                 last.insert((Instant::now(), is_down)).1
             }
         }
@@ -99,6 +112,21 @@ mod tests {
         assert_eq!(is_down(|it| answer(it, INBOX_IS_WELL), 30).await, [false, false]);
         assert_eq!(is_down(|it| answer(it, "503 no server"), 30).await, [false, true]);
         assert!(is_down(|_| Ok(()), 30).await[1]);
+    }
+
+    #[tokio::test]
+    async fn an_inbox_counts_as_down_while_the_roll_cannot_be_written() {
+        let (listener, data) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let services = toml::from_str(&format!("inbox.address = '{}'", listener.local_addr().unwrap())).unwrap();
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(answer(it, INBOX_IS_WELL))));
+        let trials =
+            Trials::new(&services, Stored::new(data.path(), &services, crate::off_site::tests::InMemory::new()));
+        std::fs::create_dir(data.path().join("stored")).unwrap();
+        assert!(trials.any_inbox_is_down().await);
+        std::fs::remove_dir(data.path().join("stored")).unwrap();
+        while trials.any_inbox_is_down().await {
+            tokio::time::sleep(TRIAL_LASTS).await;
+        }
     }
 
     #[tokio::test]

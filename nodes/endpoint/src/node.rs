@@ -56,7 +56,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let confirmation = hold.confirmation.clone();
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         tokio::spawn(alibi_log::pass_on_marks(home.data(), directory.clone()));
-        let marker = Marker::of(&identity, directory.clone());
+        let stored = crate::stored::Stored::start(home, &config.services, Marker::of(&identity, directory.clone()));
         let backend = Arc::new(Backend {
             key: identity.public(),
             circuit_key: keys.circuit_key(),
@@ -66,8 +66,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
-            stored: crate::stored::Stored::start(home, &config.services, marker),
-            inboxes: crate::inboxes::Trials::new(&config.services),
+            inboxes: crate::inboxes::Trials::new(&config.services, stored.clone()),
+            stored,
             senders: Default::default(),
             failed_setups: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
@@ -83,7 +83,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             follower.replicas.write().clone_from(&network.directory);
             follower.registrar.lock().turn_to(network);
         })?;
-        let ailments = Ailments::start(&node, &backend, &config.services);
+        let ailments = Ailments::start(&node, &backend);
         let mut workers = JoinSet::new();
         for lane in lanes {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

@@ -22,7 +22,6 @@ use alibi_stream::end_cleanly;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use metrics::gauge;
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_blocking;
@@ -44,8 +43,6 @@ pub struct Stored {
     off_site: OffSite,
     /// The address of each inbox, by its service's name.
     inboxes: BTreeMap<String, String>,
-    /// What the last call found, and how long it took.
-    last: Mutex<Option<(StoresFound, Duration)>>,
 }
 
 /// The items that were said to be stored through an endpoint, and are in no store.
@@ -68,7 +65,7 @@ impl Stored {
         let inboxes = services.iter().filter(|(name, service)| service.is_inbox(name));
         let inboxes = inboxes.map(|(name, service)| (name.clone(), service.address.clone())).collect();
         let roll = Arc::new(Roll::in_folder(data));
-        Arc::new(Self { off_site: OffSite::new(keeper, roll.clone()), roll, inboxes, last: Mutex::default() })
+        Arc::new(Self { off_site: OffSite::new(keeper, roll.clone()), roll, inboxes })
     }
 
     /// Calls the roll now and then, whether or not anybody asks.
@@ -141,18 +138,15 @@ impl Stored {
         }
     }
 
-    /// What a new call finds. If the last took longer than this too, as at a large inbox, its finding stands.
-    pub async fn check(self: &Arc<Self>, patience: Duration) -> StoresFound {
-        if let Ok(Ok(found)) = timeout(patience, tokio::spawn(self.clone().find())).await {
-            return found;
-        }
-        let last = self.last.lock().clone().filter(|(_, took)| *took >= patience);
-        last.map_or_else(|| unknown("that is taking a while; ask again"), |(found, _)| found)
+    /// Shows that an item could be put on the roll.
+    pub async fn try_noting(&self) -> io::Result<()> {
+        let roll = self.roll.clone();
+        if self.inboxes.is_empty() { Ok(()) } else { spawn_blocking(move || roll.try_noting()).await? }
     }
 
-    async fn find(self: Arc<Self>) -> StoresFound {
-        let began = Instant::now();
-        let found = match self.call().await {
+    /// What a call finds that begins now.
+    pub async fn find(self: Arc<Self>) -> StoresFound {
+        let mut found = match self.call().await {
             Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole }) => {
                 if !missing.is_empty() {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
@@ -166,8 +160,8 @@ impl Stored {
             }
             Err(error) => unknown(error),
         };
+        found.faults.extend(self.try_noting().await.err().map(|why| format!("{}: {why}", StoresFound::NO_ROLL)));
         gauge!(STORE_FAULTS).set((found.faults.len() + usize::from(found.may_be_more)) as f64);
-        *self.last.lock() = Some((found.clone(), began.elapsed()));
         found
     }
 

@@ -15,9 +15,8 @@ use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
 use crate::disk::{Folders, make_folder, refusal, set_aside, sync};
-use crate::item::Name;
 use crate::partial::{self, MANIFEST, unless_gone};
-use crate::stores::Stores;
+use crate::stores::{OWN, Stores};
 use alibi_protocol::upload::{Answer, FILE_PREFIX, Manifest, UploadId, file_name, measure};
 
 /// A longer wait for a check would eat into the round trip's proof, so the sender asks again.
@@ -45,15 +44,16 @@ impl Check {
 
     /// Checks an upload that has every piece, or a file that was stored before, since it may have changed.
     pub fn run(&self, folders: &Folders, stores: &Stores, id: UploadId, manifest: &Manifest) -> Answer {
-        let (name, is_stored) = (Name::of_file(id), folders.stored(id).exists());
-        let checked = stores.begin_record(&name, manifest).and_then(|record| {
+        let checked = stores.name_for(id, OWN).and_then(|name| {
+            let is_stored = folders.stored(id).try_exists()?;
             match if is_stored { self.stored(folders, id, manifest) } else { self.upload(folders, id, manifest) }? {
-                Ok(file) => record().map(|()| Ok(file)),
-                unchecked => Ok(unchecked),
+                Ok(_) if name != folders.name(id) => Ok(Err(Answer::Checking(0))),
+                Ok(file) => stores.member(OWN).record(&name, manifest).map(|()| Ok((name, file))),
+                Err(answer) => Ok(Err(answer)),
             }
         });
         match unless_gone(checked) {
-            Ok(Some(Ok(file))) => {
+            Ok(Some(Ok((name, file)))) => {
                 let kept = stores.keep_file(&name, manifest.clone(), file, self.read_bytes.clone());
                 kept.map_or_else(refusal, |()| Answer::Stored(name.to_string()))
             }

@@ -1,16 +1,14 @@
 //! The layout of the inbox's own folder, and changes to folders that survive a power loss.
 
 use std::fs::{DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use crate::item::FILES;
+use crate::item::{FILES, Name};
+use crate::stores::TAKEN;
 use alibi_protocol::upload::{Answer, UploadId};
 
-pub const FORMAT: &str = "1";
-/// Only an inbox's own folder has this.
-pub const FORMAT_FILE: &str = "format";
 pub const FAILURES: &str = "alibi_inbox_failures_total";
 /// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
 pub const RESERVED_BYTES: u64 = 100_000_000;
@@ -40,8 +38,14 @@ impl Folders {
         self.all_checked().join(id.to_string())
     }
 
+    /// The first of a file's names whose removal is not noted here.
+    pub fn name(&self, id: UploadId) -> Name {
+        let mut names = std::iter::successors(Some(Name::of_file(id)), |name| Some(name.again()));
+        names.find(|name| !self.0.join(TAKEN).join(name.to_string()).exists()).expect("they never end")
+    }
+
     pub fn stored(&self, id: UploadId) -> PathBuf {
-        self.files().join(id.to_string())
+        self.0.join(self.name(id).to_string())
     }
 }
 
@@ -52,7 +56,7 @@ pub fn refusal(error: io::Error) -> Answer {
     Answer::Refused(format!("its disk failed ({})", error.kind()))
 }
 
-/// Makes a private folder, and any above it, so that it survives a power loss. Editors may remove one at any time.
+/// Makes a private folder, and any above it, so that it survives a power loss. One may vanish at any time.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     let Some(parent) = folder.parent() else { return Ok(()) };
     if !parent.exists() {
@@ -65,6 +69,13 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
 /// Renames what has taken an item's place, since it may be an editor's work.
 pub fn set_aside(path: &Path) -> io::Result<()> {
     std::fs::rename(path, path.with_added_extension(format!("changed-{:08x}", rand::random::<u32>())))
+}
+
+/// It leaves nothing behind.
+pub fn try_writing_in(folder: &Path) -> io::Result<()> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    file.write_all(b"trial")?;
+    file.sync_all()
 }
 
 pub fn free_bytes(folder: &Path) -> io::Result<u64> {

@@ -36,7 +36,8 @@ type Checks = HashMap<UploadId, Arc<Check>>;
 /// One connection of a sender's. It is told the outcome only of a check that was running while it asked.
 #[derive(Default)]
 pub struct Visit {
-    awaited: Mutex<Option<(UploadId, Arc<Check>)>>,
+    /// With whether it began that check.
+    awaited: Mutex<Option<(UploadId, Arc<Check>, bool)>>,
 }
 
 impl Files {
@@ -50,25 +51,30 @@ impl Files {
             return Ok(Answer::Refused(limits));
         }
         let mut awaited = visit.awaited.lock();
-        let check = match awaited.take() {
-            Some((awaited, check)) if awaited == id => check,
+        let (check, is_own) = match awaited.take() {
+            Some((awaited, check, is_own)) if awaited == id => (check, is_own),
             _ => match unless_gone(self.check_if_whole(id, manifest))? {
                 Some(Ok(check)) => check,
                 Some(Err(answer)) => return Ok(answer),
                 None => return Ok(Answer::Unknown),
             },
         };
-        Ok(check.wait().unwrap_or_else(|read_bytes| {
-            *awaited = Some((id, check));
-            Answer::Checking(read_bytes)
-        }))
+        Ok(match check.wait() {
+            // A store may have failed it before this visit asked, so the next offer tries again.
+            Ok(Answer::Refused(_)) if !is_own => Answer::Checking(0),
+            Ok(outcome) => outcome,
+            Err(read_bytes) => {
+                *awaited = Some((id, check, is_own));
+                Answer::Checking(read_bytes)
+            }
+        })
     }
 
-    /// The file's check, or the answer if it is not ready for one.
-    fn check_if_whole(&self, id: UploadId, manifest: Manifest) -> io::Result<Result<Arc<Check>, Answer>> {
+    /// The file's check and whether this call began it, or the answer if it is not ready for one.
+    fn check_if_whole(&self, id: UploadId, manifest: Manifest) -> io::Result<Result<(Arc<Check>, bool), Answer>> {
         let mut checks = self.checks.lock();
         if let Some(check) = checks.get(&id) {
-            return Ok(Ok(check.clone()));
+            return Ok(Ok((check.clone(), false)));
         }
         check::recover(&self.folders, id)?;
         if !self.folders.stored(id).exists()
@@ -84,7 +90,7 @@ impl Files {
             running.end(outcome);
         })?;
         checks.insert(id, check.clone());
-        Ok(Ok(check))
+        Ok(Ok((check, true)))
     }
 
     /// Makes room for an upload, and says what it lacks. `None` if it has every piece.

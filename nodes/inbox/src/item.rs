@@ -13,12 +13,13 @@ pub const MESSAGES: &str = "messages";
 pub const FILES: &str = "files";
 /// An item here stands for all that an inbox held before it kept records, which no endpoint has noted one by one.
 pub const ADOPTED: &str = "adopted";
-pub const KINDS: [&str; 3] = [MESSAGES, FILES, ADOPTED];
+/// In the order of listing, so a listing that has a note of adoption has its items too.
+pub const KINDS: [&str; 3] = [ADOPTED, MESSAGES, FILES];
 /// No store has this kind. It names an item of which only the mark is left.
 const MARKED: &str = "marked";
 const MAX_NAME_BYTES: usize = 100;
 
-/// `messages/TIME-RANDOM.txt`, `files/ID`, `adopted/RANDOM` or `marked/MARK`.
+/// `messages/TIME-RANDOM.txt`, `files/ID`, `files/ID.NUMBER`, `adopted/RANDOM` or `marked/MARK`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name(String);
 
@@ -34,6 +35,17 @@ impl Name {
 
     pub(crate) fn of_file(id: UploadId) -> Self {
         Self(format!("{FILES}/{id}"))
+    }
+
+    /// What a file is called that comes after this one was removed.
+    pub(crate) fn again(&self) -> Self {
+        let (first, number) = self.numbered();
+        Self(format!("{first}.{}", number + 1))
+    }
+
+    fn numbered(&self) -> (&str, u64) {
+        let numbered = self.0.split_once('.').and_then(|(first, number)| Some((first, number.parse::<u32>().ok()?)));
+        numbered.map_or((&self.0, 1), |(first, number)| (first, number.into()))
     }
 
     pub fn of_mark(mark: [u8; 8]) -> Self {
@@ -52,7 +64,7 @@ impl Name {
 
     /// Its id, if it is a file.
     pub(crate) fn file(&self) -> Option<UploadId> {
-        self.0.strip_prefix(FILES)?.strip_prefix('/')?.parse().ok()
+        self.numbered().0.strip_prefix(FILES)?.strip_prefix('/')?.parse().ok()
     }
 
     /// The item at a path that a sender is told, or that is its name.
@@ -90,7 +102,7 @@ impl fmt::Display for Name {
     }
 }
 
-/// Fails with `InvalidData` in place of ending, unless it has read just what the manifest describes.
+/// Fails with `InvalidData` if its source does, and in place of ending unless it has read just what the manifest describes.
 pub struct Verified<'a, R> {
     source: R,
     manifest: &'a Manifest,
@@ -105,7 +117,10 @@ impl<'a, R> Verified<'a, R> {
 
 impl<R: Read> Read for Verified<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.source.read(buffer)?;
+        let count = self.source.read(buffer).map_err(|why| match why.kind() {
+            ErrorKind::Interrupted => why,
+            _ => io::Error::new(ErrorKind::InvalidData, why),
+        })?;
         self.digest.update(&buffer[..count]);
         if count == 0 && !buffer.is_empty() && self.digest.clone().finalize()[..] != self.manifest.sha256.0 {
             return Err(io::Error::new(ErrorKind::InvalidData, "the copy has another hash"));

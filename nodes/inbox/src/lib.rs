@@ -22,4 +22,5 @@ pub use files::Visit;
 pub use item::Name;
 pub use server::serve;
 pub use store::Store;
+pub use stores::removal::remove;
 pub use stores::{backup, listed_folders};

@@ -2,8 +2,8 @@
 //!
 //! Stores cannot tell that they have all gone back, so a loss shows only against something outside them. The endpoint
 //! passes on no "stored" until the item is on its roll, on its disk. The inbox had the item's record in a majority of
-//! the stores before that. Nothing removes a record, and editors remove only items. So a store that has come back
-//! empty or older lacks the record of each item that it has lost. If another store has the item, the first is
+//! the stores before that. A store accounts for an item by a sound copy, or by a note that it was removed on purpose.
+//! If another store has an item that one lacks, the first is
 //! refilled. If none accounts for it, the item is lost, and stays so until it is back or the loss is accepted.
 //!
 //! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::disk::{make_folder, sync};
+use crate::disk::{make_folder, sync, try_writing_in};
 use crate::item::{ADOPTED, Name};
 use crate::partial::unless_gone;
 use crate::stores::Stores;
@@ -80,6 +80,12 @@ impl Roll {
     /// It blocks until the names are on disk.
     pub fn note(&self, names: &[Name]) -> io::Result<()> {
         self.append(names.iter(), STORED)
+    }
+
+    /// Shows that its disk has room for a name. It blocks.
+    pub fn try_noting(&self) -> io::Result<()> {
+        self.note(&[])?;
+        try_writing_in(files::folder_of(&self.path))
     }
 
     pub fn accept_loss(&self, names: &BTreeSet<Name>) -> io::Result<()> {

@@ -57,7 +57,6 @@ pub fn serve(
     Ok((listener.local_addr()?, async move {
         tokio::spawn(sweep(store.clone()));
         tokio::spawn(store.stores.clone().tend());
-        tokio::spawn(store.stores.clone().keep_desk(store.folder.clone()));
         let roll_calls = Arc::new(Semaphore::new(ROLL_CALLS));
         loop {
             let Ok((connection, _)) = listener.accept().await else {

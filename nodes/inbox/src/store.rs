@@ -2,22 +2,20 @@
 
 use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use alibi_base::files;
 use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
 use crate::files::{Files, Visit};
 use crate::item::Name;
-use crate::stores::{Parcels, Stores};
+use crate::stores::{OWN, Parcels, Stores};
 use alibi_protocol::upload::{Answer, Ask};
 
-use crate::disk::{FAILURES, FORMAT, FORMAT_FILE, Folders, make_folder, refusal};
+use crate::disk::{FAILURES, Folders, make_folder, refusal};
 
 pub struct Store {
     pub(crate) stores: Stores,
-    pub(crate) folder: PathBuf,
     pub(crate) parcels: Parcels,
     pub(crate) files: Files,
     /// Keeps a second inbox out of the folder.
@@ -42,20 +40,10 @@ impl Store {
             make_folder(&folder)?;
             let lock = File::open(&folder)?;
             lock.try_lock().context("another inbox is using it")?;
-            let format = folder.join(FORMAT_FILE);
-            if !format.exists() {
-                stores.make_desk(&folder)?;
-            } else if files::read_text(&format)?.trim() != FORMAT {
-                return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
-            }
+            stores.member(OWN).read_mark().map_err(|why| alibi_base::files::blame(&folder, why))?;
+            stores.mark_new();
             let parcels = Parcels::new(stores.clone());
-            anyhow::Ok(Self {
-                parcels,
-                files: Files::new(Folders(folder.clone()), stores.clone()),
-                stores,
-                folder,
-                _lock: lock,
-            })
+            anyhow::Ok(Self { parcels, files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
         };
         open().with_context(|| folder.display().to_string())
     }

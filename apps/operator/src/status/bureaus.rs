@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::future::ready;
+use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_directory::{Checkup, Examine, View};
@@ -10,6 +11,7 @@ use alibi_records::roster::{Member, Role};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
 
 use super::listing::{Standings, why_unlisted};
 use super::{Cause, GroupState, Problem};
@@ -17,6 +19,8 @@ use crate::Session;
 
 /// A replica of the directory takes 32 calls at once from one caller, and a call that waits would time out.
 const EXAMINED_AT_ONCE: usize = 24;
+const LONGEST_SEARCH: Duration = Duration::from_secs(600);
+const ASKING_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
 pub struct Instance {
@@ -35,7 +39,7 @@ pub struct Instance {
 impl Session {
     pub(super) async fn instances(&self, view: &View, standings: &Standings) -> Vec<Instance> {
         let instance = async |node: &Member| {
-            let (checkup, unlisted) = (self.examine(node.key).await, why_unlisted(&node.key, view, standings));
+            let (checkup, unlisted) = (self.examine_fully(node.key).await, why_unlisted(&node.key, view, standings));
             let shards = checkup.iter().flat_map(|checkup| (0..).zip(&checkup.shards));
             Instance {
                 name: node.name.clone(),
@@ -57,7 +61,23 @@ impl Session {
     }
 
     pub(crate) async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
-        let call = Examine { endpoint, nonce: rand::random() };
+        self.ask_for_checkup(Examine { endpoint, nonce: rand::random() }).await
+    }
+
+    /// Waits until the endpoint has also looked through its inbox's stores.
+    async fn examine_fully(&self, endpoint: PublicKey) -> Option<Checkup> {
+        let (call, began) = (Examine { endpoint, nonce: rand::random() }, Instant::now());
+        loop {
+            let checkup = self.ask_for_checkup(call).await?;
+            let can_end = checkup.reads_directory && !checkup.inbox_down && began.elapsed() < LONGEST_SEARCH;
+            if !(checkup.stores.is_pending() && can_end) {
+                return Some(checkup);
+            }
+            sleep(ASKING_GAP).await;
+        }
+    }
+
+    async fn ask_for_checkup(&self, call: Examine) -> Option<Checkup> {
         let ask = async |replica| self.node.call(replica, &call, Examine::TIMEOUT).await.ok()?.ok()?;
         let answers: FuturesUnordered<_> = self.directory_group().members.into_iter().map(ask).collect();
         answers.filter_map(ready).next().await

@@ -6,11 +6,12 @@ use std::path::Path;
 
 use alibi_base::files;
 use alibi_base::plural::{counted, counted_as};
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 
-use super::member::KEPT;
+use super::calls::Wait;
+use super::stock::{Holding, Standing, Stock, are_enough};
 use super::{Stores, Survey, in_folder};
-use crate::disk::FORMAT_FILE;
+use crate::item::Name;
 
 /// Marks a folder as a backup.
 const MARK: &str = "backup";
@@ -26,76 +27,102 @@ pub struct Outcome {
 
 /// Adds what the backup lacks, and replaces its damaged copies.
 pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
-    if ![FORMAT_FILE, KEPT].iter().any(|sign| folder.join(sign).exists()) {
-        return Err(files::blame(folder, "is no inbox's folder").into());
-    }
-    if !backup.join(MARK).exists() && backup.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+    let stores = Stores::existing(folder, list)?;
+    if !is_a_backup(backup)? && backup.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(files::blame(backup, "is neither empty nor a backup of an inbox").into());
     }
-    let (stores, last) = with_backup(folder, list, backup)?;
-    stores.0[last].medium.write(MARK, b"A backup of an Alibi inbox. `alibi inbox restore` reads it.\n")?;
-    stores.adopt()?;
-    stores.inspect(&stores.survey(), last);
-    // The second round has learnt which copies are bad. Items that arrive meanwhile are owed to the next backup.
-    let first = stores.survey();
-    let answered = first.0[..last].iter().flatten().count();
-    ensure!(answered > last / 2, "only {answered} of {last} stores can be read, which may lack stored items");
-    let copied = stores.refill(&first, last).copied;
-    let second = stores.refill(&stores.survey(), last);
-    ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
-    outcome(&first, &stores.survey(), last, copied + second.copied)
+    stores.with_backup(backup)?.back_up()
 }
 
-/// Gives every store all that the backup has, even what editors have taken since.
+/// Gives every store all that the backup has, even what has been removed since.
 pub fn restore(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
-    if !backup.join(MARK).exists() {
+    if !is_a_backup(backup)? {
         return Err(files::blame(backup, "is no backup of an inbox").into());
     }
-    let (stores, last) = with_backup(folder, list, backup)?;
-    let found = stores.survey();
-    (0..=last).for_each(|index| stores.inspect(&found, index));
-    let mut survey = stores.survey();
-    let Ok(saved) = &survey.0[last] else { bail!("the backup cannot be read") };
-    let held = Vec::from_iter(saved.recorded.iter().filter(|name| saved.has_copy(name)).cloned());
-    let spoilt = saved.recorded.iter().filter(|name| !survey.stocks().any(|stock| stock.has_copy(name))).count();
-    for stock in survey.0[..last].iter_mut().flatten() {
-        for name in &held {
-            if !stock.has_copy(name) {
-                // Unlike one that is gone, a damaged copy is always replaced.
-                stock.present.insert(name.clone());
-                stock.damaged.insert(name.clone());
-                stock.taken.remove(name);
-            }
+    Stores::open(folder, list)?.with_backup(backup)?.restore()
+}
+
+fn is_a_backup(folder: &Path) -> anyhow::Result<bool> {
+    Ok(folder.join(MARK).try_exists().map_err(|why| files::blame(folder, why))?)
+}
+
+impl Stores {
+    /// The backup comes last.
+    pub(super) fn with_backup(mut self, backup: &Path) -> anyhow::Result<Self> {
+        let backup = in_folder(backup)?;
+        let place = backup.medium.place();
+        let is_it = self.ask(Wait::TRIFLE, move |_, member| Ok(member.medium.place() == place));
+        if is_it.into_iter().flatten().any(|is_it| is_it) {
+            return Err(files::blame(Path::new(&backup.label), "is one of the inbox's stores").into());
         }
+        self.0.push(backup);
+        Ok(self)
     }
-    let filled = Vec::from_iter((0..last).map(|index| stores.refill(&survey, index)));
-    for (index, filled) in filled.iter().enumerate() {
-        let store = &stores.0[index].label;
-        ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
-        ensure!(filled.failed == 0, "{} could not be copied to {store}", counted(filled.failed, "item"));
+
+    pub(super) fn back_up(&self) -> anyhow::Result<Outcome> {
+        let last = self.0.len() - 1;
+        self.0[last].medium.write(MARK, b"A backup of an Alibi inbox. `alibi inbox restore` reads it.\n")?;
+        let found = self.survey();
+        self.adopt(&found)?;
+        self.inspect(&found, last);
+        // Items that arrive after this are owed to the next backup.
+        let first = self.survey();
+        let read = Vec::from_iter((0..last).filter_map(|index| first.standing(index)));
+        if !are_enough(&read, last) {
+            let is_unread =
+                |&index: &usize| !matches!(first.standing(index), Some(Standing::Marked | Standing::Released));
+            let unread = Vec::from_iter((0..last).filter(is_unread).map(|index| self.0[index].label.as_str()));
+            bail!(
+                "only {} of {last} stores can be read, which may lack stored items; {} may be down, not mounted or not yet refilled",
+                last - unread.len(),
+                unread.join(" and ")
+            );
+        }
+        // The second round has learnt which copies are bad.
+        let round = |survey: &Survey| self.give(survey, last, survey.wants_despite_removal(last, |_| true));
+        let (copied, second) = (round(&first).copied, round(&self.survey()));
+        ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
+
+        let after = self.survey();
+        let saved = after.backup()?;
+        let missed = Vec::from_iter(first.names().into_iter().filter(|name| !saved.has_copy(name)));
+        let unread = missed.iter().filter(|name| !after.shows_that_no_store_has(name)).count();
+        ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
+        let is_changed = |name: &&Name| !after.accounts_for(name) && after.count(name, Holding::Spoilt) > 0;
+        let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).count() as u64);
+        Ok(Outcome { copied: copied + second.copied, held, changed })
     }
-    let items_are = counted_as(spoilt, "item is", "items are");
-    ensure!(spoilt == 0, "{items_are} damaged in the backup, and in no store; the rest were restored");
-    Ok(Outcome { copied: filled.iter().map(|filled| filled.copied).sum(), held: held.len() as u64, changed: 0 })
+
+    pub(super) fn restore(&self) -> anyhow::Result<Outcome> {
+        let (found, stores) = (self.survey(), 0..self.0.len() - 1);
+        self.all().for_each(|index| _ = self.inspect(&found, index));
+        let survey = self.survey();
+        let saved = survey.backup()?;
+        let give = |index| self.give(&survey, index, survey.wants_despite_removal(index, |name| saved.has_copy(name)));
+        let filled = Vec::from_iter(stores.map(give));
+        for (index, filled) in filled.iter().enumerate() {
+            let store = &self.0[index].label;
+            ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
+            ensure!(filled.failed == 0, "{} could not be copied to {store}", counted(filled.failed, "item"));
+        }
+        let spoilt = saved.recorded.iter().filter(|name| !survey.accounts_for(name)).count();
+        let items_are = counted_as(spoilt, "item is", "items are");
+        ensure!(spoilt == 0, "{items_are} damaged or gone in the backup, and in no store; the rest were restored");
+        let copied = filled.iter().map(|filled| filled.copied).sum();
+        Ok(Outcome { copied, held: saved.copies().count() as u64, changed: 0 })
+    }
 }
 
-fn with_backup(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<(Stores, usize)> {
-    let (mut stores, backup) = (Stores::open(folder, list)?, in_folder(backup)?);
-    let (last, place) = (stores.0.len(), backup.medium.place());
-    let is_it = stores.ask(super::PATIENCE, move |_, member| Ok(member.medium.place() == place));
-    if is_it.into_iter().flatten().any(|is_it| is_it) {
-        return Err(files::blame(Path::new(&backup.label), "is one of the inbox's stores").into());
+impl Survey {
+    fn backup(&self) -> anyhow::Result<&Stock> {
+        self.0.last().and_then(|stock| stock.as_ref().ok()).context("the backup cannot be read")
     }
-    stores.0.push(backup);
-    Ok((stores, last))
-}
 
-fn outcome(before: &Survey, after: &Survey, backup: usize, copied: u64) -> anyhow::Result<Outcome> {
-    let Ok(saved) = &after.0[backup] else { bail!("the backup cannot be read") };
-    let is_taken = |name| after.stocks().any(|stock| stock.shows_taken(name));
-    let missed = Vec::from_iter(before.names().into_iter().filter(|name| !saved.accounts_for(name) && !is_taken(name)));
-    let unread = missed.iter().filter(|name| !after.stocks().any(|stock| stock.damaged.contains(name))).count();
-    ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
-    let held = saved.recorded.iter().filter(|name| saved.has_copy(name)).count() as u64;
-    Ok(Outcome { copied, held, changed: missed.len() as u64 })
+    /// That takes every store's word, or a majority's that the item was removed.
+    fn shows_that_no_store_has(&self, name: &Name) -> bool {
+        let stores = &self.0[..self.0.len() - 1];
+        let there = Vec::from_iter(stores.iter().flatten().filter(|stock| stock.standing != Standing::Blank));
+        let noted = there.iter().filter(|stock| stock.holding(name) == Holding::Removed).count();
+        self.count(name, Holding::Copy) == 0 && (there.len() == stores.len() || noted > stores.len() / 2)
+    }
 }

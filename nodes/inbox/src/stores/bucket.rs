@@ -3,14 +3,15 @@
 use std::io::{self, Cursor, Read};
 use std::ops::Range;
 
-use alibi_stores::Caller;
+use alibi_base::Hash;
+use alibi_stores::{Caller, version_of};
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::medium::Medium;
 use crate::item::{FILES, Name};
-use crate::partial::MANIFEST;
+use crate::partial::{MANIFEST, unless_gone};
 use alibi_protocol::upload::Manifest;
 
 /// A large item is written and read in parts of this size. S3 wants at least 5 MiB.
@@ -73,6 +74,17 @@ impl Medium for Bucket {
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         self.caller.call(self.client.put(&key(path)?, bytes.to_vec().into())).map(drop)
+    }
+
+    fn version(&self, path: &str) -> io::Result<Hash> {
+        Ok(version_of(&self.caller.call(self.client.head(&key(path)?))?))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        for path in self.list(path)?.iter().map(|inside| format!("{path}/{inside}")).chain([path.to_owned()]) {
+            unless_gone(self.caller.call(self.client.delete(&key(&path)?)))?;
+        }
+        Ok(())
     }
 
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {

@@ -4,17 +4,17 @@
 //! file's folder appear whole.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use alibi_base::files;
+use alibi_base::{Hash, files};
 
-use super::medium::{Finish, Medium};
+use super::medium::Medium;
 use super::member::{BUFFER_BYTES, verify};
 use crate::abandoned::{self, SAFE};
-use crate::disk::{RESERVED_BYTES, free_bytes, make_folder, set_aside, sync};
+use crate::disk::{RESERVED_BYTES, free_bytes, make_folder, set_aside, sync, try_writing_in};
 use crate::item::{FILES, MESSAGES, Name};
 use crate::partial::{MANIFEST, unless_gone};
 use alibi_protocol::upload::{Manifest, file_name};
@@ -37,7 +37,7 @@ impl Folder {
     /// Makes way for an item, and returns whether it is still needed. What is in its place may be an editor's work.
     fn make_way(&self, name: &Name, manifest: &Manifest) -> io::Result<bool> {
         let place = self.0.join(name.to_string());
-        if !place.exists() {
+        if !place.try_exists()? {
             return Ok(true);
         }
         if verify(self, name, manifest).is_ok() {
@@ -90,20 +90,21 @@ impl Medium for Folder {
         self.file(path)?.read_exact_at(&mut bytes, span.start).map(|()| bytes)
     }
 
-    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        self.begin_write(path.into(), bytes.into())?()
+    fn version(&self, path: &str) -> io::Result<Hash> {
+        let file = self.0.join(path).metadata()?;
+        Ok(Hash::of("alibi file version", &(file.ino(), file.len(), file.ctime(), file.ctime_nsec())))
     }
 
-    fn begin_write(&self, path: String, bytes: Vec<u8>) -> io::Result<Finish<'_>> {
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let path = self.0.join(path);
         make_folder(files::folder_of(&path))?;
-        let mut draft = tempfile::NamedTempFile::new_in(files::folder_of(&path))?;
-        Ok(Box::new(move || {
-            draft.write_all(&bytes)?;
-            draft.as_file().sync_all()?;
-            draft.persist(&path)?;
-            sync(files::folder_of(&path))
-        }))
+        files::write_durably(&path, bytes)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let path = self.0.join(path);
+        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        unless_gone(removed.and_then(|()| sync(files::folder_of(&path)))).map(drop)
     }
 
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
@@ -117,9 +118,7 @@ impl Medium for Folder {
 
     fn try_writing(&self) -> io::Result<()> {
         make_folder(&self.0.join(MESSAGES))?;
-        let mut file = tempfile::tempfile_in(self.0.join(MESSAGES))?;
-        file.write_all(b"trial")?;
-        file.sync_all()
+        try_writing_in(&self.0.join(MESSAGES))
     }
 
     fn tidy(&self) {

@@ -3,11 +3,10 @@
 use std::io::{self, Read};
 use std::ops::Range;
 
+use alibi_base::Hash;
+
 use crate::item::Name;
 use alibi_protocol::upload::Manifest;
-
-/// The rest of a write that was begun.
-pub type Finish<'a> = Box<dyn FnOnce() -> io::Result<()> + 'a>;
 
 /// Paths are relative to the store. A write is durable when it returns, and a failed one leaves no part of itself.
 pub trait Medium: Send + Sync {
@@ -20,15 +19,16 @@ pub trait Medium: Send + Sync {
     /// Fails with `NotFound` only if the store answers that nothing is there.
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>>;
 
+    /// Changes whenever the path is written. It fails as [`Self::open`] does.
+    fn version(&self, path: &str) -> io::Result<Hash>;
+
     /// Just these bytes, or else it fails.
     fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>>;
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
 
-    /// The same in two steps. In a folder, the second fails if the folder was emptied or replaced since the first.
-    fn begin_write(&self, path: String, bytes: Vec<u8>) -> io::Result<Finish<'_>> {
-        Ok(Box::new(move || self.write(&path, &bytes)))
-    }
+    /// Deletes a path, and what is directly under it, if there is any.
+    fn remove(&self, path: &str) -> io::Result<()>;
 
     /// Writes an item from a source, which it reads to its end first.
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()>;

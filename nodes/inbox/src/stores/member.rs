@@ -4,19 +4,24 @@ use std::collections::{BTreeSet, HashMap};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::sync::Arc;
 
+use alibi_base::Hash;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::medium::{Finish, Medium};
-use crate::disk::FORMAT_FILE;
+use super::medium::Medium;
+use super::released;
+use super::stock::{Standing, Stock};
 use crate::item::{KINDS, Name, Verified};
 use crate::partial::unless_gone;
-use alibi_protocol::upload::Manifest;
+use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest};
 
 /// Has each item's record: its manifest, written once the item is in this store.
 pub const KEPT: &str = "kept";
-/// Has an empty file for each item that editors have taken, and of which no store has a copy.
-const TAKEN: &str = "taken";
+/// Has an empty file for each item that was removed on purpose.
+pub const TAKEN: &str = "taken";
+/// A store's mark.
+pub const FORMAT_FILE: &str = "format";
+const FORMAT: u32 = 2;
 pub const BUFFER_BYTES: usize = 1 << 18;
 const MAX_RECORD_BYTES: u64 = 1 << 14;
 /// More than an inbox has connections. A store with so many calls unanswered has hung, and gets no more.
@@ -33,38 +38,11 @@ pub struct Member {
     pub arriving: Mutex<Vec<Name>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Flaw {
-    Gone,
-    Damaged,
-}
-
-/// What a store had, at some time after it was asked.
-#[derive(Default)]
-pub struct Stock {
-    /// Whether it is some inbox's own folder, from which editors take things.
-    pub is_desk: bool,
-    pub recorded: BTreeSet<Name>,
-    pub taken: BTreeSet<Name>,
-    pub present: BTreeSet<Name>,
-    pub damaged: BTreeSet<Name>,
-    pub arriving: BTreeSet<Name>,
-}
-
-impl Stock {
-    pub fn has_copy(&self, name: &Name) -> bool {
-        self.recorded.contains(name) && self.present.contains(name) && !self.damaged.contains(name)
-    }
-
-    /// Whether an editor has removed the item. A disk that is lost or put back would lack the record too.
-    pub fn shows_taken(&self, name: &Name) -> bool {
-        self.taken.contains(name) || self.is_desk && self.recorded.contains(name) && !self.present.contains(name)
-    }
-
-    /// A copy that is known to have changed accounts for nothing, since nothing shows that an editor did that.
-    pub fn accounts_for(&self, name: &Name) -> bool {
-        self.has_copy(name) || self.shows_taken(name)
-    }
+#[derive(Clone)]
+struct Flaw {
+    is_gone: bool,
+    /// The paths that were read, with their versions beforehand. Another process may mend the copy.
+    read: Vec<(String, Option<Hash>)>,
 }
 
 impl Member {
@@ -73,23 +51,63 @@ impl Member {
         Arc::new(Self { medium, label, calls, flaws: Mutex::default(), arriving: Mutex::default() })
     }
 
-    pub fn is_desk(&self) -> io::Result<bool> {
-        Ok(unless_gone(self.medium.open(FORMAT_FILE))?.is_some())
+    /// Whether it has a mark. That takes a store which works no time.
+    pub fn probe(&self) -> io::Result<bool> {
+        self.has(FORMAT_FILE)
     }
 
-    /// Records are listed first, so the item of each is listed too, unless it has gone.
-    pub fn take_stock(&self, is_desk: bool) -> io::Result<Stock> {
-        let mut arriving = BTreeSet::from_iter(self.arriving.lock().clone());
-        let (recorded, taken) = (self.names(&format!("{KEPT}/"))?, self.names(&format!("{TAKEN}/"))?);
-        let (mut present, mut damaged) = (self.names("")?, BTreeSet::new());
-        for (name, flaw) in self.flaws.lock().iter() {
-            match flaw {
-                Flaw::Gone => present.remove(name),
-                Flaw::Damaged => damaged.insert(name.clone()),
+    fn has(&self, path: &str) -> io::Result<bool> {
+        Ok(unless_gone(self.medium.version(path))?.is_some())
+    }
+
+    /// `None` if it has no mark, or a damaged one.
+    pub fn read_mark(&self) -> io::Result<Option<Standing>> {
+        let text = unless_gone(self.read_small(FORMAT_FILE))?.unwrap_or_default();
+        match String::from_utf8_lossy(&text).trim_start_matches('\u{feff}').trim().parse() {
+            Ok(FORMAT) => Ok(Some(Standing::Marked)),
+            Ok(released::FORMAT) => Ok(Some(Standing::Released)),
+            Ok(other) => Err(io::Error::new(
+                ErrorKind::Unsupported,
+                format!("it has format {other}, and this version reads only up to {FORMAT}"),
+            )),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Marks the store, which has this stock.
+    pub fn mark(&self, stock: &Stock) -> io::Result<()> {
+        released::correct_notes(self, stock)?;
+        self.medium.write(FORMAT_FILE, format!("{FORMAT}\n").as_bytes())
+    }
+
+    /// Records are listed first, so the item of each is listed too, unless it has gone. Notes of removal are listed
+    /// last, for the like reason. The mark must be there before and after, since a disk may be mounted meanwhile.
+    pub fn take_stock(&self) -> io::Result<Stock> {
+        let (mut arriving, had_mark) = (BTreeSet::from_iter(self.arriving()), self.probe()?);
+        let (recorded, mut present) = (self.names(&format!("{KEPT}/"))?, self.names("")?);
+        let (removed, mut spoilt) = (self.names(&format!("{TAKEN}/"))?, BTreeSet::new());
+        let mut flaws = self.flaws.lock().clone();
+        flaws.retain(|name, _| recorded.contains(name) && present.contains(name));
+        for (name, flaw) in flaws {
+            if flaw.read.iter().any(|(path, version)| self.medium.version(path).ok() != *version) {
+                self.inspect(&name);
+            }
+            match self.flaws.lock().get(&name) {
+                Some(Flaw { is_gone: true, .. }) => present.remove(&name),
+                Some(_) => spoilt.insert(name),
+                None => continue,
             };
         }
-        arriving.extend(self.arriving.lock().clone());
-        Ok(Stock { is_desk, recorded, taken, present, damaged, arriving })
+        let unmarked = if recorded.is_empty() && removed.is_empty() { Standing::Blank } else { Standing::Filling };
+        let standing = self.read_mark()?.filter(|_| had_mark).unwrap_or(unmarked);
+        arriving.extend(self.arriving());
+        let mut stock = Stock { standing, recorded, removed, present, spoilt, arriving };
+        released::add_removals(self, &mut stock)?;
+        Ok(stock)
+    }
+
+    fn arriving(&self) -> Vec<Name> {
+        self.arriving.lock().clone()
     }
 
     fn names(&self, under: &str) -> io::Result<BTreeSet<Name>> {
@@ -101,10 +119,13 @@ impl Member {
         Ok(names)
     }
 
-    pub fn read_manifest(&self, path: &str) -> io::Result<Manifest> {
+    fn read_small(&self, path: &str) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.medium.open(path)?.take(MAX_RECORD_BYTES).read_to_end(&mut bytes)?;
-        toml::from_slice(&bytes).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
+        self.medium.open(path)?.take(MAX_RECORD_BYTES).read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    pub fn read_manifest(&self, path: &str) -> io::Result<Manifest> {
+        toml::from_slice(&self.read_small(path)?).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
     }
 
     pub fn read_record(&self, name: &Name) -> io::Result<Manifest> {
@@ -112,47 +133,61 @@ impl Member {
     }
 
     pub fn has_got(&self, name: &Name) -> bool {
-        let is_arriving = self.arriving.lock().contains(name);
-        is_arriving || self.read_record(name).is_ok()
+        self.arriving().contains(name) || self.read_record(name).is_ok()
     }
 
-    /// Call this before the item is written, and its result once the item is on disk.
-    ///
-    /// That fails if the folder was replaced meanwhile. A record without its item would pass for an editor's taking.
-    pub fn begin_record(&self, name: &Name, manifest: &Manifest) -> io::Result<Finish<'_>> {
-        let (name, text) = (name.clone(), toml::to_string(manifest).map_err(io::Error::other)?);
-        let finish = self.medium.begin_write(format!("{KEPT}/{name}"), text.into())?;
-        Ok(Box::new(move || finish().map(|()| _ = self.flaws.lock().remove(&name))))
+    /// Call this once the item is on disk.
+    pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
+        self.medium
+            .write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
+        self.flaws.lock().remove(name);
+        Ok(())
     }
 
-    pub fn record_taken(&self, name: &Name) -> io::Result<()> {
+    pub fn notes_removal(&self, name: &Name) -> io::Result<bool> {
+        self.has(&format!("{TAKEN}/{name}"))
+    }
+
+    pub fn note_removal(&self, name: &Name) -> io::Result<()> {
         self.medium.write(&format!("{TAKEN}/{name}"), b"")
     }
 
-    /// Writes an item, if the source has its hash, and then its record.
-    pub fn put(&self, name: &Name, manifest: &Manifest, source: impl Read) -> io::Result<()> {
-        let record = self.begin_record(name, manifest)?;
-        self.medium.write_item(name, manifest, &mut Verified::new(source, manifest))?;
-        record()
+    pub fn forget_removal(&self, name: &Name) -> io::Result<()> {
+        self.medium.remove(&format!("{TAKEN}/{name}"))
     }
 
-    /// Reads an item and its record through, and remembers how they were. Returns whether both are sound.
-    pub fn inspect(&self, name: &Name) -> bool {
-        let flaw = match self.read_record(name).and_then(|manifest| verify(&*self.medium, name, &manifest)) {
-            Ok(()) => {
-                self.flaws.lock().remove(name);
-                return true;
+    /// Writes an item, if the source has its hash, and then its record. `InvalidData` means that the source failed.
+    pub fn put(&self, name: &Name, manifest: &Manifest, source: impl Read) -> io::Result<()> {
+        self.medium.write_item(name, manifest, &mut Verified::new(source, manifest))?;
+        self.record(name, manifest)
+    }
+
+    /// The copies that it could not give when it was last asked.
+    pub fn flawed(&self) -> BTreeSet<Name> {
+        self.flaws.lock().keys().cloned().collect()
+    }
+
+    /// Reads an item and its record through, and remembers how they were. Returns about how many bytes that was.
+    pub fn inspect(&self, name: &Name) -> u64 {
+        let dated = |path: String| (path.clone(), self.medium.version(&path).ok());
+        let (mut read, mut size) = (vec![dated(format!("{KEPT}/{name}"))], 0);
+        let verdict = self.read_record(name).and_then(|manifest| {
+            read.push(dated(name.path(&manifest)));
+            size = manifest.size.min(MAX_FILE_BYTES);
+            verify(&*self.medium, name, &manifest)
+        });
+        match verdict {
+            Ok(()) => _ = self.flaws.lock().remove(name),
+            // The fault is the store's, and says nothing of this copy.
+            Err(_) if self.probe().is_err() => return 0,
+            Err(error) => {
+                let is_gone = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+                if self.flaws.lock().insert(name.clone(), Flaw { is_gone, read }).is_none() && !is_gone {
+                    tracing::warn!(store = self.label, %name, %error, "a copy is damaged or changed");
+                }
             }
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Flaw::Gone,
-            Err(error) if error.kind() == ErrorKind::InvalidData => Flaw::Damaged,
-            // A store that still answers, but cannot read this copy, has a bad copy.
-            Err(error) if error.raw_os_error().is_some() && self.is_desk().is_ok() => Flaw::Damaged,
-            Err(_) => return false,
-        };
-        if self.flaws.lock().insert(name.clone(), flaw) != Some(flaw) && flaw == Flaw::Damaged {
-            tracing::warn!(store = self.label, %name, "a copy is damaged or changed");
         }
-        false
+        size
     }
 }
 

@@ -3,7 +3,7 @@
 //! Nothing but the stores says what there is. A file's record never changes, so each is read only once.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,13 +11,10 @@ use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, editors_file}
 use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
-use super::{Member, Stores};
+use super::stock::{Standing, are_enough};
+use super::{Member, Stores, Wait};
 use crate::item::Name;
 
-/// For one store to give a span, before the next is asked.
-const READING: Duration = Duration::from_secs(10);
-/// For a store to give the records that are new, or to read a copy through.
-const LONG_READING: Duration = Duration::from_secs(600);
 /// Once a majority has answered, the other stores get at least this long. After a loss, one of them may have the last copy.
 const STRAGGLING: Duration = Duration::from_secs(1);
 
@@ -30,24 +27,28 @@ pub struct Parcels {
 }
 
 /// Every file met so far.
-type Known = Mutex<HashMap<UploadId, Option<Arc<Parcel>>>>;
+type Known = Mutex<HashMap<Name, Option<Arc<Parcel>>>>;
 
 struct Parcel {
+    name: Name,
     held: Held,
     manifest: Manifest,
 }
 
+type Copies = Vec<(usize, Arc<Parcel>)>;
+
 struct Look {
     begun: Instant,
-    /// Each with the stores that have a copy.
-    found: HashMap<UploadId, (Arc<Parcel>, Vec<usize>)>,
+    /// The copies of each, in the stores' order. A file that was removed, sent again and restored has two names.
+    found: HashMap<UploadId, Copies>,
 }
 
 impl Parcel {
-    fn of(file: UploadId, manifest: Manifest) -> Option<Arc<Self>> {
+    fn of(name: &Name, manifest: Manifest) -> Option<Arc<Self>> {
+        let file = name.file()?;
         let label =
             Label::parse(&manifest.name).filter(|it| it.kind == Kind::Item || file == editors_file(&manifest))?;
-        Some(Arc::new(Self { held: Held { label, file, size: manifest.size }, manifest }))
+        Some(Arc::new(Self { name: name.clone(), held: Held { label, file, size: manifest.size }, manifest }))
     }
 }
 
@@ -58,84 +59,78 @@ impl Parcels {
 
     pub fn list(&self, is_wanted: impl Fn(&Label) -> bool) -> Result<Vec<Held>, Failure> {
         let look = self.look()?;
-        Ok(look.found.values().map(|(parcel, _)| parcel.held).filter(|held| is_wanted(&held.label)).collect())
+        Ok(look.found.values().map(|copies| copies[0].1.held).filter(|held| is_wanted(&held.label)).collect())
     }
 
     /// The reader checks the bytes, by the parcel's seal.
     pub fn read(&self, file: UploadId, offset: u64) -> Result<Vec<u8>, Failure> {
-        let (parcel, holders) = self.find(file)?;
-        let (path, size) = (Name::of_file(file).path(&parcel.manifest), parcel.held.size);
-        let span = offset.min(size)..offset.saturating_add(SPAN_BYTES).min(size);
-        let read_from = |holder| {
-            let (path, span) = (path.clone(), span.clone());
-            let read = move |store, member: &Member| match store == holder {
-                true => member
-                    .medium
-                    .read_span(&path, span.clone())
-                    .inspect_err(|_| _ = member.inspect(&Name::of_file(file))),
-                false => Ok(Vec::new()),
+        let read_from = |(store, parcel): (usize, Arc<Parcel>)| {
+            let read = move |member: &Member| {
+                let span = offset.min(parcel.held.size)..offset.saturating_add(SPAN_BYTES).min(parcel.held.size);
+                let read = member.medium.read_span(&parcel.name.path(&parcel.manifest), span);
+                read.inspect_err(|_| _ = member.inspect(&parcel.name))
             };
-            self.stores.ask(READING, read).swap_remove(holder).ok()
+            self.stores.ask_one(store, Wait::SPAN, read).ok()
         };
-        holders.into_iter().find_map(read_from).ok_or_else(|| {
+        self.find(file)?.into_iter().find_map(read_from).ok_or_else(|| {
             self.latest.lock().take();
             Failure::NoCopy
         })
     }
 
     pub fn inspect(&self, file: UploadId) -> Result<(), Failure> {
-        let (_, holders) = self.find(file)?;
-        let name = Name::of_file(file);
-        self.stores.ask(LONG_READING, move |index, member| Ok(holders.contains(&index) && member.inspect(&name)));
+        let copies = self.find(file)?;
+        self.stores.ask(Wait::READING, move |index, member| {
+            copies.iter().filter(|(store, _)| *store == index).for_each(|(_, parcel)| _ = member.inspect(&parcel.name));
+            Ok(())
+        });
         self.look().map(drop)
     }
 
-    fn find(&self, file: UploadId) -> Result<(Arc<Parcel>, Vec<usize>), Failure> {
+    fn find(&self, file: UploadId) -> Result<Copies, Failure> {
         let lately = self.latest.lock().as_ref().and_then(|look| look.found.get(&file).cloned());
         lately.map_or_else(|| self.look()?.found.get(&file).cloned().ok_or(Failure::NoCopy), Ok)
     }
 
-    /// A look at a majority of the stores that begins after this call does. Those who wait together share one.
+    /// A look at enough of the stores that begins after this call does. Those who wait together share one.
     fn look(&self) -> Result<Arc<Look>, Failure> {
-        let (asked, _turn) = (Instant::now(), self.turn.try_lock_for(LONG_READING).ok_or(Failure::StoresUnread)?);
+        let (asked, _turn) = (Instant::now(), self.turn.lock());
         if let Some(look) = self.latest.lock().clone().filter(|look| look.begun > asked) {
             return Ok(look);
         }
         let (begun, known) = (Instant::now(), self.known.clone());
-        let listings = self.stores.start(move |_, member| parcels_in(member, &known));
-        let (mut found, mut read, mut until) = (HashMap::<_, (_, Vec<_>)>::new(), 0, begun + LONG_READING);
-        while let Ok((store, listing)) = listings.recv_timeout(until.saturating_duration_since(Instant::now())) {
-            let Ok(parcels) = listing else { continue };
-            for parcel in parcels {
-                found.entry(parcel.held.file).or_insert((parcel, Vec::new())).1.push(store);
-            }
-            read += 1;
-            if read == self.stores.majority() {
-                until = Instant::now() + STRAGGLING.max(begun.elapsed());
+        let mut listings = self.stores.start(self.stores.all(), Wait::READING, move |_, it| parcels_in(it, &known));
+        let (mut found, mut read, all) = (HashMap::<_, Copies>::new(), Vec::new(), self.stores.all().len());
+        while let Some((store, listing)) = listings.next() {
+            let Ok((standing, parcels)) = listing else { continue };
+            parcels.into_iter().for_each(|parcel| found.entry(parcel.held.file).or_default().push((store, parcel)));
+            read.push(standing);
+            if are_enough(&read, all) {
+                listings.hurry(STRAGGLING.max(begun.elapsed()));
             }
         }
-        if read < self.stores.majority() {
+        if !are_enough(&read, all) {
             return Err(Failure::StoresUnread);
         }
-        found.values_mut().for_each(|(_, holders)| holders.sort());
+        found.values_mut().for_each(|copies| copies.sort_by_key(|(store, _)| *store));
         Ok(self.latest.lock().insert(Arc::new(Look { begun, found })).clone())
     }
 }
 
-/// A record that is damaged only leaves its copy out.
-fn parcels_in(member: &Member, known: &Known) -> io::Result<Vec<Arc<Parcel>>> {
-    let (stock, mut parcels) = (member.take_stock(false)?, Vec::new());
-    for file in stock.recorded.iter().filter(|name| stock.has_copy(name)).filter_map(Name::file) {
+/// A record that the store cannot give only leaves its copy out.
+fn parcels_in(member: &Member, known: &Known) -> io::Result<(Standing, Vec<Arc<Parcel>>)> {
+    let (stock, mut parcels) = (member.take_stock()?, Vec::new());
+    for name in stock.copies().filter(|name| name.file().is_some()) {
         // The lock is not held while a store is read, since that may hang.
-        let is_known = known.lock().contains_key(&file);
+        let is_known = known.lock().contains_key(name);
         if !is_known {
-            match member.read_record(&Name::of_file(file)) {
-                Ok(manifest) => known.lock().insert(file, Parcel::of(file, manifest)),
-                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => continue,
-                Err(error) => return Err(error),
+            let Ok(manifest) = member.read_record(name) else {
+                member.probe()?;
+                continue;
             };
+            known.lock().insert(name.clone(), Parcel::of(name, manifest));
         }
-        parcels.extend(known.lock()[&file].clone());
+        parcels.extend(known.lock()[name].clone());
     }
-    Ok(parcels)
+    Ok((stock.standing, parcels))
 }

@@ -1,16 +1,15 @@
 //! What all the stores have, and so what each lacks and what is lost.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::time::Duration;
 
-use super::member::Stock;
-use super::{PATIENCE, Stores};
+use super::Stores;
+use super::calls::Wait;
+use super::stock::{Holding, Standing, Stock};
 use crate::item::Name;
 use crate::roll::Condition;
 
-/// For a store that answers to list all that it has.
-const LISTING: Duration = Duration::from_secs(600);
 /// Time for an item that another inbox is writing to reach the slower stores.
 const SETTLING: Duration = Duration::from_millis(250);
 
@@ -21,34 +20,73 @@ pub struct Survey(pub(super) Vec<io::Result<Stock>>);
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Want {
     Copy(Name),
-    WordThatItWasTaken(Name),
+    NoteOfRemoval(Name),
 }
 
 impl Stores {
+    /// It writes nothing.
     pub(super) fn survey(&self) -> Survey {
-        self.survey_of(self.ask(PATIENCE, |_, member| member.is_desk()))
+        self.survey_of(&self.ask(Wait::TRIFLE, |_, member| member.probe()))
     }
 
-    /// Lists the stores that have said whether they are desks.
-    fn survey_of(&self, desks: Vec<io::Result<bool>>) -> Survey {
-        Survey(self.ask(LISTING, move |index, member| match &desks[index] {
-            Ok(is_desk) => member.take_stock(*is_desk),
-            Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
+    /// Lists the stores that have answered.
+    fn survey_of<T>(&self, answers: &[io::Result<T>]) -> Survey {
+        let failures =
+            Vec::from_iter(answers.iter().map(|it| it.as_ref().err().map(|why| (why.kind(), why.to_string()))));
+        Survey(self.ask(Wait::READING, move |index, member| match failures[index].clone() {
+            None => member.take_stock(),
+            Some((kind, why)) => Err(io::Error::new(kind, why)),
         }))
+    }
+
+    /// A survey in which a blank store that takes no write is unread, since that is how a disk looks that is not mounted.
+    pub(super) fn muster(&self) -> Survey {
+        let mut survey = self.survey();
+        let blank = self.all().filter(|&index| survey.standing(index) == Some(Standing::Blank));
+        for (index, trial) in self.start(blank, Wait::SPAN, |_, member| member.medium.try_writing()) {
+            if let Err(error) = trial {
+                let why = format!("it has nothing, and cannot be written; is its disk mounted? {error}");
+                survey.0[index] = Err(io::Error::new(error.kind(), why));
+            }
+        }
+        survey
+    }
+
+    /// Marks a store that has all that it lacked at a muster of every store.
+    pub(super) fn mark_if_caught_up(&self, muster: &Survey, index: usize) -> io::Result<()> {
+        let wants = match muster.standing(index) {
+            Some(Standing::Released) => BTreeSet::new(),
+            Some(Standing::Filling | Standing::Blank) if muster.is_whole() => muster.wants(index),
+            _ => return Ok(()),
+        };
+        self.ask_one(index, Wait::WRITING, move |member| {
+            let stock = member.take_stock()?;
+            let is_met = |(Want::Copy(name) | Want::NoteOfRemoval(name)): &Want| stock.holding(name).accounts();
+            if stock.standing != Standing::Marked && wants.iter().all(is_met) { member.mark(&stock) } else { Ok(()) }
+        })
+    }
+
+    /// Marks the stores that need no refill first, as those of a new inbox or of an earlier release do.
+    pub fn mark_new(&self) {
+        let marks = self.ask(Wait::TRIFLE, |_, member| member.read_mark());
+        if marks.into_iter().flatten().any(|mark| mark != Some(Standing::Marked)) {
+            let muster = self.muster();
+            // Whatever fails is tried again at each refill.
+            self.all().for_each(|index| drop(self.mark_if_caught_up(&muster, index)));
+        }
     }
 
     /// Looks at every store anew.
     pub fn examine(&self) -> (Survey, Vec<Condition>) {
         let (survey, trials) = std::thread::scope(|scope| {
-            let trials = scope.spawn(|| self.ask(PATIENCE, |_, member| member.medium.try_writing()));
-            (self.survey(), trials.join().expect("it does not panic"))
+            let trials = scope.spawn(|| self.ask(Wait::TRIFLE, |_, member| member.medium.try_writing()));
+            (self.muster(), trials.join().expect("it does not panic"))
         });
-        let mut wants = Vec::from_iter((0..self.0.len()).map(|index| survey.wants(index)));
+        let mut wants = Vec::from_iter(self.all().map(|index| survey.wants(index)));
         wants.iter_mut().for_each(|wants| wants.retain(|want| matches!(want, Want::Copy(_))));
         if wants.iter().any(|wants| !wants.is_empty()) {
             std::thread::sleep(SETTLING);
-            let desks = survey.0.iter().map(|it| it.as_ref().map(|it| it.is_desk).or(Err(ErrorKind::TimedOut.into())));
-            let again = self.survey_of(desks.collect());
+            let again = self.survey_of(&survey.0);
             if again.stocks().count() == survey.stocks().count() {
                 wants.iter_mut().enumerate().for_each(|(index, wants)| {
                     let still = again.wants(index);
@@ -65,7 +103,7 @@ impl Stores {
         for (member, trial) in self.0.iter().zip(&trials) {
             trial.as_ref().inspect_err(|error| tracing::warn!(store = member.label, %error, "cannot write")).ok();
         }
-        let conditions = (0..self.0.len()).map(condition).collect();
+        let conditions = self.all().map(condition).collect();
         (survey, conditions)
     }
 }
@@ -75,12 +113,26 @@ impl Survey {
         self.0.iter().flatten()
     }
 
+    /// `None` if the store was not read.
+    pub(super) fn standing(&self, index: usize) -> Option<Standing> {
+        self.0[index].as_ref().ok().map(|stock| stock.standing)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.0.iter().all(Result::is_ok)
+    }
+
     pub(super) fn names(&self) -> BTreeSet<&Name> {
-        self.stocks().flat_map(|stock| stock.recorded.iter().chain(&stock.taken)).collect()
+        self.stocks().flat_map(|stock| stock.recorded.iter().chain(&stock.removed)).collect()
+    }
+
+    /// How many of the stores that were read hold the item so.
+    pub(super) fn count(&self, name: &Name, holding: Holding) -> usize {
+        self.stocks().filter(|stock| stock.holding(name) == holding).count()
     }
 
     pub fn accounts_for(&self, name: &Name) -> bool {
-        self.stocks().any(|stock| stock.accounts_for(name))
+        self.stocks().any(|stock| stock.holding(name).accounts())
     }
 
     /// The items that it accounts for.
@@ -89,17 +141,23 @@ impl Survey {
     }
 
     pub(super) fn wants(&self, index: usize) -> BTreeSet<Want> {
+        self.wants_despite_removal(index, |_| false)
+    }
+
+    /// What a store lacks, if it is to have the `wanted` items although it notes their removal.
+    pub(super) fn wants_despite_removal(&self, index: usize, wanted: impl Fn(&Name) -> bool) -> BTreeSet<Want> {
         let Ok(own) = &self.0[index] else { return BTreeSet::new() };
-        // A silent store may have the last copy.
-        let all_answered = self.0.iter().all(Result::is_ok);
         let want = |name: &Name| {
-            if own.has_copy(name) || own.shows_taken(name) || own.arriving.contains(name) {
-                None
-            } else if self.stocks().any(|stock| stock.has_copy(name)) {
-                Some(Want::Copy(name.clone()))
-            } else {
-                let is_taken = all_answered && self.stocks().any(|stock| stock.shows_taken(name));
-                is_taken.then(|| Want::WordThatItWasTaken(name.clone()))
+            let copy = || (self.count(name, Holding::Copy) > 0).then(|| Want::Copy(name.clone()));
+            // A silent store may have the last copy.
+            let is_removed = || self.is_whole() && self.count(name, Holding::Removed) > 0;
+            match own.holding(name) {
+                Holding::Copy => None,
+                _ if own.arriving.contains(name) => None,
+                Holding::Removed => copy().filter(|_| wanted(name)),
+                Holding::Spoilt | Holding::Missing => {
+                    copy().or_else(|| is_removed().then(|| Want::NoteOfRemoval(name.clone())))
+                }
             }
         };
         self.names().into_iter().filter_map(want).collect()

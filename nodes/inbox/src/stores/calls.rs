@@ -1,0 +1,174 @@
+//! Calling stores, each on a thread of its own, so that one which hangs holds up nothing else and nobody for ever.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use super::Stores;
+use super::member::Member;
+
+/// A store that takes longer over a trifle counts as silent.
+const TRIFLE: Duration = Duration::from_secs(2);
+/// During longer work a store is given a trifle this often, and has until the next to do it.
+const BEAT: Duration = Duration::from_secs(10);
+/// For a store to list all that it has, or to read or write a small item.
+const LONG: Duration = Duration::from_secs(600);
+const SLOWEST_BYTES_A_SECOND: u64 = 200_000;
+
+/// How long a store is waited for.
+#[derive(Clone, Copy)]
+pub struct Wait {
+    limit: Duration,
+    beat: Duration,
+    /// Shows that the store has not hung.
+    sign_of_life: fn(&Member) -> io::Result<()>,
+}
+
+impl Wait {
+    pub const TRIFLE: Self = Self { limit: TRIFLE, ..Self::READING };
+    pub const SPAN: Self = Self { limit: BEAT, ..Self::READING };
+    pub const READING: Self = Self { limit: LONG, beat: BEAT, sign_of_life: |member| member.probe().map(drop) };
+    pub const WRITING: Self = Self { sign_of_life: |member| member.medium.try_writing(), ..Self::READING };
+
+    #[cfg(test)]
+    pub fn beating(self, beat: Duration) -> Self {
+        Self { beat, ..self }
+    }
+
+    pub fn for_bytes(self, bytes: u64) -> Self {
+        Self { limit: self.limit + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND), ..self }
+    }
+}
+
+enum Word<T> {
+    Done(io::Result<T>),
+    Alive,
+}
+
+/// Gives one outcome for each store that was called, as they come.
+pub struct Outcomes<T> {
+    stores: Stores,
+    wait: Wait,
+    tell: mpsc::Sender<(usize, Word<T>)>,
+    heard: mpsc::Receiver<(usize, Word<T>)>,
+    /// Each with whether it owes a sign of life.
+    awaited: Vec<(usize, bool)>,
+    beat: Instant,
+    deadline: Instant,
+}
+
+impl<T: Send + 'static> Outcomes<T> {
+    /// Waits for the rest no longer than this.
+    pub fn hurry(&mut self, limit: Duration) {
+        self.deadline = self.deadline.min(Instant::now() + limit);
+    }
+
+    fn call(&self, index: usize, work: impl FnOnce(&Member) -> Word<T> + Send + 'static) -> io::Result<()> {
+        let (member, tell) = (self.stores.0[index].clone(), self.tell.clone());
+        let call = member.calls.clone().try_acquire_owned().map_err(|_| silent())?;
+        std::thread::Builder::new().spawn(move || drop((tell.send((index, work(&member))), call))).map(drop)
+    }
+}
+
+impl<T: Send + 'static> Iterator for Outcomes<T> {
+    type Item = (usize, io::Result<T>);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while !self.awaited.is_empty() {
+            let heard = self.heard.recv_timeout(self.beat.min(self.deadline).saturating_duration_since(Instant::now()));
+            if let Ok((index, word)) = heard {
+                match (self.awaited.iter().position(|(awaited, _)| *awaited == index), word) {
+                    (Some(place), Word::Done(outcome)) => return Some((self.awaited.remove(place).0, outcome)),
+                    (Some(place), Word::Alive) => self.awaited[place].1 = false,
+                    (None, _) => {}
+                }
+            } else if let Some(place) = self.awaited.iter().position(|(_, owes)| *owes || self.deadline <= self.beat) {
+                return Some((self.awaited.remove(place).0, Err(silent())));
+            } else {
+                let sign_of_life = self.wait.sign_of_life;
+                for place in 0..self.awaited.len() {
+                    self.awaited[place].1 = true;
+                    // A refusal is an answer too.
+                    self.call(self.awaited[place].0, move |member| (sign_of_life(member), Word::Alive).1).ok();
+                }
+                self.beat = Instant::now() + self.wait.beat;
+            }
+        }
+        None
+    }
+}
+
+fn silent() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "it does not answer")
+}
+
+impl Stores {
+    pub(super) fn all(&self) -> Range<usize> {
+        0..self.0.len()
+    }
+
+    pub(super) fn start<T: Send + 'static>(
+        &self,
+        which: impl IntoIterator<Item = usize>,
+        wait: Wait,
+        work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
+    ) -> Outcomes<T> {
+        let (work, (tell, heard), now) = (Arc::new(work), mpsc::channel(), Instant::now());
+        let (awaited, beat, deadline) =
+            (which.into_iter().map(|it| (it, false)).collect(), now + wait.beat, now + wait.limit);
+        let outcomes = Outcomes { stores: self.clone(), wait, tell, heard, awaited, beat, deadline };
+        for &(index, _) in &outcomes.awaited {
+            let work = work.clone();
+            if let Err(error) = outcomes.call(index, move |member| Word::Done(work(index, member))) {
+                outcomes.tell.send((index, Word::Done(Err(error)))).ok();
+            }
+        }
+        outcomes
+    }
+
+    /// What each store answers, in the stores' order.
+    pub(super) fn ask<T: Send + 'static>(
+        &self,
+        wait: Wait,
+        work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
+    ) -> Vec<io::Result<T>> {
+        let mut answers = Vec::from_iter(self.start(self.all(), wait, work));
+        answers.sort_by_key(|(index, _)| *index);
+        answers.into_iter().map(|(_, answer)| answer).collect()
+    }
+
+    pub(crate) fn ask_one<T: Send + 'static>(
+        &self,
+        index: usize,
+        wait: Wait,
+        work: impl Fn(&Member) -> io::Result<T> + Send + Sync + 'static,
+    ) -> io::Result<T> {
+        self.start([index], wait, move |_, member| work(member)).next().expect("one store was called").1
+    }
+
+    /// Returns as soon as a majority has done the work, or cannot. The rest go on with it.
+    pub(super) fn by_majority<T: Send + 'static>(
+        &self,
+        wait: Wait,
+        work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
+    ) -> io::Result<Vec<T>> {
+        let (majority, mut outcomes) = (self.0.len() / 2 + 1, self.start(self.all(), wait, work));
+        let (mut answers, mut spare) = (Vec::new(), self.0.len() - majority);
+        while answers.len() < majority {
+            match outcomes.next().expect("a majority succeeds or fails") {
+                (_, Ok(answer)) => answers.push(answer),
+                (index, Err(error)) if spare > 0 => {
+                    tracing::debug!(store = self.0[index].label, %error, "a store failed");
+                    spare -= 1;
+                }
+                (index, Err(error)) => return Err(self.blame(index, &error)),
+            }
+        }
+        Ok(answers)
+    }
+
+    pub(super) fn blame(&self, index: usize, error: &io::Error) -> io::Error {
+        io::Error::new(error.kind(), format!("{}: {error}", self.0[index].label))
+    }
+}

@@ -1,0 +1,41 @@
+//! Reading the stores of releases up to 0.7.0.
+//!
+//! There, an editor removed an item by deleting it from an inbox's own folder, which alone had a `format`. And a note
+//! of removal stayed even if its item came back.
+
+use std::io;
+
+use alibi_protocol::upload::FILE_PREFIX;
+
+use super::member::Member;
+use super::stock::{Standing, Stock};
+use crate::item::FILES;
+
+pub const FORMAT: u32 = 1;
+
+/// Adds the items that editors have deleted from such a folder.
+pub fn add_removals(member: &Member, stock: &mut Stock) -> io::Result<()> {
+    if stock.standing != Standing::Released {
+        return Ok(());
+    }
+    for name in &stock.recorded {
+        let is_emptied = || match member.medium.list(&name.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(true),
+            inside => inside.map(|inside| !inside.iter().any(|it| it.starts_with(FILE_PREFIX))),
+        };
+        if !stock.present.contains(name) || name.is(FILES) && is_emptied()? {
+            stock.present.remove(name);
+            stock.removed.insert(name.clone());
+        }
+    }
+    Ok(())
+}
+
+/// Leaves a store that is about to be marked with a note of each removed item, and of no other.
+pub fn correct_notes(member: &Member, stock: &Stock) -> io::Result<()> {
+    stock.removed.iter().try_for_each(|name| match stock.standing {
+        _ if stock.has_copy(name) => member.forget_removal(name),
+        Standing::Released => member.note_removal(name),
+        _ => Ok(()),
+    })
+}

@@ -1,0 +1,63 @@
+//! Removing items on purpose. An item that is gone in any other way is lost.
+//!
+//! A note of removal may linger in a backup, or on a disk that comes back. So that it can hide no loss, its name is
+//! never confirmed again: a file that is sent again gets [another](Name::again). And no note deletes a copy that was there before it.
+
+use std::io;
+use std::path::Path;
+
+use alibi_base::BadInput;
+use alibi_protocol::upload::UploadId;
+use anyhow::{Context, ensure};
+
+use super::Stores;
+use super::calls::Wait;
+use super::stock::Standing;
+use crate::item::{KINDS, Name};
+
+/// Deletes items from every store. Each is given by its name, or by a path that leads to it or into it.
+pub fn remove(folder: &Path, list: Option<&Path>, items: &[String]) -> anyhow::Result<usize> {
+    Stores::existing(folder, list)?.remove(items)
+}
+
+impl Stores {
+    pub(super) fn remove(&self, items: &[String]) -> anyhow::Result<usize> {
+        let survey = self.survey();
+        for (member, stock) in self.0.iter().zip(&survey.0) {
+            let is_there = stock.as_ref().is_ok_and(|stock| stock.standing != Standing::Blank);
+            ensure!(is_there, "{} cannot be read, or is empty, so nothing was removed", member.label);
+        }
+        let known = survey.names();
+        let find = |typed: &String| {
+            let starts = KINDS.iter().flat_map(|kind| typed.match_indices(kind));
+            let name = starts.filter_map(|(start, _)| Name::at(typed[start..].trim())).find(|it| known.contains(it));
+            name.ok_or_else(|| BadInput(format!("{typed:?} is no item of this inbox, so nothing was removed")))
+        };
+        let names = items.iter().map(find).collect::<Result<std::collections::BTreeSet<_>, _>>()?;
+        // Every store has the notes before any loses a copy, so a running inbox puts none back.
+        let steps: [fn(&super::Member, &Name) -> io::Result<()>; 2] =
+            [|member, name| member.note_removal(name), |member, name| member.medium.remove(&name.to_string())];
+        for (step, name) in steps.into_iter().flat_map(|step| names.iter().cloned().map(move |name| (step, name))) {
+            for (index, done) in self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)) {
+                done.map_err(|error| self.blame(index, &error)).context("the removal is unfinished; run it again")?;
+            }
+        }
+        Ok(names.len())
+    }
+
+    /// The first of a file's names whose removal is noted neither in this store nor in a majority, which has the
+    /// note of any removal that was finished. This store is given the notes that it lacks.
+    pub fn name_for(&self, id: UploadId, store: usize) -> io::Result<Name> {
+        let mut name = Name::of_file(id);
+        loop {
+            if !self.0[store].notes_removal(&name)? {
+                let asked = name.clone();
+                if !self.by_majority(Wait::READING, move |_, member| member.notes_removal(&asked))?.contains(&true) {
+                    return Ok(name);
+                }
+                self.0[store].note_removal(&name)?;
+            }
+            name = name.again();
+        }
+    }
+}

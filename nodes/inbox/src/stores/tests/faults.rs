@@ -1,0 +1,128 @@
+use std::time::Duration;
+
+use super::disk::Mode;
+use super::{Item, Site};
+use crate::item::{ADOPTED, MESSAGES};
+use crate::roll::Condition;
+use crate::stores::Wait;
+use crate::stores::medium::Medium;
+
+#[test]
+fn an_item_that_is_deleted_by_hand_comes_back_or_is_missed() {
+    for stores in [1, 3] {
+        let mut site = Site::new(stores);
+        let item = site.message(1).unwrap();
+        site.disks[0].remove(&item.path).unwrap();
+        site.restart();
+        site.refill();
+        assert_eq!((site.disks[0].has(&item), site.misses(&item)), (stores == 3, stores == 1));
+    }
+}
+
+#[test]
+fn a_file_that_is_sent_again_after_its_removal_is_backed_up_and_is_missed_if_it_was_not() {
+    for is_backed_up in [false, true] {
+        let mut site = Site::new(1);
+        site.remove(&site.file(1).unwrap()).unwrap();
+        site.command().back_up().unwrap();
+        let again = site.file(1).unwrap();
+        if is_backed_up {
+            site.command().back_up().unwrap();
+        }
+        site.disks[0].0.lock().objects.clear();
+        site.restart();
+        site.command().restore().unwrap();
+        assert_eq!((site.disks[0].has(&again), site.misses(&again)), (is_backed_up, !is_backed_up));
+    }
+}
+
+/// As release 0.7.0 left it once an editor had deleted an item from the inbox's own folder.
+fn released_site() -> (Site, Item) {
+    let site = Site::new(3);
+    let taken = site.file(1).unwrap();
+    site.disks.iter().for_each(|disk| disk.remove("format").unwrap());
+    site.disks[0].write("format", b"1\n").unwrap();
+    site.disks[0].remove(&taken.path).unwrap();
+    (site, taken)
+}
+
+#[test]
+fn what_editors_took_under_an_earlier_release_stays_taken_and_its_stale_notes_hide_nothing() {
+    let (mut site, taken) = released_site();
+    site.disks[0].write(&format!("{}/manifest.toml", taken.name), b"").unwrap();
+    let sent_again = site.file(2).unwrap();
+    for disk in site.disks.iter().chain([&site.backup]) {
+        disk.write(&format!("taken/{}", sent_again.name), b"").unwrap();
+    }
+    site.command().back_up().unwrap();
+    assert!(site.backup.has(&taken) && site.backup.has(&sent_again));
+    site.restart();
+    site.tend();
+    assert!(!site.disks[0].has(&taken) && site.disks[1].has(&taken));
+    for item in [&taken, &sent_again] {
+        site.disks.iter().for_each(|disk| disk.remove(&item.path).unwrap());
+    }
+    site.restart();
+    assert!(!site.misses(&taken) && site.misses(&sent_again));
+}
+
+#[test]
+fn a_backup_fails_if_the_stores_that_have_an_item_are_not_mounted_or_die_meanwhile() {
+    for mode in [Mode::Unmounted, Mode::Dying] {
+        let (mut site, item) = released_site();
+        site.restart();
+        site.disks[1..].iter().for_each(|disk| disk.set(mode));
+        assert!(site.command().back_up().is_err());
+        assert_eq!(site.inbox.examine().1[1..], [Condition::Unread; 2]);
+        site.disks[1..].iter().for_each(|disk| disk.set(Mode::Up));
+        site.command().back_up().unwrap();
+        assert!(site.backup.has(&item));
+    }
+}
+
+#[test]
+fn a_copy_that_is_listed_but_cannot_be_read_is_mended_or_missed_until_a_restore() {
+    let site = Site::new(3);
+    let item = site.file(1).unwrap();
+    site.disks[2].spoil(&item.path, None);
+    site.tend();
+    assert!(site.disks[2].has(&item));
+    site.command().back_up().unwrap();
+    site.disks.iter().for_each(|disk| disk.spoil(&item.path, None));
+    site.tend();
+    assert!(site.misses(&item));
+    site.command().restore().unwrap();
+    assert!(!site.misses(&item));
+}
+
+#[test]
+fn a_restore_passes_over_an_item_that_was_destroyed() {
+    let site = Site::new(3);
+    let item = site.message(1).unwrap();
+    site.command().back_up().unwrap();
+    site.remove(&item).unwrap();
+    site.backup.remove(&item.path).unwrap();
+    site.tend();
+    site.command().restore().unwrap();
+    assert!(!site.misses(&item) && !site.disks.iter().any(|disk| disk.has(&item)));
+}
+
+#[test]
+fn no_store_gets_the_note_of_an_adoption_without_its_items() {
+    let site = Site::new(3);
+    site.disks[0].write("messages/2026-01-02T030405.678Z-0123456789abcdef.txt", b"news").unwrap();
+    site.inbox.adopt(&site.inbox.survey()).unwrap();
+    site.disks[1].0.lock().refuses = Some(MESSAGES);
+    site.refill();
+    assert_eq!(Vec::from_iter(site.disks.iter().map(|disk| disk.list(ADOPTED).unwrap().len())), [1, 0, 1]);
+}
+
+#[test]
+fn a_write_does_not_wait_for_ever_for_a_store_that_hangs() {
+    let site = Site::new(3);
+    site.disks[1].set(Mode::Full);
+    site.disks[2].set(Mode::Hung);
+    let wait = Wait::WRITING.beating(Duration::from_millis(50));
+    assert!(site.inbox.by_majority(wait, |_, member| member.medium.try_writing()).is_err());
+    site.disks[2].set(Mode::Up);
+}
