@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::desk::AskInbox;
-use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search};
+use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search, Shelf};
 use alibi_protocol::upload::measure;
 use alibi_rpc::Node;
 use futures_util::StreamExt;
@@ -64,13 +64,13 @@ impl Bureau {
     }
 
     /// Returns once the parcel is in a majority of the stores, and on the endpoint's roll. With no file it is empty.
-    pub async fn put(&self, label: Label, parcel: Option<&File>) -> anyhow::Result<()> {
+    pub async fn put(&self, story: &str, label: Label, parcel: Option<&File>) -> anyhow::Result<()> {
         let (size, sha256) = parcel.map_or_else(|| measure(std::io::empty()), measure)?;
         let (mut offset, mut setbacks) = (0, 0);
         loop {
             let mut bytes = vec![0; SPAN_BYTES.min(size - offset) as usize];
             parcel.map(|parcel| parcel.read_exact_at(&mut bytes, offset)).transpose()?;
-            match self.ask(Ask::Put { label, size, sha256, offset, bytes }).await? {
+            match self.ask(Ask::Put { story: Shelf::of_story(story), label, size, sha256, offset, bytes }).await? {
                 Answer::Stored(_) => return Ok(()),
                 Answer::Lacks(next) if next < size && setbacks < MOST_SETBACKS => {
                     (offset, setbacks) = (next, setbacks + usize::from(next <= offset));
@@ -82,7 +82,7 @@ impl Bureau {
 
     /// Every ask may be repeated, so one that fails on its way is made once more, by a way that answers then.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Unreached> {
-        let limit = if matches!(ask, Ask::Read { .. } | Ask::List(_)) { READ_TIME } else { AskInbox::TIMEOUT };
+        let limit = if matches!(ask, Ask::ReadItem { .. } | Ask::List(_)) { READ_TIME } else { AskInbox::TIMEOUT };
         let way = self.way().await?;
         if let Ok(answer) = self.ask_by(way, ask.clone(), limit).await {
             return Ok(answer);

@@ -206,7 +206,7 @@ impl Stock {
         let label = Label { kind: Kind::Fetched, id: record.item.id, shelf: record.fetched };
         for (bureau, _) in copies {
             if !self.fetched.contains(&(bureau.name.clone(), label)) {
-                bureau.put(label, None).await?;
+                bureau.put(&record.item.story, label, None).await?;
             }
         }
         Ok(())

@@ -31,7 +31,8 @@ impl Remote {
 
     fn fetch(&mut self, number: u64) -> io::Result<Vec<u8>> {
         for next in number..self.held.size.div_ceil(SPAN_BYTES).min(number + SPANS_AHEAD) {
-            let (bureau, ask) = (self.bureau.clone(), Ask::Read { file: self.held.file, offset: next * SPAN_BYTES });
+            let (bureau, Held { label, file, .. }) = (self.bureau.clone(), self.held);
+            let ask = Ask::ReadItem { story: label.shelf, file, offset: next * SPAN_BYTES };
             self.coming.entry(next).or_insert_with(|| self.runtime.spawn(async move { bureau.ask(ask).await }));
         }
         let coming = self.coming.remove(&number).expect("the position is within the parcel");

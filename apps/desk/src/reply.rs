@@ -69,7 +69,7 @@ impl Desk {
         let (id, parcel, draft) = spawn_blocking(seal).await??;
         let label = Label { kind: Kind::Reply, id, shelf: mailbox };
         write_json(&draft.path().join(ADDRESS), &Address { bureau: bureau.name.clone(), label, item: Some(item.id) })?;
-        let put = bureau.put(label, Some(&parcel)).await;
+        let put = bureau.put(&item.story, label, Some(&parcel)).await;
         put.with_context(|| format!("the bureau {} has not said that it has the reply", bureau.name))?;
         spawn_blocking(move || draft.finish(&id.to_string()))
             .await?
@@ -99,14 +99,16 @@ impl Desk {
             } else if let Some(address) =
                 read_json::<Address>(&folder.join(ADDRESS))?.filter(|it| it.bureau == bureau.name)
             {
-                kept.insert(id, (address.label, folder.join(PARCEL)));
+                kept.insert(id, (address, folder.join(PARCEL)));
             }
         }
         for held in bureau.list_items(&Vec::from_iter(kept.keys().copied())).await? {
             kept.remove(&held.label.id);
         }
-        for (label, parcel) in kept.values() {
-            bureau.put(*label, Some(&File::open(parcel).with_context(|| parcel.display().to_string())?)).await?;
+        for (Address { label, item, .. }, parcel) in kept.values() {
+            let answered = item.and_then(|id| self.record(id)).context("the record of an answered item is damaged")?;
+            let parcel = File::open(parcel).with_context(|| parcel.display().to_string())?;
+            bureau.put(&answered.item.story, *label, Some(&parcel)).await?;
         }
         Ok(())
     }

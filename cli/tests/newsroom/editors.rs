@@ -49,3 +49,23 @@ fn a_revoked_editor_gets_nothing_new_and_what_she_never_fetched_goes_to_her_succ
     assert!(opens(&room, "nina", &parcel) && !opens(&room, "edna", &parcel) && !opens(&room, "ana", &parcel));
     assert_eq!(room.tend_outbox(), [""; 0]);
 }
+
+#[test]
+fn an_editor_who_loses_a_story_while_she_writes_a_reply_cannot_store_it() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    let pipe = room.path("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
+    std::thread::scope(|scope| {
+        let mut reply = room.network.command(&["desk", "reply", "--home", "edna", &item, "see", "pipe"]);
+        let replying = scope.spawn(move || crate::Ran::from(reply.output().unwrap()));
+        // It opens once her command has checked her stories, and has begun to read.
+        let mut file = File::create(&pipe).unwrap();
+        room.run("admin stories edna --story sport").ok();
+        std::io::Write::write_all(&mut file, b"Who is your source?").unwrap();
+        drop(file);
+        replying.join().unwrap().fails(1, "does not have that story");
+    });
+}

@@ -3,6 +3,7 @@
 //! A parcel is an ordinary file of the inbox, whose name is its [`Label`]. So stores, refills, backups and the roll keep it
 //! like any other. A connection starts with a mark each way, and then carries asks one way and their answers the other.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io;
 
@@ -116,7 +117,12 @@ impl Label {
     pub fn parse(name: &str) -> Option<Self> {
         let (kind, rest) = name.strip_suffix(".sealed")?.split_once('-')?;
         let ((kind, _), (id, shelf)) = (KINDS.into_iter().find(|(_, word)| *word == kind)?, rest.split_once('-')?);
-        Some(Self { kind, id: id.parse().ok()?, shelf: shelf.parse().ok()? })
+        Some(Self { kind, id: id.parse().ok()?, shelf: shelf.split('-').next()?.parse().ok()? })
+    }
+
+    /// The file's name, if an editor of this story stores the parcel.
+    pub fn name_under(&self, story: Shelf) -> String {
+        self.to_string().replace('.', &format!("-{story}."))
     }
 }
 
@@ -124,9 +130,18 @@ impl Label {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     pub label: Label,
-    /// It cannot be guessed, so whoever was told it may read the parcel.
+    /// It cannot be guessed, so whoever was told it may read a reply.
     pub file: UploadId,
     pub size: u64,
+}
+
+impl Held {
+    /// Whether the bureau took these bytes from an editor of this story. It cannot see which story a reply claims.
+    pub fn is_from_editor_of(&self, story: &str, sha256: Hash) -> bool {
+        // Release 0.7.0 stored replies under their bare labels.
+        let names = [self.label.name_under(Shelf::of_story(story)), self.label.to_string()];
+        names.into_iter().any(|name| editors_file(&Manifest { name, size: self.size, sha256 }) == self.file)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,7 +157,7 @@ pub enum Search {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask {
     List(Search),
-    /// A span of a parcel, from this offset.
+    /// A span of a reply, from this offset.
     Read {
         file: UploadId,
         offset: u64,
@@ -151,12 +166,20 @@ pub enum Ask {
     Inspect(UploadId),
     /// For editors: stores a span of a parcel that is not an item. It may be repeated.
     Put {
+        /// That of the item which it answers, or says was fetched.
+        story: Shelf,
         label: Label,
         size: u64,
         sha256: Hash,
         offset: u64,
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
+    },
+    /// For editors: a span of an item of this story.
+    ReadItem {
+        story: Shelf,
+        file: UploadId,
+        offset: u64,
     },
 }
 
@@ -179,7 +202,7 @@ pub enum Failure {
     NoInbox,
     #[error("the bureau's inbox does not answer")]
     InboxDown,
-    #[error("this key may not ask the inbox for that")]
+    #[error("this key does not have that story, so the bureau refuses it")]
     NotYours,
     #[error("the inbox cannot read a majority of its stores")]
     StoresUnread,
@@ -193,18 +216,18 @@ pub enum Failure {
 
 impl Ask {
     pub fn is_for_reporters(&self) -> bool {
-        !matches!(self, Self::List(Search::Stories(_)) | Self::Put { .. })
+        !matches!(self, Self::List(Search::Stories(_)) | Self::Put { .. } | Self::ReadItem { .. })
     }
 
-    /// `None` is every story.
+    /// `None` is every story. The inbox checks that an item is of the story which the ask names.
     pub fn is_for_editor_of(&self, stories: Option<&[String]>) -> bool {
-        match (self, stories) {
-            (Self::List(Search::Stories(asked)), Some(given)) => {
-                let given = std::collections::BTreeSet::from_iter(given.iter().map(|story| Shelf::of_story(story)));
-                asked.as_ref().is_some_and(|asked| asked.iter().all(|shelf| given.contains(shelf)))
-            }
-            (Self::Put { label, .. }, _) => label.kind != Kind::Item,
-            _ => true,
+        let given = stories.map(|given| BTreeSet::from_iter(given.iter().map(|story| Shelf::of_story(story))));
+        let edits = |story: &Shelf| given.as_ref().is_none_or(|given| given.contains(story));
+        match self {
+            Self::List(Search::Stories(asked)) => asked.as_ref().map_or(given.is_none(), |it| it.iter().all(edits)),
+            Self::Put { story, label, .. } => label.kind != Kind::Item && edits(story),
+            Self::ReadItem { story, .. } => edits(story),
+            Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_) => true,
         }
     }
 }
@@ -242,25 +265,36 @@ mod tests {
         for (kind, _) in KINDS {
             let label = Label { kind, id: ItemId([1; 16]), shelf: Shelf::of_story("harbour") };
             assert_eq!(Label::parse(&label.to_string()), Some(label));
+            assert_eq!(Label::parse(&label.name_under(Shelf([2; 16]))), Some(label));
             assert_eq!(Label::parse(&label.to_string().replace("01-", "-")), None);
         }
         assert_eq!(["", "item--.sealed", "notes.txt"].map(Label::parse), [None; 3]);
     }
 
     #[test]
-    fn an_editor_lists_only_her_own_stories_and_stores_no_item() {
+    fn an_editor_lists_reads_and_answers_only_her_own_stories_and_stores_no_item() {
         let given = ["harbour".to_owned()];
         let list = |stories: Option<&[&str]>| {
             Ask::List(Search::Stories(stories.map(|labels| labels.iter().map(|it| Shelf::of_story(it)).collect())))
         };
-        let put = |kind| {
+        let put = |kind, story| {
             let label = Label { kind, id: ItemId([1; 16]), shelf: Shelf([2; 16]) };
-            Ask::Put { label, size: 0, sha256: Hash::ZERO, offset: 0, bytes: Vec::new() }
+            Ask::Put { story: Shelf::of_story(story), label, size: 0, sha256: Hash::ZERO, offset: 0, bytes: Vec::new() }
         };
-        let asks =
-            [list(Some(&["harbour"])), list(Some(&["harbour", "mine"])), list(None), put(Kind::Reply), put(Kind::Item)];
-        assert_eq!(asks.each_ref().map(|ask| ask.is_for_editor_of(Some(&given))), [true, false, false, true, false]);
-        assert_eq!(asks.each_ref().map(|ask| ask.is_for_editor_of(None)), [true, true, true, true, false]);
+        let read = |story| Ask::ReadItem { story: Shelf::of_story(story), file: UploadId([3; 16]), offset: 0 };
+        let hers = [list(Some(&["harbour"])), put(Kind::Reply, "harbour"), read("harbour")];
+        let others = [
+            list(Some(&["harbour", "mine"])),
+            list(None),
+            put(Kind::Reply, "mine"),
+            put(Kind::Fetched, "mine"),
+            read("mine"),
+        ];
+        let asks = [&hers[..], &others].concat();
+        assert!(asks.iter().all(|ask| ask.is_for_editor_of(Some(&given)) == hers.contains(ask)));
+        assert!(
+            asks.iter().all(|ask| ask.is_for_editor_of(None)) && !put(Kind::Item, "harbour").is_for_editor_of(None)
+        );
         assert!(!asks.iter().any(Ask::is_for_reporters));
     }
 }

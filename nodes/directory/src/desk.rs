@@ -1,6 +1,6 @@
 //! What the directory does for a newsroom: it says who edits a story, and it is an editor's way to the bureaus.
 //!
-//! An endpoint has no port for calls, so a replica passes hers on, once a confirmed read has shown that she is still an editor.
+//! An endpoint has no port for calls, so a replica passes hers on, once a confirmed read has shown that she still edits the story.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,7 +68,7 @@ pub struct AskInbox {
 }
 
 impl Call for AskInbox {
-    const NAME: &'static str = "directory.inbox";
+    const NAME: &'static str = "directory.inbox.2";
     const MAX_REQUEST: usize = MAX_ASK_BYTES as usize;
     const MAX_REPLY: usize = MAX_ANSWER_BYTES as usize;
     type Reply = Result<Option<Answer>, Unavailable>;

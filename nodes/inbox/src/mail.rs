@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 
-use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search};
+use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search, Shelf};
 use alibi_protocol::upload::{self, Manifest, PIECE_BYTES, frame};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -23,11 +23,16 @@ impl Store {
         let answer = match ask {
             _ if !is_editors && !ask.is_for_reporters() => Err(Failure::NotYours),
             Ask::List(search) => self.list(search).map(Answer::Listed),
-            Ask::Read { file, offset } => self.parcels.read(file, offset).map(Answer::Bytes),
-            Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
-            Ask::Put { label, size, sha256, offset, bytes } => {
-                self.put(Manifest { name: label.to_string(), size, sha256 }, offset, &bytes)
+            Ask::Read { file, offset } => {
+                self.parcels.read(file, offset, |it| it.kind != Kind::Item).map(Answer::Bytes)
             }
+            Ask::ReadItem { story, file, offset } => {
+                self.parcels.read(file, offset, |it| it.shelf == story).map(Answer::Bytes)
+            }
+            Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
+            Ask::Put { story, label, size, sha256, offset, bytes } => self
+                .check_story(label, story)
+                .and_then(|()| self.put(Manifest { name: label.name_under(story), size, sha256 }, offset, &bytes)),
         };
         answer.unwrap_or_else(Answer::Failed)
     }
@@ -45,6 +50,15 @@ impl Store {
             }
             Search::Mailbox(key) => on(Kind::Reply, Some([key.shelf()].into())),
             Search::Stories(shelves) => on(Kind::Item, shelves.map(HashSet::from_iter)),
+        }
+    }
+
+    /// A reply's label names no item, so its reporter checks its story.
+    fn check_story(&self, label: Label, story: Shelf) -> Result<(), Failure> {
+        match label.kind {
+            Kind::Reply => Ok(()),
+            Kind::Fetched => self.parcels.expect(Label { kind: Kind::Item, id: label.id, shelf: story }),
+            Kind::Item => Err(Failure::Refused("only reporters send items".into())),
         }
     }
 
@@ -88,18 +102,38 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_reporter_can_neither_list_a_story_nor_leave_a_reply() {
-        let (folder, key, sha256) = (tempfile::tempdir().unwrap(), ShelfKey([1; 16]), Hash::of_parts(&[]));
-        let (store, visit) = (Store::open(folder.path()).unwrap(), Visit::default());
-        let [forged, real] =
-            [1, 2].map(|number| Label { kind: Kind::Reply, id: ItemId([number; 16]), shelf: key.shelf() });
-        let offer =
-            upload::Ask::Offer { secret: Hash::ZERO, manifest: Manifest { name: forged.to_string(), size: 0, sha256 } };
+    fn upload_empty(store: &Store, label: Label) -> upload::UploadId {
+        let (manifest, visit) =
+            (Manifest { name: label.to_string(), size: 0, sha256: Hash::of_parts(&[]) }, Visit::default());
+        let offer = upload::Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() };
         let uploaded = std::iter::repeat_with(|| store.answer(offer.clone(), &visit))
             .find(|it| !matches!(it, upload::Answer::Checking(_)));
         assert!(matches!(uploaded, Some(upload::Answer::Stored(_))));
-        let put = |label| Ask::Put { label, size: 0, sha256, offset: 0, bytes: Vec::new() };
+        manifest.id(&Hash::ZERO)
+    }
+
+    #[test]
+    fn an_item_is_read_and_called_fetched_only_under_its_own_story() {
+        let (folder, id, shelf) = (tempfile::tempdir().unwrap(), ItemId([1; 16]), Shelf::of_story("harbour"));
+        let store = Store::open(folder.path()).unwrap();
+        let (file, offset) = (upload_empty(&store, Label { kind: Kind::Item, id, shelf }), 0);
+        let is_answered = |ask| !matches!(store.answer_mail(ask, true), Answer::Failed(_));
+        assert!(!is_answered(Ask::Read { file, offset }));
+        for story in [Shelf::of_story("sport"), shelf] {
+            let (label, sha256) = (Label { kind: Kind::Fetched, id, shelf: Shelf([2; 16]) }, Hash::of_parts(&[]));
+            let put = Ask::Put { story, label, size: 0, sha256, offset, bytes: Vec::new() };
+            assert_eq!([Ask::ReadItem { story, file, offset }, put].map(is_answered), [story == shelf; 2]);
+        }
+    }
+
+    #[test]
+    fn a_reporter_can_neither_list_a_story_nor_leave_a_reply() {
+        let (folder, key, sha256) = (tempfile::tempdir().unwrap(), ShelfKey([1; 16]), Hash::of_parts(&[]));
+        let store = Store::open(folder.path()).unwrap();
+        let [forged, real] =
+            [1, 2].map(|number| Label { kind: Kind::Reply, id: ItemId([number; 16]), shelf: key.shelf() });
+        upload_empty(&store, forged);
+        let put = |label| Ask::Put { story: Shelf([0; 16]), label, size: 0, sha256, offset: 0, bytes: Vec::new() };
         for ask in [put(forged), Ask::List(Search::Stories(None))] {
             assert_eq!(store.answer_mail(ask, false), Answer::Failed(Failure::NotYours));
         }

@@ -62,8 +62,16 @@ impl Parcels {
         Ok(look.found.values().map(|copies| copies[0].1.held).filter(|held| is_wanted(&held.label)).collect())
     }
 
+    /// Fails unless some store has a parcel of this label.
+    pub fn expect(&self, label: Label) -> Result<(), Failure> {
+        let has_it = |look: Arc<Look>| look.found.values().any(|copies| copies[0].1.held.label == label);
+        let latest = self.latest.lock().clone();
+        (latest.is_some_and(has_it) || has_it(self.look()?)).then_some(()).ok_or(Failure::NoCopy)
+    }
+
     /// The reader checks the bytes, by the parcel's seal.
-    pub fn read(&self, file: UploadId, offset: u64) -> Result<Vec<u8>, Failure> {
+    pub fn read(&self, file: UploadId, offset: u64, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
+        let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;
         let read_from = |(store, parcel): (usize, Arc<Parcel>)| {
             let read = move |member: &Member| {
                 let span = offset.min(parcel.held.size)..offset.saturating_add(SPAN_BYTES).min(parcel.held.size);
@@ -72,7 +80,7 @@ impl Parcels {
             };
             self.stores.ask_one(store, Wait::SPAN, read).ok()
         };
-        self.find(file)?.into_iter().find_map(read_from).ok_or_else(|| {
+        copies.into_iter().find_map(read_from).ok_or_else(|| {
             self.latest.lock().take();
             Failure::NoCopy
         })

@@ -279,9 +279,13 @@ impl<'a> Mailbox<'a> {
                 other => return Err(other.into_failure().into()),
             }
         }
-        let (reporter, kept) = (self.reporter.clone(), self.path_of(id));
+        let (reporter, kept, held) = (self.reporter.clone(), self.path_of(id), *held);
         let keep = move || {
-            let opened = open(&path, id, &reporter).and_then(|(mut parcel, _)| parcel.check());
+            let (_, sha256) = alibi_protocol::upload::measure(File::open(&path)?)?;
+            let opened = open(&path, id, &reporter).and_then(|(mut parcel, reply)| {
+                parcel.check()?;
+                held.is_from_editor_of(&reply.story, sha256).then_some(()).ok_or(Unopened::Forged)
+            });
             match opened {
                 Ok(()) => partial.sync_all().and_then(|()| fs::rename(path, kept)),
                 Err(_) => fs::remove_file(path),
