@@ -95,7 +95,7 @@ impl Server {
 
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
-        let cosigning = Cosigning::new(home.config::<Config>()?.cosigners)?;
+        let cosigning = Cosigning::new(home.config::<Config>()?.cosigners, home)?;
         let configured = Configured::of(home)?;
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());

@@ -553,22 +553,21 @@ async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_i
     assert_eq!(left, [6], "a known issue");
 }
 
-/// A cosigner that holds such a checkpoint signs no later one.
+/// A cosigner that holds such a checkpoint would otherwise sign no later one.
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_proof_leads_on_from_a_checkpoint_whose_last_records_were_pruned() {
+async fn a_proof_leads_on_from_a_checkpoint_whose_last_records_were_pruned() {
     let mut log = log_of_days(&[(1, 1); 3]).await;
     let (held, mut rng, context) = (log.tree(), StdRng::seed_from_u64(1), context(2, 0));
     for day in [1, 2] {
         let runs = Vec::from_iter((0..TILE_LEAVES).map(|_| (context.clone(), run(&context, &mut rng))));
         log.apply(append(&log, Day(day), &runs)).unwrap();
     }
-    let leads_on = |log: &Log| log.view(Arc::default()).consistency(held.size, log.tree().size).is_ok();
-    assert!(leads_on(&log));
+    let kept = Some((0, log.view(Arc::default()).tile(0).unwrap()));
+    let proof = log.view(Arc::default()).consistency(held.size, log.tree().size).unwrap();
     for doomed in prunable(&log, Day(2)) {
         log.apply(order_to_prune(doomed)).unwrap();
     }
-    assert!(leads_on(&log), "a known issue");
+    assert_eq!(log.view(Arc::default()).consistency_with(held.size, log.tree().size, kept).unwrap(), proof);
 }
 
 #[tokio::test]

@@ -283,8 +283,26 @@ impl View {
         if let Some(hashes) = known.get(&first) {
             return Ok(root(hashes));
         }
+        Ok(root(&self.tile(first)?))
+    }
+
+    /// The leaf hashes of the tile that starts here, as they are if nothing more is added to it.
+    pub fn tile(&self, first: u64) -> Result<Vec<Hash>, ReadError> {
         let search = self.search(self.segment_of(first)?)?;
-        Ok(root(&search.hashes(&search.records.read_as_stored(first, 1)?)?))
+        Ok(search.hashes(&search.records.read_as_stored(first, 1)?)?)
+    }
+
+    /// A proof of consistency. If that needs a tile that is pruned, it may use one that was `kept`.
+    pub fn consistency_with(
+        &mut self,
+        old: u64,
+        new: u64,
+        kept: Option<(u64, Vec<Hash>)>,
+    ) -> Result<Vec<Hash>, ReadError> {
+        match self.consistency(old, new) {
+            Err(ReadError::Pruned(_)) => WithTiles(self, kept.into_iter().collect()).consistency(old, new),
+            other => other,
+        }
     }
 
     fn search<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
@@ -300,6 +318,16 @@ impl Nodes for View {
 
     fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, ReadError> {
         self.node(&mut tree::Reader::new(&self.files), &TileHashes::default(), (start, level))
+    }
+}
+
+struct WithTiles<'a>(&'a View, TileHashes);
+
+impl Nodes for WithTiles<'_> {
+    type Error = ReadError;
+
+    fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, ReadError> {
+        self.0.node(&mut tree::Reader::new(&self.0.files), &self.1, (start, level))
     }
 }
 

@@ -1,20 +1,22 @@
 //! Offering checkpoints to outside cosigners, by the C2SP protocol `tlog-witness`. Saving never waits for them.
 
+mod bridge;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use alibi_base::BadInput;
+use alibi_base::{BadInput, Hash, Home};
 use alibi_records::receipts::{Checkpoint, CosignerKey};
 use alibi_records::roster::Role;
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use reqwest::{Client, StatusCode, Url};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::calls::{Consistency, Reply};
+use self::bridge::{Bridge, Held};
+use crate::calls::Reply;
 use crate::reading::Reading;
 
 const OFFER_EVERY: Duration = Duration::from_secs(20);
@@ -41,8 +43,8 @@ struct Line {
     client: Client,
     url: Url,
     key: CosignerKey,
-    /// The origin and size that the cosigner is thought to hold.
-    held: Mutex<(String, u64)>,
+    /// What the cosigner is thought to hold. Another replica may have brought it further.
+    bridge: Bridge,
     /// Whether the last offer got no answer in time. No reader then waits for it.
     is_silent: AtomicBool,
 }
@@ -54,20 +56,24 @@ enum Answer {
 }
 
 impl Cosigning {
-    pub fn new(cosigners: Vec<Cosigner>) -> anyhow::Result<Arc<Self>> {
+    pub fn new(cosigners: Vec<Cosigner>, home: &Home) -> anyhow::Result<Arc<Self>> {
         if cosigners.len() > MOST_COSIGNERS {
             bail!(BadInput(format!("node.toml: at most {MOST_COSIGNERS} cosigners may be named")));
         }
-        Ok(Arc::new(Self(cosigners.into_iter().map(Line::new).collect::<Result<_, _>>()?)))
+        Ok(Arc::new(Self(cosigners.into_iter().map(|it| Line::new(it, home)).collect::<Result<_, _>>()?)))
     }
 
     /// The leader keeps every cosigner up to date, so that the log is bound between audits too. Another replica only
-    /// looks whether one that was silent is back.
+    /// looks whether one that was silent is back, or leads it on from pruned records, as perhaps no other can.
     pub async fn keep_offering(self: Arc<Self>, log: Arc<Reading>) {
         loop {
             sleep(LOOK_EVERY).await;
             let leads = log.replica.leading().is_ok();
-            let due = Vec::from_iter(self.0.iter().filter(|line| leads || line.is_silent.load(Relaxed)));
+            let mut due = Vec::new();
+            for line in &self.0 {
+                let is_pruned = line.bridge.refresh(&log).await;
+                due.extend((leads || is_pruned || line.is_silent.load(Relaxed)).then_some(line));
+            }
             if !due.is_empty() && cosigned(&log, &due).await.is_ok() {
                 sleep(OFFER_EVERY).await;
             }
@@ -107,13 +113,14 @@ async fn cosigned(log: &Arc<Reading>, lines: &[&Line]) -> Reply<Checkpoint> {
 }
 
 impl Line {
-    fn new(Cosigner { url, key }: Cosigner) -> anyhow::Result<Self> {
+    fn new(Cosigner { url, key }: Cosigner, home: &Home) -> anyhow::Result<Self> {
         let parsed = Url::parse(&format!("{}/add-checkpoint", url.trim_end_matches('/')));
         let parsed = parsed.ok().filter(|url| ["http", "https"].contains(&url.scheme()));
         let url = parsed.ok_or(BadInput(format!("node.toml: the cosigner's {url:?} is not an http or https URL")))?;
         // A cosigner must not be able to point a replica at another host.
         let client = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { client, url, key, held: Mutex::default(), is_silent: false.into() })
+        let bridge = Bridge::open(home.path().join(format!("cosigned-{:.16}", Hash::of("alibi cosigner 1", &key))));
+        Ok(Self { client, url, key, bridge, is_silent: false.into() })
     }
 
     async fn offer(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> Option<Answer> {
@@ -129,15 +136,23 @@ impl Line {
 
     async fn add(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> anyhow::Result<Answer> {
         let (origin, new) = (checkpoint.origin(), checkpoint.verify(&log.network, log.shard)?.size);
-        let mut old =
-            Some(self.held.lock().clone()).filter(|(of, _)| of == origin).map_or(0, |(_, size)| size.min(new));
-        for _ in 0..TRIES {
-            let proof = log.clone().consistency(Consistency { old, new }).await?;
-            let (_, proof) =
-                proof.with_context(|| format!("no proof leads on from the {old} records that it holds"))?;
+        let Held { size, tile, .. } = self.bridge.held_of(origin);
+        let mut old = size.min(new);
+        for tries in 0..=TRIES {
+            let tile = tile.clone();
+            let proof = match log.with_view(new, move |view| view.consistency_with(old, new, tile)).await {
+                Ok(Ok(proof)) => proof,
+                // The cosigner then names what it holds.
+                _ if tries == 0 => {
+                    old = 0;
+                    continue;
+                }
+                failed => failed?.with_context(|| format!("no proof leads on from the {old} records that it holds"))?,
+            };
             match self.post(checkpoint.offer(old, &proof)).await? {
                 (StatusCode::OK, lines) => {
-                    *self.held.lock() = (origin.into(), new);
+                    self.bridge.signed(origin, new);
+                    self.bridge.refresh(log).await;
                     let own = self.key.line_among(&lines, checkpoint);
                     return Ok(Answer::Signed(own.context("its answer is not signed by the key in node.toml")?.into()));
                 }
