@@ -1,6 +1,6 @@
 //! Following the log, for a live view of each story and for alerts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize, Serializer};
 use tokio::sync::Notify;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -177,19 +178,41 @@ impl Watch {
 
     /// Tells of each alert for ever, and hands it to her program. One that was cut short is announced again at the next start.
     pub async fn announce(&self, program: Option<&Path>, mut tell: impl FnMut(&Alert)) {
-        let mut changes = self.state.subscribe();
-        loop {
-            let due = |state: &State| Some(state.kept.alerts.0.iter().rfind(|kept| !kept.is_announced)?.alert.clone());
-            let Some(alert) = due(&changes.borrow_and_update()) else {
+        let (mut changes, mut told, (queue, due)) = (self.state.subscribe(), BTreeSet::new(), unbounded_channel());
+        let telling = async {
+            loop {
+                let waiting = |state: &State| {
+                    Vec::from_iter(
+                        state.kept.alerts.0.iter().rev().filter(|it| !it.is_announced).map(|it| it.alert.clone()),
+                    )
+                };
+                let waiting = waiting(&changes.borrow_and_update());
+                let before = std::mem::replace(&mut told, waiting.iter().map(|alert| alert.id).collect());
+                for alert in waiting.into_iter().filter(|alert| !before.contains(&alert.id)) {
+                    tell(&alert);
+                    queue.send(alert).ok();
+                }
                 changes.changed().await.expect("the sender is ours");
-                continue;
+            }
+        };
+        tokio::join!(telling, self.hand_over(program, due));
+    }
+
+    /// The alert with the fewest tries goes next, so that one on which her program hangs keeps a new one waiting for one try at most.
+    async fn hand_over(&self, program: Option<&Path>, mut new: UnboundedReceiver<Alert>) {
+        let mut failed = VecDeque::new();
+        loop {
+            let next = failed.pop_front_if(|_| new.is_empty());
+            let (alert, tries) = match next {
+                Some(again) => again,
+                None => (new.recv().await.expect("alerts are told for ever"), 0),
             };
-            tell(&alert);
-            for (program, wait_s) in program.into_iter().flat_map(|program| TRIES_S.map(|wait_s| (program, wait_s))) {
-                sleep(Duration::from_secs(wait_s)).await;
-                let handed = alert.hand_to(program).await;
-                if self.note(Part::Program, handed.with_context(|| format!("{} failed", program.display()))).is_some() {
-                    break;
+            if let Some(program) = program {
+                sleep(Duration::from_secs(TRIES_S[tries])).await;
+                let handed = alert.hand_to(program).await.with_context(|| format!("{} failed", program.display()));
+                if self.note(Part::Program, handed).is_none() && tries + 1 < TRIES_S.len() {
+                    failed.push_back((alert, tries + 1));
+                    continue;
                 }
             }
             self.state.send_modify(|state| state.kept.alerts.change(alert.id, |kept| kept.is_announced = true));

@@ -28,8 +28,13 @@ async fn shift_of(room: &Newsroom, mut reporter: Reporter, during_us: u32) -> Cl
 }
 
 fn desk(room: &Newsroom, home: &str) -> Running {
+    desk_with(room, home, "")
+}
+
+/// Her program keeps each alert, and `then` does this.
+fn desk_with(room: &Newsroom, home: &str, then: &str) -> Running {
     let program = room.rig.path().join(format!("{home}.sh"));
-    fs::write(&program, format!("#!/bin/sh\n[ $# = 0 ] && cat >> {home}.alerts\n")).unwrap();
+    fs::write(&program, format!("#!/bin/sh\n[ $# = 0 ] && cat >> {home}.alerts{then}\n")).unwrap();
     fs::set_permissions(&program, fs::Permissions::from_mode(0o700)).unwrap();
     Running::start(room.rig.command().args(["desk", "app", "--no-browser", "--home", home, "--on-alert"]).arg(program))
 }
@@ -105,4 +110,14 @@ async fn a_desk_raises_each_of_one_reporters_diversions_that_it_missed() {
     shift_of(&room, second, 50_000).await;
     let _running = desk(&room, "editor");
     assert_eq!(alerts_until(&room, "editor", 50_000).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alert_on_which_her_program_fails_is_tried_again_only_after_the_next() {
+    let room = Newsroom::start().await;
+    shift(&room, "first", 40_000).await;
+    shift(&room, "second", 50_000).await;
+    let _running = desk_with(&room, "editor", "; exit 1");
+    let alerts = alerts_until(&room, "editor", 50_000).await;
+    assert_eq!(alerts[1]["during_us"], 50_000);
 }
