@@ -189,7 +189,17 @@ impl Session {
         let disowned = self.order_about(Some(who), |view| {
             let was_anchor = |it: &&Member| it.role.surveyed().is_some() || matches!(it.role, Role::Disowned { .. });
             let named = view.roster.members().filter(was_anchor).filter(|it| it.name == who || names_key(who, &it.key));
-            let revoked = who.parse().ok().filter(|key| view.roster.get(key).is_none());
+            let revoked: Option<PublicKey> = who.parse().ok().filter(|key| view.roster.get(key).is_none());
+            if let Some(key) = revoked
+                && !self.folder.orders()?.gone.contains(&key)
+                && !self.folder.home().path().join("retired").join(key.to_string()).try_exists()?
+            {
+                return Err(BadInput(format!(
+                    "your folder knows of no node that had the key {key}: compare it with the names in retired/, or use the \
+                     folder that revoked it"
+                ))
+                .into());
+            }
             let keys = named.map(|it| (it.key, &*it.name)).chain(revoked.map(|key| (key, "a revoked anchor")));
             let members = Vec::from_iter(keys.map(|(key, name)| Member {
                 key,

@@ -63,3 +63,14 @@ fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
     await_problem(&network, &["nobody_can_send"], "the network");
     audit(&network, "quay").fails(1, "it passed paris");
 }
+
+#[test]
+fn a_revoked_anchor_is_disowned_only_by_its_true_key() {
+    let network = crate::common::Network::start();
+    let key = alibi_base::Home::new(network.home_of("relay-7300")).identity().unwrap().public();
+    network.run(&["admin", "revoke", "tower"]).ok();
+    let mut mistyped = key;
+    mistyped.0[20] ^= 1;
+    network.run(&["admin", "disown", &mistyped.to_string(), "--from", "2020-01-01"]).fails(2, "knows of no node");
+    network.run(&["admin", "disown", &key.to_string(), "--from", "2020-01-01"]).ok();
+}
