@@ -67,7 +67,7 @@ function standingOf({ state, is_offline }, isFetched, isLeaving) {
 function drawFacts({ content, unproved_round_trips, is_count_whole }) {
   const isClean = is_count_whole && unproved_round_trips === 0;
   const badges = el("div", { className: "row facts" },
-    el("span", { className: "quiet" }, "As judged at delivery:"),
+    el("span", { className: "quiet" }, "As last judged:"),
     content === "proved" ? badge("good", "All content Proved")
       : badge("bad", content === "not_known" ? "Not all content is known to be Proved" : "Content NOT all Proved"),
     badge(isClean ? "good" : "warn", `${is_count_whole ? "" : "At least "}${count(unproved_round_trips, "Unproved round trip")}`));
@@ -76,7 +76,7 @@ function drawFacts({ content, unproved_round_trips, is_count_whole }) {
     content === "proved"
       ? "nothing that an Unproved round trip carried could be read. The proof ends at the bureau"
       : "the item was sealed all the way, but some of it may have passed through such a country",
-    "a proof falls if the network's operator later disowns a machine that timed it. This page does not learn of that, but your editor's does");
+    "a proof falls if the network's operator later disowns a machine that timed it. Once an editor has the item, only her page learns of that");
   return [badges, meaning];
 }
 

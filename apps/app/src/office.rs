@@ -218,7 +218,7 @@ impl Host for Office {
                 self.look();
                 self.expect_replies.notify_one();
             }
-            News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned => {
+            News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned | News::Disowned => {
                 self.look();
                 self.show(|view| view.sending = None);
                 if matches!(news, News::Stored(_)) {

@@ -209,6 +209,9 @@ impl fmt::Display for Certified<'_> {
         writeln!(f, "Sent       {first_day} to {last_day}")?;
         writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
+        if let Some(day) = attempts.founded {
+            writeln!(f, "           The witnesses were founded anew on {day}, so one from before that may be lacking")?;
+        }
         writeln!(f, "Verdict    {}", describe_facts(self.word.content(), attempts))?;
         for Worst { way, receipts, slowest, .. } in &self.word.circuits {
             let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });

@@ -1,10 +1,13 @@
 //! An item's certificate.
 
+use std::cell::Cell;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use alibi_base::{Hash, Identity};
+use alibi_records::receipts::Day;
+use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 
@@ -106,8 +109,28 @@ fn a_later_attempt_reopens_a_certificate() {
     assert!(verified.out.contains(&format!("Attempts   {again} by")), "{verified:?}");
 }
 
-/// Signs every checkpoint. The log's own tests show what a real one refuses.
-struct Cosigner(Identity);
+#[test]
+fn a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_disowned() {
+    let mut room = Newsroom::start();
+    // After a reboot, the bureau's disc rests on the landmark.
+    room.network.kill("endpoint-7400");
+    room.network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
+    room.network.start_node("endpoint-7400");
+    room.network.await_status("has a proved disc");
+    fs::write(room.path("note"), "news").unwrap();
+    let send = || room.until("send-file note --home ana", |told| told["saved"] == true && told["earlier"].is_object());
+    send();
+    room.seal("note");
+    room.tend_outbox();
+    room.run("admin resurvey paris").ok();
+    room.run("admin disown tower --from 2020-01-01").ok();
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
+    let again = send();
+    assert!(again["ok"] == false && again["content"] == "not_proved", "{again}");
+}
+
+/// Signs a checkpoint that extends the last. The log's own tests use a real one.
+struct Cosigner(Identity, Cell<Option<TreeHead>>);
 
 impl Cosigner {
     fn id(&self) -> [u8; 4] {
@@ -124,6 +147,18 @@ impl Cosigner {
         let head = Vec::from_iter((&mut request).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())?;
         request.take(length).read_to_string(&mut offer).ok()?;
+        let (proof, checkpoint) = offer.split_once("\n\n")?;
+        let hash = |line| Hash(BASE64_STANDARD.decode::<&str>(line).unwrap().try_into().unwrap());
+        let tree = TreeHead { size: checkpoint.lines().nth(1)?.parse().ok()?, root: hash(checkpoint.lines().nth(2)?) };
+        let held = self.1.get().map_or(0, |held| held.size);
+        if proof.lines().next()? != format!("old {held}") {
+            return write!(connection, "HTTP/1.1 409 Conflict\r\nconnection: close\r\n\r\n{held}\n").ok();
+        }
+        self.1
+            .get()
+            .is_none_or(|held| tree.extends(&held, &Vec::from_iter(proof.lines().skip(1).map(hash))))
+            .then_some(())?;
+        self.1.set(Some(tree).filter(|tree| tree.size > 0));
         let signature =
             self.0.sign_bare(format!("cosignature/v1\ntime 0\n{}\n", offer.split("\n\n").nth(1)?).as_bytes());
         let signature = BASE64_STANDARD.encode([&self.id()[..], &[0; 8], &signature.0].concat());
@@ -135,7 +170,7 @@ impl Cosigner {
 fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_can_require_it() {
     let mut room = Newsroom::start();
     let ([ours, other], address) =
-        ([1, 2].map(|seed| Cosigner(Identity::from_seed([seed; 32]))), room.network.address(7850));
+        ([1, 2].map(|seed| Cosigner(Identity::from_seed([seed; 32]), Cell::default())), room.network.address(7850));
     for name in room.network.names().into_iter().filter(|name| name.starts_with("log-")) {
         let (path, key) = (room.network.home_of(&name).join("node.toml"), ours.key());
         let settings = fs::read_to_string(&path).unwrap_or_default();
@@ -171,6 +206,24 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     mixed["cosigned"] = read(&another)["cosigned"].take();
     fs::write(room.path(&path(&one)), mixed.to_string()).unwrap();
     verify(&one, &key).fails(1, "to have the item");
+
+    // All that the cosigner has seen is pruned, and no replica remembers anything but by its disk.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let folder = alibi_operator::Folder::open(&room.path("alibi-network")).unwrap();
+        let (operator, today) = (alibi_operator::Session::open(folder).unwrap(), Day::of(std::time::SystemTime::now()));
+        operator.retention().await.unwrap().prune(Day(today.0 + 1), None, |_| {}).await.unwrap();
+    });
+    for name in room.network.names().into_iter().filter(|name| name.starts_with("log-")) {
+        room.network.kill(&name);
+        room.network.start_node(&name);
+    }
+    let later = room.seal("--message later");
+    crate::common::eventually("a later item is cosigned", || {
+        room.tend_outbox();
+        room.fetch("edna");
+        let ran = room.run(&format!("verify {} --network edna/network.toml{key}", path(&later)));
+        ran.out.contains("Enough of your cosigners").then_some(()).ok_or(ran)
+    });
 
     fs::write(room.path("more.toml"), format!("log_shards = [[{:?}]]", room.network.address(7110))).unwrap();
     room.run("admin add more.toml").ok();

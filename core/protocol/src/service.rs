@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec};
 use alibi_records::credential::Credential;
+use alibi_records::receipts::ItemTag;
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -20,6 +21,9 @@ pub enum Request {
     Stream { id: u64, step: Step },
     /// Asks who edits a story. The reply's body is a [`SignedMasthead`](alibi_records::masthead::SignedMasthead).
     Masthead { story: String, nonce: [u8; 16] },
+    /// Asks whether an anchor that timed her item has been disowned. The reply is [`Reply::Done`] unless one has, and then
+    /// its body is the item's [`Attempts`](alibi_records::receipts::Attempts).
+    Disowned { item: ItemTag },
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -126,7 +130,7 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } | Self::Masthead { .. } => &[],
+            Self::Stream { .. } | Self::Masthead { .. } | Self::Disowned { .. } => &[],
         }
     }
 }
@@ -206,7 +210,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } => true,
+            Request::Stream { .. } | Request::Disowned { .. } => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

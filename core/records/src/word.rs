@@ -85,7 +85,9 @@ impl Word {
     pub const MOST_ANCHORS: usize = 200;
 
     pub fn content(&self) -> Content {
-        self.attempts.content().given(self.content_proved && self.attempts.proved > 0)
+        // As in an audit, the log may have lost a session unseen on a day whose witnesses are lost.
+        let is_witnessed = self.attempts.founded < Some(self.first_day);
+        self.attempts.content().given(self.content_proved && self.attempts.proved > 0 && is_witnessed)
     }
 
     /// `None` if any anchor may have timed the item, as one may a round trip that has no receipt.

@@ -265,6 +265,16 @@ impl Worker {
             let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
+        if let Request::Disowned { item } = request {
+            let log = self.backend.log.clone();
+            return self.errands.start(async move {
+                let fallen = log.attempts_if_disowned(client, item).await;
+                Done::Reply(
+                    asker,
+                    fallen.map_or(Reply::Done, |attempts| Reply::Body(alibi_base::codec::encode(&attempts))),
+                )
+            });
+        }
         let (services, bells) = (self.services.clone(), self.bells.clone());
         let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;
         self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });

@@ -188,6 +188,8 @@ fn a_word_that_lacks_receipts_shows_neither_proved_content_nor_all_of_its_anchor
         assert!(told.contains("NOT KNOWN") && !told.contains("all content Proved"), "{told}");
         assert!(certificate.check(&network(), Some(&disowned)).is_err());
     }
+    let founded = |day| Word { attempts: Attempts { founded: Some(Day(day)), ..whole }, ..word() }.content();
+    assert_eq!([9, 10].map(founded), [Content::Proved, Content::NotKnown]);
     assert_eq!(Word { attempts: Attempts { proved: 0, ..whole }, ..word() }.content(), Content::NotKnown);
     assert_eq!(Word { attempts: Attempts { is_exposed: true, ..lacking[0] }, ..word() }.content(), Content::NotProved);
 }

@@ -135,7 +135,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     }
     if listing.items.iter().any(|item| matches!(item.state, State::Stored { .. })) {
         eprintln!(
-            "A proof falls if the operator later disowns a machine that timed it. Only your editor's desk shows that."
+            "A proof falls if the operator later disowns a machine that timed it. Your outbox asks after that until an editor has the item."
         );
     }
     listing.damaged.iter().for_each(|why| eprintln!("alibi: {why}"));
@@ -210,7 +210,7 @@ fn in_words(item: &Item) -> String {
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
         State::Stored { bureau, facts } => {
-            format!("stored at {bureau}, for an editor to fetch; as judged at its delivery, {}", facts_in_words(facts))
+            format!("stored at {bureau}, for an editor to fetch; as last judged, {}", facts_in_words(facts))
         }
     };
     let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));
@@ -301,6 +301,9 @@ impl Host for Terminal<'_> {
             }
             News::Lost => eprintln!("Its bureau no longer has {id:.8}, so it goes again."),
             News::Orphaned => eprintln!("Nobody to whom {id:.8} was sealed still edits its story, so it goes again."),
+            News::Disowned => {
+                eprintln!("The operator has disowned a machine that timed {id:.8}, so its proofs have fallen.")
+            }
             News::Fetched => eprintln!("An editor has {id:.8}, so it leaves your outbox."),
         }
     }

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::Verdict;
 use alibi_records::receipts::{Attempts, Body, Day, MOST_ATTEMPTS, SessionId, UNKNOWN_COUNT};
+use alibi_records::roster::{Role, Roster};
+use alibi_records::word::{KeyStart, Word};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +102,17 @@ impl Trace {
     /// Whether no other shard can have a round trip to add.
     pub fn is_whole(&self) -> bool {
         self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
+    }
+
+    /// If any proof rests on an anchor that is disowned, none counts as one: a trace does not say which.
+    pub fn total_if_disowned(&self, roster: &Roster) -> Option<Attempts> {
+        let (Evidence { rests_on, days, .. }, total) = (&self.evidence, self.total());
+        let (_, last_day) = (*days)?;
+        let is_used = |key| rests_on.len() > Word::MOST_ANCHORS || rests_on.contains(&KeyStart::of(key));
+        roster
+            .members()
+            .find(|it| matches!(it.role, Role::Disowned { from } if from <= last_day) && is_used(&it.key))?;
+        Some(Attempts { proved: 0, unproved: total.proved + total.unproved, is_exposed: true, ..total })
     }
 
     pub fn total(&self) -> Attempts {

@@ -1,14 +1,20 @@
 //! Asking about a client's attempts at an item.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Attempts, SessionId};
+use alibi_records::receipts::{Attempts, ItemTag, SessionId};
+use alibi_records::roster::Role;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::Submitter;
 use crate::attempts::FindAttempts;
+
+/// Her outbox waits for this answer, and asks again at its next run.
+const DISOWNED_TIME: Duration = Duration::from_secs(5);
 
 /// The clients whose questions are under way.
 #[derive(Default)]
@@ -27,7 +33,17 @@ impl Submitter {
     /// `known` are those that her home remembers. `None` while the witnesses are silent, or another question of hers is under way.
     pub async fn attempts(&self, question: FindAttempts, known: &[SessionId]) -> Option<Attempts> {
         let _place = self.askers.admit(question.client)?;
-        Some(self.census.take(question, known).await?.total())
+        let trace = self.census.take(question, known).await?;
+        Some(trace.total_if_disowned(&self.directory.view().roster).unwrap_or_else(|| trace.total()))
+    }
+
+    /// `None` unless an anchor that timed them is soon found to be disowned.
+    pub async fn attempts_if_disowned(&self, client: PublicKey, item: ItemTag) -> Option<Attempts> {
+        let roster = self.directory.view().roster.clone();
+        roster.members().find(|it| matches!(it.role, Role::Disowned { .. }))?;
+        let _place = self.askers.admit(client)?;
+        let trace = timeout(DISOWNED_TIME, self.census.take(FindAttempts { client, item, own: None }, &[])).await;
+        trace.ok()??.total_if_disowned(&roster)
     }
 }
 

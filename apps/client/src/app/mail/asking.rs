@@ -8,6 +8,7 @@ use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::frame;
 use alibi_records::masthead::{Masthead, SignedMasthead};
+use alibi_records::receipts::{Attempts, ItemTag};
 use alibi_stream::{Carrier, PIECE_BYTES, Stream};
 use anyhow::Context;
 use tokio::io::{AsyncWriteExt, DuplexStream};
@@ -38,6 +39,11 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
     });
     checked
         .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
+}
+
+/// An item's attempts, if its bureau finds that the operator has disowned an anchor that timed them.
+pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Option<Attempts>> {
+    Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).ok())
 }
 
 /// A connection to a bureau's inbox. All that is read from it came by Proved round trips.

@@ -15,7 +15,7 @@ use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::UploadId;
 use alibi_records::masthead::SignedMasthead;
-use alibi_records::receipts::{Content, ItemTag};
+use alibi_records::receipts::{Attempts, Content, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,14 @@ pub struct Facts {
     pub unproved_round_trips: u64,
     /// Otherwise more may have been Unproved.
     pub is_count_whole: bool,
+}
+
+impl Facts {
+    pub(super) fn of(attempts: &Attempts) -> Self {
+        let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
+        let (all_proved, unproved_round_trips) = (is_count_whole && attempts.unproved == 0, attempts.unproved);
+        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+    }
 }
 
 /// Release 0.7.0 stored no `content`, and called it Proved although receipts were lacking.

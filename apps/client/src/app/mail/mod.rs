@@ -47,6 +47,8 @@ pub enum News<'a> {
     Lost,
     /// Nobody to whom it was sealed still edits its story, so it goes again.
     Orphaned,
+    /// The operator has disowned an anchor that timed it.
+    Disowned,
     /// An editor has it, and it has left the outbox.
     Fetched,
 }

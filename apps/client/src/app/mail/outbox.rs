@@ -8,10 +8,11 @@ use alibi_base::BadInput;
 use alibi_parcel::{Packable, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
 use alibi_protocol::upload::UploadId;
+use alibi_records::receipts::Attempts;
 use anyhow::Context;
 use foldhash::HashMap;
 
-use super::asking::{CLOSE_PATIENCE, Counter, masthead};
+use super::asking::{CLOSE_PATIENCE, Counter, disowned, masthead};
 use super::entry::{self, Entry, TURN_POLL};
 use super::sending::{Attempt, Wanted};
 use super::{Facts, Host, Interrupted, Item, News, State, Stuck, is_gone, pause, unless_stopped};
@@ -43,6 +44,7 @@ struct Standing {
     held: BTreeSet<Label>,
     parcels: BTreeSet<UploadId>,
     orphaned: BTreeSet<ItemId>,
+    disowned: HashMap<ItemId, Attempts>,
 }
 
 impl<'a> Outbox<'a> {
@@ -234,12 +236,20 @@ impl<'a> Outbox<'a> {
                 _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
                 false => News::Lost,
                 true if standing.orphaned.contains(&item.id) => News::Orphaned,
+                true if standing.disowned.contains_key(&item.id) => News::Disowned,
                 true => continue,
             };
             let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
             match news {
                 News::Fetched => entry.remove()?,
+                News::Disowned => {
+                    let facts = Facts::of(&standing.disowned[&item.id]);
+                    entry.change(|item| item.state = State::Stored { bureau: bureau.into(), facts })?
+                }
                 _ => entry.change(|item| item.state = State::Waiting { trouble: None })?,
+            }
+            if standing.disowned.contains_key(&item.id) && !matches!(news, News::Disowned) {
+                host.tell(item, News::Disowned);
             }
             host.tell(item, news);
         }
@@ -257,6 +267,9 @@ impl<'a> Outbox<'a> {
             Ok(())
         };
         Counter::visit(line, list).await?;
+        for item in items {
+            standing.disowned.extend(disowned(line, item.tag).await?.map(|attempts| (item.id, attempts)));
+        }
         for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
             if !editors.contains_key(&item.story) {
                 editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.1.keys());

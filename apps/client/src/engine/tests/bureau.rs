@@ -103,7 +103,7 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } => Reply::Failed(Failure::NoDirectory),
+            Request::Masthead { .. } | Request::Disowned { .. } => Reply::Failed(Failure::NoDirectory),
         })
     }
 
