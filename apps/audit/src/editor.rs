@@ -151,7 +151,6 @@ impl Editor {
             }
         }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
-        let mut unread = None;
         // A session may begin before the first day, or end after the last. Even a closed one may have a later receipt.
         if filter.from.is_some() || filter.to.is_some() {
             let mut sessions = BTreeSet::from_iter(tally.sessions());
@@ -163,11 +162,9 @@ impl Editor {
                     let rest =
                         Filter { sessions: Some(sessions.iter().copied().collect()), from, to, ..filter.clone() };
                     match self.read(&pinned, &rest, &mut tally, &mut show).await {
-                        // An archive that is down must not stop the audit of later days. Whatever it has of these
-                        // sessions came before the round trips that were read, and so shows as a gap.
+                        // An archive that is down must not stop the audit of later days.
                         Err(why) if from.is_none() && is_archived(&why) => {
-                            unread = Some(why);
-                            self.read(&pinned, &Filter { from: to, ..rest }, &mut tally, &mut show).await?
+                            self.read_back(&pinned, rest, &mut tally, &mut show).await?
                         }
                         read => read?,
                     }
@@ -176,7 +173,29 @@ impl Editor {
         }
         let mut report = tally.report();
         report.disowned_by = (report.disowned() > 0).then(|| self.disowned.clone());
-        unread.filter(|_| report.faults.contains_key(&Fault::Gap)).map_or(Ok(report), Err)
+        Ok(report)
+    }
+
+    /// Reads back from the filter's last day, to the first opening of each of its sessions. No receipt comes before that.
+    async fn read_back(
+        &self,
+        pinned: &[Pinned],
+        mut rest: Filter,
+        tally: &mut Tally,
+        show: &mut impl FnMut(&[Item]) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut further = 0;
+        while let Some(Day(last)) = rest.to
+            && !rest.sessions.iter().flatten().all(|session| tally.has_beginning(session))
+        {
+            rest.from = Some(Day(last.saturating_sub(further)));
+            match self.read(pinned, &rest, tally, show).await {
+                Err(why) if further > 0 && is_archived(&why) => further = 0,
+                Err(why) => return Err(why),
+                Ok(()) => (rest.to, further) = (eve(&rest), further.saturating_mul(2).max(1)),
+            }
+        }
+        Ok(())
     }
 
     /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Content, Context, Day, Filter, ItemMark, SessionId, Shift, UNKNOWN_COUNT, same_story,
+    Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, ItemMark, SessionId, Shift,
+    UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
 
@@ -55,6 +56,7 @@ struct Session {
     /// An honest client signs one.
     counts: BTreeSet<u64>,
     opened: bool,
+    has_beginning: bool,
     has_receipts: bool,
 }
 
@@ -130,6 +132,9 @@ impl Tally {
 
     /// Counts a run that has no claims, and says whether it is news.
     pub fn opening_or_closing(&mut self, circuit: &Circuit, body: &Body) -> bool {
+        if let Body::Open { number: 0 | FIRST_LENT_OPENING } = body {
+            self.session(circuit).has_beginning = true;
+        }
         match *body {
             Body::Open { .. } | Body::Close { count: UNKNOWN_COUNT } => {
                 !std::mem::replace(&mut self.session(circuit).opened, true)
@@ -178,9 +183,15 @@ impl Tally {
                 receipts,
                 counts,
                 opened,
+                has_beginning: false,
                 has_receipts,
             }
         })
+    }
+
+    /// Whether the session's first opening was counted.
+    pub fn has_beginning(&self, session: &SessionId) -> bool {
+        self.sessions.get(session).is_some_and(|session| session.has_beginning)
     }
 
     pub fn sessions(&self) -> Vec<SessionId> {

@@ -12,6 +12,7 @@ use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home, files};
 use anyhow::Context;
+use walkdir::{DirEntry, WalkDir};
 
 /// The operator's homes are named for one of these and a port. Any other is a volunteer's.
 const PROGRAMS: [&str; 6] = ["directory", "log", "planner", "relay", "endpoint", "witness"];
@@ -111,7 +112,25 @@ pub fn own_home(folder: PathBuf) -> Result<Home, BadInput> {
             let remedy = format!("run this command after `sudo -u '#{owner}'`, or make the folder yours");
             Err(files::blame(home.path(), format!("belongs to user {owner}, who would be locked out; {remedy}")))
         }
-        _ => Ok(home),
+        _ => {
+            sync_home(&home);
+            Ok(home)
+        }
+    }
+}
+
+/// A home is copied by tools that sync nothing, and its node is about to confirm things that rest on it.
+///
+/// A node on a failing disk must still start, and finds that out by its own writes.
+fn sync_home(home: &Home) {
+    let walks = [WalkDir::new(home.path()).max_depth(1), WalkDir::new(home.data())];
+    let within = walks.into_iter().flat_map(|walk| walk.follow_links(true)).flatten();
+    let within = within.filter(|it| it.file_type().is_file() || it.file_type().is_dir()).map(DirEntry::into_path);
+    let whole = home.path().canonicalize().unwrap_or_default();
+    for path in within.chain(whole.ancestors().skip(1).map(Path::to_owned)) {
+        if let Ok(Err(why)) = fs::File::open(&path).map(|file| file.sync_all()) {
+            tracing::warn!(%why, "cannot sync {}", path.display());
+        }
     }
 }
 

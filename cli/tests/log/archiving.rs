@@ -134,6 +134,9 @@ async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
     room.save_session(room.session(long.identity.clone(), 0, "story", never(&["RU"])), 2).await;
     room.save(&long.open()).await;
     room.save(&long.run(room.snapshot, [true])).await;
+    // Its only receipt comes later, but the archive could have another for that round trip.
+    let mut late = room.session(long.identity.clone(), 0, "late", never(&["RU"]));
+    room.save(&late.open()).await;
     // She remembers a checkpoint that ends within a tile of this day.
     room.alibi("audit --home editor --story story", 0);
     room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8")).await.unwrap();
@@ -141,12 +144,22 @@ async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
 
     fs::write(room.rig.path().join("file"), "").unwrap();
     room.rig.set_archive(0, &room.folders(&["file/a", "file/b"])).await.unwrap();
+    room.only_shards(&[0], 1).await;
+    let mut later = room.session(long.identity.clone(), 0, "later", never(&["RU"]));
+    room.save(&later.open()).await;
+    room.save(&later.run(room.snapshot, [true])).await;
     room.only_shards(&[0], 4).await;
+    for session in [&mut late, &mut later] {
+        room.save(&session.run(room.snapshot, [true])).await;
+        room.save(&session.close()).await;
+    }
     room.save_session(room.session(long.identity.clone(), 0, "story", never(&["RU"])), 3).await;
     room.save(&long.run(room.snapshot, [true])).await;
     room.save(&long.close()).await;
     let lately = |story: &str| format!("audit --home editor --story {story} --from {}", Day(today.0 + 3));
     assert_says(&room.alibi(&lately("story"), 0), "3 Proved");
+    room.alibi(&lately("later"), 0);
+    assert_says(&room.alibi(&lately("late"), 1), "are in the archive");
     assert_says(&room.alibi(&lately("long"), 1), "are in the archive");
     assert_says(&room.alibi("audit --home editor --story story", 1), "are in the archive");
     let owes_a_check = |room: &Newsroom| {
@@ -155,6 +168,6 @@ async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
     assert!(owes_a_check(&room));
 
     room.rig.set_archive(0, &room.folders(&["file/a", "b"])).await.unwrap();
-    assert_says(&room.alibi("audit --home editor", 0), "7 Proved");
+    assert_says(&room.alibi("audit --home editor", 0), "10 Proved");
     assert!(!owes_a_check(&room));
 }

@@ -4,6 +4,7 @@ mod archived;
 mod closing;
 #[path = "../common/mod.rs"]
 mod common;
+mod copied;
 mod crowd;
 mod dates;
 mod doubting;

@@ -11,6 +11,8 @@ pub(crate) struct Fitness {
     pub state: State,
     /// Whether the service says that it cannot reach something that a leader needs.
     pub cut_off: AtomicBool,
+    /// Whether it leads, and a command would need the reserve of a follower. No other leader would do better.
+    pub followers_lack_room: AtomicBool,
 }
 
 impl Fitness {

@@ -28,6 +28,7 @@ mod rejoining;
 mod replica;
 mod report;
 mod roll;
+mod room;
 mod round_queue;
 mod rounds;
 mod settling;

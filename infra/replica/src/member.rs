@@ -101,9 +101,14 @@ impl Member {
         let state = State::new(disk.clone(), wal.clone(), files.clone(), opener, saved);
         let member = Self {
             node: node.clone(),
-            fitness: Arc::new(Fitness { disk: disk.clone(), state: state.clone(), cut_off: false.into() }),
+            fitness: Arc::new(Fitness {
+                disk: disk.clone(),
+                state: state.clone(),
+                cut_off: false.into(),
+                followers_lack_room: false.into(),
+            }),
             state,
-            was_registered: Arc::new(disk.registered().exists().into()),
+            was_registered: Arc::new(disk.registered().try_exists()?.into()),
             operator,
             tuning,
             disk,

@@ -171,6 +171,7 @@ impl<M: Machine> Replica<M> {
 
     fn may_propose(&self) -> Result<u64, Unavailable> {
         let term = self.member.own_term()?;
-        self.member.disk.takes_commands().then_some(term).ok_or(Unavailable::DiskFull)
+        let has_room = self.member.disk.takes_commands() && !self.member.fitness.followers_lack_room.load(Relaxed);
+        has_room.then_some(term).ok_or(Unavailable::DiskFull)
     }
 }

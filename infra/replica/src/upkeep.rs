@@ -60,6 +60,7 @@ impl Member {
                     self.publish_leadership(raft, epoch),
                     self.tick(raft),
                     self.measure_disk(),
+                    self.watch_room(raft),
                     self.catch_up(),
                     self.hand_over_when_unfit(raft),
                     self.hand_over_when_unreachable(raft),

@@ -3,6 +3,7 @@
 //! A position alone cannot show it, since a directory on old disks comes to the same position again by other events.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use alibi_base::{checksummed, files};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use crate::state::State;
 use crate::trail::Footprint;
 
 const FORMAT: u32 = 1;
+const WRITE_AGAIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -41,12 +43,15 @@ impl Bookmark {
     pub(crate) async fn keep(mut newest: watch::Receiver<Self>, path: PathBuf) {
         let mut kept = Self::read(&path).trail;
         while let Ok(bookmark) = newest.wait_for(|it| it.trail != kept).await.map(|it| *it) {
-            kept = bookmark.trail;
             let (path, bytes) = (path.clone(), checksummed::encode(FORMAT, &bookmark));
             let write =
                 move || std::fs::create_dir_all(files::folder_of(&path)).and(files::write_durably(&path, &bytes));
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
-                tracing::warn!(%error, "cannot note how far the directory has come");
+            match tokio::task::spawn_blocking(write).await {
+                Ok(Err(error)) => {
+                    tracing::warn!(%error, "cannot note how far the directory has come");
+                    tokio::time::sleep(WRITE_AGAIN).await;
+                }
+                _ => kept = bookmark.trail,
             }
         }
     }
@@ -55,6 +60,18 @@ impl Bookmark {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bookmark_that_could_not_be_written_is_written_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, trail) = (folder.path().join("bookmark"), crate::trail::Trail::from(5).end());
+        std::fs::create_dir(&path).unwrap();
+        let keeping = tokio::spawn(Bookmark::keep(watch::channel(Bookmark { position: 9, trail }).1, path.clone()));
+        tokio::time::sleep(WRITE_AGAIN / 2).await;
+        std::fs::remove_dir(&path).unwrap();
+        keeping.await.unwrap();
+        assert_eq!(Bookmark::read(&path).position, 9);
+    }
 
     #[tokio::test]
     async fn no_damage_to_a_kept_bookmark_makes_it_another() {

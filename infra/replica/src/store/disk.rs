@@ -44,6 +44,8 @@ pub struct Disk {
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Full,
+    /// Only the reserve is left.
+    NearlyFull,
     Slow(Duration),
     /// A write reports an error, and did nothing.
     FailBefore,
@@ -152,7 +154,7 @@ impl Disk {
         let fault = self.fault_file.as_ref().and_then(|path| Fault::parse(&fs::read_to_string(path).ok()?));
         *self.fault.lock() = fault;
         let free = rustix::fs::statvfs(&self.folder).map_or(0, |stats| stats.f_bavail.saturating_mul(stats.f_frsize));
-        self.free_bytes.store(if fault == Some(Fault::Full) { 0 } else { free }, Relaxed);
+        self.free_bytes.store(if matches!(fault, Some(Fault::Full | Fault::NearlyFull)) { 0 } else { free }, Relaxed);
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -244,7 +246,7 @@ impl Disk {
     fn attempt(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let fault = *self.fault.lock();
         self.writes.watch(|| match fault {
-            None | Some(Fault::FailReads) => write(),
+            None | Some(Fault::FailReads | Fault::NearlyFull) => write(),
             Some(Fault::Full) => Err(rustix::io::Errno::NOSPC.into()),
             Some(Fault::FailBefore) => Err(rustix::io::Errno::IO.into()),
             Some(Fault::FailAfter) => write().and(Err(rustix::io::Errno::IO.into())),
@@ -260,6 +262,7 @@ impl Fault {
     fn parse(text: &str) -> Option<Self> {
         match text.trim() {
             "full" => Some(Self::Full),
+            "nearly-full" => Some(Self::NearlyFull),
             "fail-before" => Some(Self::FailBefore),
             "fail-after" => Some(Self::FailAfter),
             "fail-reads" => Some(Self::FailReads),

@@ -142,6 +142,39 @@ async fn a_full_leader_hands_over_and_a_full_group_refuses_until_there_is_room()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_with_room_leaves_its_followers_reserve_for_freeing_room() {
+    let (cluster, history) = filled().await;
+    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
+    (0..3).filter(|&host| host != leader).for_each(|host| cluster.disk_fault(host, "nearly-full"));
+    let start = Instant::now();
+    while history.write(&group, 1, Duration::from_secs(2)).await.err() != Some(Unavailable::DiskFull.into()) {
+        assert!(start.elapsed() < PATIENCE, "it goes on filling them");
+    }
+    group.call(&Write::DropFile(0), PATIENCE).await.unwrap();
+    cluster.disk_fault((leader + 1) % 3, "");
+    history.fill(&group, 3, 1).await;
+}
+
+/// A vote must be on a disk before it is given.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_group_whose_disks_take_no_write_is_read_after_its_leader_dies() {
+    let mut cluster = Cluster::new(3).await;
+    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
+    for host in 0..3 {
+        cluster.disk_fault(host, "full");
+    }
+    for host in 0..3 {
+        let status = cluster.wait_for(host, "full", |status| !status.takes_commands).await;
+        if host != leader && status.phase == Phase::Leading {
+            cluster.kill(host);
+        }
+    }
+    cluster.kill(leader);
+    assert!(group.call_any(&Count { confirmed: true }, Duration::from_secs(6)).await.is_ok(), "a known issue");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_dropped_file_leaves_every_disk_even_one_that_was_down() {
     let (mut cluster, history) = filled().await;
     let group = cluster.group();

@@ -198,7 +198,18 @@ async fn process() {
 
 fn serve(node: &Node, replica: Replica<Table>) {
     let (writer, counter) = (replica.clone(), replica.clone());
-    node.serve(|_| true, move |_, write: Write| writer.propose(&write));
+    node.serve(
+        |_| true,
+        move |_, write: Write| {
+            let replica = writer.clone();
+            async move {
+                match write {
+                    Write::DropFile(_) => replica.propose_to_free(&write).await,
+                    _ => replica.propose(&write).await,
+                }
+            }
+        },
+    );
     let (careful_writer, careful_counter) = (replica.clone(), replica.clone());
     node.serve_admitted(move |_, Witnessed(write)| {
         let replica = careful_writer.clone();
