@@ -99,8 +99,17 @@ pub fn registry_of(replica: SocketAddr) -> SocketAddr {
 }
 
 pub fn check_name(name: &str) -> Result<(), BadInput> {
-    if name.trim().is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
-        return Err(BadInput(format!("the name {name:?} must be 1 to {MAX_NAME_BYTES} bytes of printable text")));
+    check_name_within(name, MAX_NAME_BYTES)
+}
+
+/// It is in no snapshot, so it has room for as many letters of any script.
+pub fn check_persons_name(name: &str) -> Result<(), BadInput> {
+    check_name_within(name, char::MAX.len_utf8() * MAX_NAME_BYTES)
+}
+
+fn check_name_within(name: &str, most_bytes: usize) -> Result<(), BadInput> {
+    if name.trim().is_empty() || name.len() > most_bytes || name.contains(char::is_control) {
+        return Err(BadInput(format!("the name {name:?} must be 1 to {most_bytes} bytes of printable text")));
     }
     Ok(())
 }

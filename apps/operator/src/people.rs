@@ -15,7 +15,7 @@ use alibi_records::snapshot::Entry;
 use anyhow::{bail, ensure};
 
 use crate::Session;
-use crate::layout::check_name;
+use crate::layout::check_persons_name;
 use crate::session::{Change, find};
 use crate::unfinished::Unfinished;
 
@@ -50,7 +50,7 @@ fn name_in(line: &str) -> Result<Option<String>, BadInput> {
         }
         name = row[0].trim().to_owned();
     }
-    (!name.is_empty()).then(|| check_name(&name).map(|()| name)).transpose()
+    (!name.is_empty()).then(|| check_persons_name(&name).map(|()| name)).transpose()
 }
 
 /// Those whom `revoke` means.
@@ -73,7 +73,7 @@ impl Session {
         names: &[&str],
         mut hand_out: impl FnMut(&str, Invitation) -> io::Result<()>,
     ) -> anyhow::Result<()> {
-        names.iter().copied().try_for_each(check_name)?;
+        names.iter().copied().try_for_each(check_persons_name)?;
         let (network, view) = self.present_keys().await?;
         check_people(&view.roster, names)?;
         let draws =
@@ -104,7 +104,7 @@ impl Session {
     /// Enrols an editor, and writes her home. `None` gives her every story.
     pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
         check_stories(&stories)?;
-        check_name(name)?;
+        check_persons_name(name)?;
         let (network, view) = self.present_keys().await?;
         check_people(&view.roster, &[name])?;
         let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
@@ -205,6 +205,7 @@ mod tests {
     fn a_spreadsheets_column_gives_the_names_that_it_shows() {
         let saved = "Ana\r\n\"Ruiz, Bea\"\r\n\"\"\r\n\"Cy \"\"Doc\"\" Lee\"\r\nOkoro, Di";
         assert_eq!(names_in(saved).unwrap(), ["Ana", "Ruiz, Bea", "Cy \"Doc\" Lee", "Okoro, Di"]);
+        assert!(names_in(&"\u{e01}".repeat(30)).is_ok());
         for line in ["\"Ruiz, Bea\",Madrid", "\"Ruiz\",\"Bea\"", "\"Ruiz", "\""] {
             assert!(names_in(&format!("Ana\n{line}")).unwrap_err().0.starts_with("line 2"));
         }

@@ -436,7 +436,11 @@ fn describe(role: &Role) -> String {
         Role::Client => "reporter".to_owned(),
         Role::Invitation => "unused invitation".to_owned(),
         Role::Editor { stories: None, .. } => "editor of every story".to_owned(),
-        Role::Editor { stories: Some(stories), .. } => format!("editor of {}", stories.join(", ")),
+        Role::Editor { stories: Some(stories), .. } => format!(
+            "editor of {}",
+            Vec::from_iter(stories.iter().map(|it| if it.contains(',') { format!("{it:?}") } else { it.clone() }))
+                .join(", ")
+        ),
         Role::Landmark { surveyed, steady } => {
             format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }

@@ -40,6 +40,9 @@ fn all_that_a_release_stored_opens_whole() {
             the_upload_resumes(&network);
         });
         assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
+        if network.path("cy").exists() {
+            items_and_replies_arrive(&network);
+        }
         the_backup_restores(&mut network);
     }
 }
@@ -125,7 +128,8 @@ fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
 }
 
 fn nodes_start(network: &mut Network) {
-    if !read(network, "alibi-network/network.toml").contains("[witnesses]") {
+    let is_before_0_7 = !read(network, "alibi-network/network.toml").contains("[witnesses]");
+    if is_before_0_7 {
         network.run(&["admin", "add-witnesses"]).ok();
     }
     for home in fs::read_dir(network.home_of("")).unwrap() {
@@ -135,10 +139,9 @@ fn nodes_start(network: &mut Network) {
         network.spawn(&name, &["relay", "--home", &name]);
     }
     start_inbox(network);
-    // No survey of an earlier release names a boot.
-    eventually("the anchors", || {
-        network.run(&["status"]).out.find("5 volunteer relays, 0 landmarks, 0 endpoints").ok_or(())
-    });
+    // Only since 0.7 does a survey name a boot.
+    let listed = if is_before_0_7 { "5 volunteer relays, 0 landmarks, 0 endpoints" } else { "5 volunteer relays" };
+    eventually("the anchors", || network.run(&["status"]).out.find(listed).ok_or(()));
     eventually("their surveys", || {
         Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
     });
@@ -206,6 +209,33 @@ fn the_upload_resumes(network: &Network) {
     assert!(ran.err.contains("Resuming") && ran.err.contains("no known verdict"), "{ran:?}");
     let path = ran.out.strip_prefix("Stored as ").and_then(|rest| rest.split(',').next());
     assert!(fs::read(network.path("inbox").join(path.expect("it is stored"))).unwrap() == film);
+}
+
+fn items_and_replies_arrive(network: &Network) {
+    let run = |line: &str| network.run(&Vec::from_iter(line.split(' ')));
+    let items = || {
+        Vec::from_iter(
+            fs::read_dir(network.path("items"))
+                .unwrap()
+                .map(|it| it.unwrap().path())
+                .filter(|it| it.join("message.txt").exists()),
+        )
+    };
+    network
+        .run(&["verify", items()[0].join("certificate.json").to_str().unwrap(), "--network", "edna/network.toml"])
+        .ok();
+    eventually("every item", || {
+        let ran = [run("outbox --home cy"), run("desk fetch --home edna --out items")];
+        let messages =
+            BTreeSet::from_iter(items().iter().map(|it| fs::read_to_string(it.join("message.txt")).unwrap()));
+        (messages.iter().eq(["fetched", "stored", "waiting"]) && ran[1].code == Some(0)).then_some(()).ok_or(ran)
+    });
+    eventually("both replies", || {
+        let ran = run("replies --home cy");
+        (ran.out.contains(" read\n") && ran.out.contains(" unread\n")).then_some(()).ok_or(ran)
+    });
+    run("inbox restore --folder new-inbox --from inbox-backup").ok();
+    assert!(fs::read_dir(network.path("new-inbox/files")).unwrap().count() > 0);
 }
 
 fn the_backup_restores(network: &mut Network) {

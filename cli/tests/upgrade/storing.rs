@@ -62,6 +62,11 @@ fn enrol_people(network: &mut Network) {
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     network.run(&["admin", "ban", status["key"].as_str().unwrap()]).ok();
     network.run(&["admin", "change-keys"]).ok();
+    // Release 0.7.0 takes no file after that until its log has restarted.
+    for name in network.names().iter().filter(|name| name.starts_with("log-")) {
+        network.kill(name);
+        network.start_node(name);
+    }
     network.await_status("1 banned");
 }
 

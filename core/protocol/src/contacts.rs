@@ -1,9 +1,9 @@
 //! The relays and bureaus that a client starts from.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 
-use alibi_base::{Hash, Peer, PublicKey};
+use alibi_base::{Hash, Peer, PublicKey, codec};
 use alibi_proof::{Disc, Point};
 use alibi_records::receipts::Session;
 use alibi_records::snapshot::{Entry, Kind, SignedHead, VerifiedHead};
@@ -23,7 +23,13 @@ pub struct Contacts {
     pub landmarks: Vec<Contact>,
     /// Several instances may share a name.
     pub bureaus: Vec<Bureau>,
+    /// An endpoint's plain list leaves these out, and [`Self::to_bytes`] does not.
+    #[serde(skip)]
+    pub operators: Operators,
 }
+
+/// The start of each volunteer's operator's key. Releases up to 0.7.0 stored none.
+pub type Operators = BTreeMap<PublicKey, u32>;
 
 /// Contacts as an endpoint sends them: with the snapshot's word on each relay that would see her address.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +50,7 @@ impl VouchedContacts {
     pub fn check(self, verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<Contacts> {
         let Self { volunteers, proof, landmarks, bureaus } = self;
         let is_true = !volunteers.iter().any(Entry::is_anchor) && proof.covers(&volunteers, &verify(&proof.head)?);
-        is_true.then(|| Contacts { volunteers: Contacts::naming(volunteers.iter()), landmarks, bureaus })
+        is_true.then(|| Contacts { landmarks, bureaus, ..Contacts::naming(volunteers.iter()) })
     }
 }
 
@@ -66,7 +72,7 @@ pub struct MixedContacts {
 impl From<MixedContacts> for Contacts {
     /// A network with no volunteer listed landmarks alone, so any of the relays may be one.
     fn from(MixedContacts { relays, bureaus }: MixedContacts) -> Self {
-        Self { volunteers: Vec::new(), landmarks: relays, bureaus }
+        Self { landmarks: relays, bureaus, ..Self::default() }
     }
 }
 
@@ -104,14 +110,33 @@ impl Contacts {
         }
         let volunteers = Self::of_many_owners(volunteers);
         let landmarks = landmarks.iter().take(Self::LANDMARKS).map(|entry| (entry.peer(), entry.place())).collect();
-        Self { volunteers: Self::naming(volunteers.into_iter()), landmarks, bureaus }
+        Self { landmarks, bureaus, ..Self::naming(volunteers.into_iter()) }
     }
 
     /// The first of these volunteers, and then the first that have a second address.
-    pub fn naming<'a>(volunteers: impl Iterator<Item = &'a Entry> + Clone) -> Vec<Contact> {
+    pub fn naming<'a>(volunteers: impl Iterator<Item = &'a Entry> + Clone) -> Self {
         let second = |entry: &Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
         let seconds = volunteers.clone().filter_map(second).take(Self::IPV6_VOLUNTEERS);
-        volunteers.take(Self::VOLUNTEERS).map(|entry| (entry.peer(), entry.place())).chain(seconds).collect()
+        let named = Vec::from_iter(
+            volunteers.clone().take(Self::VOLUNTEERS).map(|entry| (entry.peer(), entry.place())).chain(seconds),
+        );
+        let entries = volunteers.filter(|entry| named.iter().any(|(relay, _)| relay.key == entry.key));
+        let operators = entries
+            .map(|entry| (entry.key, u32::from_le_bytes(std::array::from_fn(|at| entry.operator.0[at]))))
+            .collect();
+        Self { volunteers: named, operators, ..Self::default() }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        codec::encode(&(self, Vec::from_iter(self.volunteers.iter().map(|(relay, _)| self.operators.get(&relay.key)))))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (contacts, rest): (Self, _) = codec::decode_prefix(bytes).ok()?;
+        let listed: Vec<Option<u32>> = if rest.is_empty() { Vec::new() } else { codec::decode(rest).ok()? };
+        let operators =
+            contacts.volunteers.iter().zip(listed).filter_map(|((relay, _), it)| Some((relay.key, it?))).collect();
+        Some(Self { operators, ..contacts })
     }
 
     /// The entries of its volunteers, as far as `listed` has them.
@@ -154,12 +179,19 @@ impl Contacts {
             }
             bureaus.extend(kept.into_iter().cloned());
         }
-        Self { volunteers: self.volunteers.clone(), landmarks: self.landmarks.clone(), bureaus }
+        Self {
+            volunteers: self.volunteers.clone(),
+            landmarks: self.landmarks.clone(),
+            bureaus,
+            operators: Operators::new(),
+        }
     }
 
     /// These, and then whatever else the older ones name.
     pub fn before(mut self, older: &Self) -> Self {
-        let Self { mut volunteers, mut landmarks, mut bureaus } = older.clone();
+        let Self { mut volunteers, mut landmarks, mut bureaus, mut operators } = older.clone();
+        operators.append(&mut self.operators);
+        self.operators = operators;
         for relays in [&mut volunteers, &mut landmarks] {
             relays
                 .retain(|(it, _)| self.volunteers.iter().chain(&self.landmarks).all(|(known, _)| known.key != it.key));
@@ -186,7 +218,6 @@ impl Contacts {
 mod tests {
     use std::collections::BTreeSet;
 
-    use alibi_base::codec;
     use alibi_records::snapshot::CircuitKey;
 
     use super::*;

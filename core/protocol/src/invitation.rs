@@ -6,7 +6,6 @@ use std::str::FromStr;
 use alibi_base::{BadInput, Hash, Identity, codec};
 use alibi_records::Network;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use serde::{Deserialize, Serialize};
 
 use crate::{Contacts, MixedContacts};
 
@@ -16,7 +15,7 @@ const CHECK_BYTES: usize = 4;
 const FORMAT: &[u8] = b"2";
 
 /// A secret until it is redeemed.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Invitation {
     seed: [u8; 32],
     pub network: Network,
@@ -40,7 +39,7 @@ fn check(format: &[u8], body: &[u8]) -> [u8; CHECK_BYTES] {
 
 impl fmt::Display for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = codec::encode(self);
+        let mut bytes = [codec::encode(&(self.seed, &self.network)), self.contacts.to_bytes()].concat();
         bytes.extend(check(FORMAT, &bytes));
         write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -56,7 +55,8 @@ impl FromStr for Invitation {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         let invitation = bytes.split_last_chunk().and_then(|(body, sum)| {
             if *sum == check(FORMAT, body) {
-                return codec::decode(body).ok();
+                let ((seed, network), rest) = codec::decode_prefix(body).ok()?;
+                return Some(Self { seed, network, contacts: Contacts::from_bytes(rest)? });
             }
             let (seed, network, mixed): (_, _, MixedContacts) = codec::decode(body).ok()?;
             (*sum == check(b"", body)).then(|| Self { seed, network, contacts: mixed.into() })

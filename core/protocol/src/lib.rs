@@ -14,7 +14,7 @@ pub mod signpost;
 pub mod upload;
 mod vouched;
 
-pub use contacts::{Bureau, Contact, Contacts, MixedContacts, VouchedContacts};
+pub use contacts::{Bureau, Contact, Contacts, MixedContacts, Operators, VouchedContacts};
 pub use control::{Claims, Down, Lease, LeaseRequest, Up};
 pub use hello::{Dismissal, Hello, Redemption};
 pub use invitation::Invitation;

@@ -11,7 +11,7 @@ use alibi_planner::Planning;
 use alibi_protocol::Vouched;
 use alibi_protocol::advice;
 use alibi_protocol::service::{Reply, Request};
-use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
+use alibi_protocol::{Dismissal, Down, Hello, Up};
 use alibi_records::receipts::{Checkpoint, Circuits, Context, CosignerKey, Run, Shift, check_signatures};
 use alibi_records::registration::{self, Answer};
 use rand::SeedableRng;
@@ -63,7 +63,7 @@ fn judge(context: &Context, run: &Run) {
 }
 
 pub fn to_client(input: &[u8]) -> bool {
-    black_box((values::<Reply>(input), values::<Dismissal>(input), values::<Invitation>(input)));
+    black_box((values::<Reply>(input), values::<Dismissal>(input), alibi_protocol::Contacts::from_bytes(input)));
     let memory = codec::decode::<Memory>(input).unwrap_or_default();
     let (mut chooser, mut now) =
         (Chooser::new(samples::goal(), memory, &mut StdRng::seed_from_u64(0)), Stamp::default());

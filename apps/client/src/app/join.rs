@@ -97,7 +97,8 @@ fn join_again(
         contacts
             .volunteers
             .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
-        contacts = Contacts { volunteers: contacts.volunteers, ..known };
+        contacts.operators.extend(known.operators);
+        contacts = Contacts { landmarks: known.landmarks, bureaus: known.bureaus, ..contacts };
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
     match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {

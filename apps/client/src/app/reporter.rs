@@ -6,9 +6,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use alibi_base::{BadInput, Home, Identity, codec, files};
+use alibi_base::{BadInput, Home, Identity, files};
 use alibi_proof::Policy;
-use alibi_protocol::{Contacts, MixedContacts};
+use alibi_protocol::{Contacts, MixedContacts, Operators};
 use alibi_records::Network;
 use alibi_records::receipts::RunId;
 use anyhow::Context;
@@ -70,12 +70,15 @@ struct StoredContacts {
     /// Release 0.4.0 did not store it, and took the last of some [`MixedContacts`] for a volunteer.
     #[serde(default)]
     kinds_known: bool,
+    #[serde(default)]
+    operators: Operators,
     #[serde(flatten)]
     contacts: Contacts,
 }
 
 impl From<StoredContacts> for Contacts {
-    fn from(StoredContacts { kinds_known, mut contacts }: StoredContacts) -> Self {
+    fn from(StoredContacts { kinds_known, operators, mut contacts }: StoredContacts) -> Self {
+        contacts.operators = operators;
         if !kinds_known && contacts.volunteers.len() == 1 {
             contacts.landmarks.append(&mut contacts.volunteers);
         }
@@ -152,30 +155,27 @@ impl Reporter {
     }
 
     pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
-        write(&contacts_path(&self.home), &StoredContacts { kinds_known: true, contacts: (*self.contacts).clone() })
+        write_contacts(&contacts_path(&self.home), &self.contacts)
     }
 
     /// What the latest command that connected was told, and then whatever else her invitation names.
     pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
-        Ok(cached
-            .and_then(|bytes| codec::decode::<Contacts>(&bytes).ok())
-            .unwrap_or_default()
-            .before(&self.first_contacts()))
+        Ok(cached.and_then(|bytes| Contacts::from_bytes(&bytes)).unwrap_or_default().before(&self.first_contacts()))
     }
 
     /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
     fn first_contacts(&self) -> Arc<Contacts> {
-        read::<Contacts>(&found_path(&self.home))
+        read_contacts(&found_path(&self.home))
             .map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
     }
 
     /// Makes these the contacts that her next command starts from.
     pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
         // A program that is running may put its older ones back into the store.
-        write(&found_path(&self.home), contacts)?;
+        write_contacts(&found_path(&self.home), contacts)?;
         let (mut store, _) = Store::open(&self.home.data(), || {})?;
-        store.write(self.identity.public(), Slot::Contacts, Some(codec::encode(contacts)), true);
+        store.write(self.identity.public(), Slot::Contacts, Some(contacts.to_bytes()), true);
         store.close().context(Refusal::Storage)
     }
 
@@ -238,6 +238,13 @@ fn found_path(home: &Home) -> PathBuf {
     home.path().join("found.toml")
 }
 
+fn write_contacts(path: &Path, contacts: &Contacts) -> anyhow::Result<()> {
+    write(
+        path,
+        &StoredContacts { kinds_known: true, operators: contacts.operators.clone(), contacts: contacts.clone() },
+    )
+}
+
 fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
     read::<StoredContacts>(path)
         .map(Contacts::from)
@@ -271,7 +278,7 @@ mod tests {
         let contacts = Contacts { volunteers: vec![relay], ..Contacts::default() };
         write(&path, &contacts).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), Contacts { landmarks: vec![relay], ..Contacts::default() });
-        write(&path, &StoredContacts { kinds_known: true, contacts: contacts.clone() }).unwrap();
+        write_contacts(&path, &contacts).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), contacts);
     }
 }

@@ -60,11 +60,11 @@ pub fn find_hosts(
                 entries.push(entry);
             }
         }
-        let Contacts { volunteers, mut bureaus, .. } = Contacts::sample(entries.iter(), 0);
+        let Contacts { volunteers, mut bureaus, operators, .. } = Contacts::sample(entries.iter(), 0);
         if !volunteers.is_empty() && !bureaus.is_empty() {
             let is_unnamed = |name: &str| entries.iter().all(|entry| entry.endpoint_name() != Some(name));
             bureaus.extend(contacts.bureaus.iter().filter(|known| is_unnamed(&known.name)).cloned());
-            return Ok(Contacts { volunteers, bureaus, landmarks: contacts.landmarks.clone() });
+            return Ok(Contacts { volunteers, bureaus, operators, landmarks: contacts.landmarks.clone() });
         }
     }
     ensure!(is_answered, "no landmark answers either, so this network is down or blocks UDP; try another");
@@ -88,13 +88,8 @@ impl Reporter {
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
     pub fn find_hosts(&self, hidden_from: Option<&Policy>) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
-        let mut found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
+        let found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
         // The landmark may be cut off from the directory, and know less than she does.
-        let named =
-            found.volunteers.iter().map(|(relay, _)| relay.key).chain(found.bureaus.iter().map(|it| it.peer.key));
-        let named = Vec::from_iter(named);
-        found.volunteers.extend(known.volunteers.into_iter().filter(|(relay, _)| !named.contains(&relay.key)));
-        found.bureaus.extend(known.bureaus.into_iter().filter(|bureau| !named.contains(&bureau.peer.key)));
-        self.start_from(&found)
+        self.start_from(&found.before(&known))
     }
 }

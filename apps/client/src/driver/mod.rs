@@ -198,7 +198,7 @@ impl Driver {
         let is_readable = *self.looked.get_or_insert_with(|| {
             let tell = |key, slot, value: &[u8]| {
                 if slot == Slot::Contacts
-                    && let Ok(contacts) = codec::decode::<alibi_protocol::Contacts>(value)
+                    && let Some(contacts) = alibi_protocol::Contacts::from_bytes(value)
                 {
                     for (id, seat) in (0..).zip(seats.iter_mut()).filter(|(_, seat)| seat.core.key() == key) {
                         seat.core.hear_of_contacts(contacts.clone(), clock::now());

@@ -119,7 +119,10 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 impl Core {
     /// `address` is the one that the machine sends from, if it has any.
     pub fn new(profile: Profile, kept: &Kept, address: Option<IpAddr>, now: Stamp, shared: &mut DriverState) -> Self {
-        let cached = recall(kept, Slot::Contacts).or_else(|| released::contacts(kept));
+        let cached = kept
+            .get(&Slot::Contacts)
+            .and_then(|bytes| alibi_protocol::Contacts::from_bytes(bytes))
+            .or_else(|| released::contacts(kept));
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, profile.hidden_from(), dial::STAGGER);
         dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());

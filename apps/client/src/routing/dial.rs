@@ -12,7 +12,7 @@ use alibi_base::{Peer, PublicKey, Stamp, codec};
 use alibi_onion::Outgoing;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
-use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, advice};
+use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, Operators, advice};
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
 use rand::Rng;
@@ -93,7 +93,7 @@ pub struct Dialer {
     /// The volunteers outside that policy's regions. No packet goes to any other relay.
     doors: Vec<Contact>,
     /// Volunteers of her earlier plans, which stand in for the contacts that her policy takes away.
-    spares: Vec<Contact>,
+    spares: Option<Box<Contacts>>,
     /// What to say if it takes all.
     shut_in: Option<Box<Refusal>>,
     /// The name of every bureau that she has heard of. Contacts leave out one that is down.
@@ -135,7 +135,7 @@ impl Dialer {
             cached,
             hidden_from,
             doors: Vec::new(),
-            spares: Vec::new(),
+            spares: None,
             shut_in: None,
             stagger,
             lanes: Default::default(),
@@ -162,7 +162,7 @@ impl Dialer {
     /// Takes the relays of her earlier plans.
     pub fn stand_by<'a>(&mut self, planned: impl Iterator<Item = &'a Entry> + Clone) {
         if self.doors.len() < self.volunteers().count() {
-            self.spares = Contacts::naming(planned.filter(|relay| !relay.is_anchor()));
+            self.spares = Some(Contacts::naming(planned.filter(|relay| !relay.is_anchor())).into());
             self.find_doors();
         }
     }
@@ -170,7 +170,7 @@ impl Dialer {
     fn find_doors(&mut self) {
         let policy = self.hidden_from.as_ref();
         let mut doors = outside(policy, self.volunteers());
-        for spare in outside(policy, self.spares.iter().copied()) {
+        for spare in outside(policy, self.spares.iter().flat_map(|it| &it.volunteers).copied()) {
             if !doors.contains(&spare) && self.volunteers().all(|(known, _)| known.key != spare.0.key) {
                 doors.push(spare);
             }
@@ -206,10 +206,24 @@ impl Dialer {
         seeks
     }
 
-    /// Whether these name no volunteer that she does not know as one already, at that very address.
+    /// `None` unless she knows each of their volunteers as one already, at that very address, and whose it is.
+    pub fn operators_of(&self, contacts: &Contacts) -> Option<Operators> {
+        let known = |named: &Contact| {
+            self.operator(&named.0.key).filter(|_| self.lists().any(|list| list.volunteers.contains(named)))
+        };
+        contacts.volunteers.iter().map(|named| Some((named.0.key, known(named)?))).collect()
+    }
+
     pub fn knows_volunteers_of(&self, contacts: &Contacts) -> bool {
-        let known = self.cached.iter().chain([&*self.invited]).flat_map(|known| &known.volunteers);
-        contacts.volunteers.iter().all(|named| known.clone().any(|it| it == named))
+        self.operators_of(contacts).is_some()
+    }
+
+    fn lists(&self) -> impl Iterator<Item = &Contacts> {
+        self.cached.iter().chain([&*self.invited]).chain(self.spares.as_deref())
+    }
+
+    fn operator(&self, relay: &PublicKey) -> Option<u32> {
+        self.lists().find_map(|list| list.operators.get(relay).copied())
     }
 
     /// Every known instance of every bureau, the latest word on each first.
@@ -344,6 +358,8 @@ impl Dialer {
         relays.retain(|(relay, _)| relay.key != entry.0.key && !lane.roll_call.is_absent(&relay.key));
         relays.sort_by_cached_key(cost_m);
         relays.dedup_by_key(|(relay, _)| relay.key);
+        let mut taken = BTreeSet::from_iter(self.operator(&entry.0.key));
+        relays.retain(|(relay, _)| self.operator(&relay.key).is_none_or(|operator| taken.insert(operator)));
         relays.truncate(LEAST_RELAYS - 1);
         relays.sort_by_key(|(_, place)| from.approx_distance_m(*place) as u64);
         Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|(relay, _)| *relay))

@@ -37,7 +37,10 @@ impl std::str::FromStr for Day {
         // Databases and git put a space before the zone.
         let joined = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
         let moment = || joined.parse::<Timestamp>().ok().map(|moment| Offset::UTC.to_datetime(moment).date());
-        let date = Date::strptime("%Y-%m-%d", text).ok().or_else(moment).or_else(|| text.parse().ok());
+        let date = Date::strptime("%Y-%m-%d", text)
+            .ok()
+            .or_else(moment)
+            .or_else(|| text.parse().ok().filter(|_| !text.contains('[')));
         let days = date.and_then(|date| u16::try_from(date.duration_since(EPOCH).as_secs() / SECONDS).ok());
         days.map(Self).ok_or_else(|| BadInput(format!("{text:?} is not a date from 1970 to 2148, such as 2027-01-31")))
     }
@@ -71,7 +74,14 @@ mod tests {
         for text in days.into_iter().chain(zoned).chain(["2027-01-05 00:00:00 UTC"]) {
             assert_eq!(text.parse::<Day>().unwrap().to_string(), "2027-01-05", "{text}");
         }
-        for text in ["2027-02-30", "05/01/2027", "1969-12-31T23:59:59Z", "2027-01-05T25:00:00Z", "2200-01-01"] {
+        for text in [
+            "2027-02-30",
+            "2027-01-05T01:00[Asia/Tokyo]",
+            "05/01/2027",
+            "1969-12-31T23:59:59Z",
+            "2027-01-05T25:00:00Z",
+            "2200-01-01",
+        ] {
             assert!(text.parse::<Day>().is_err(), "{text}");
         }
     }

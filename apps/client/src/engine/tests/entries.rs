@@ -58,7 +58,7 @@ fn in_a_network_too_slow_for_circuits_she_sends_little_and_is_back_soon_after() 
 fn contacts_of_an_earlier_release_are_sent_nothing_until_a_volunteer_is_known() {
     for seed in 0..8 {
         let mut sim = Sim::new(seed, |_| {});
-        let (found, Contacts { volunteers, landmarks, bureaus }) =
+        let (found, Contacts { volunteers, landmarks, bureaus, .. }) =
             (sim.profile.contacts.clone(), (*sim.profile.contacts).clone());
         let mixed = MixedContacts { relays: [landmarks, volunteers[..seed as usize].to_vec()].concat(), bureaus };
         sim.disk.insert(Slot::MixedContacts, codec::encode(&mixed));
@@ -195,4 +195,20 @@ fn a_link_that_was_slow_before_it_went_away_is_told_as_gone() {
     sim.dead = (0..RELAYS).collect();
     sim.run_s(40);
     assert_eq!(sim.try_one().refused, Some(Refusal::NoRelayAnswers));
+}
+
+#[test]
+fn her_first_circuit_has_no_two_relays_of_one_operator() {
+    for seed in 0..20 {
+        let mut sim = Sim::new(seed, |_| {});
+        let mut listed = sim.bureau.listed.clone();
+        let operator = listed[2].operator;
+        listed[2..RELAYS].iter_mut().for_each(|relay| relay.operator = operator);
+        sim.profile.contacts = Contacts::from_bytes(&Contacts::sample(listed.iter(), seed).to_bytes()).unwrap().into();
+        sim.restart();
+        sim.run(Duration::from_millis(5));
+        let is_his = |key: &&_| listed[2..RELAYS].iter().any(|relay| relay.key == **key);
+        let most = sim.core.circuits.iter().map(|circuit| circuit.relays.iter().filter(is_his).count()).max();
+        assert_eq!(most, Some(1), "seed {seed}");
+    }
 }
