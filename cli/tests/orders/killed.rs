@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::{fs, thread};
 
 use alibi_base::Home;
+use rand::prelude::*;
 
 use crate::FOLDER;
 use crate::common::{Network, PLACE, Ran, THIS_BUILD, WITNESS, own_ip};
@@ -15,18 +16,27 @@ use crate::common::{Network, PLACE, Ran, THIS_BUILD, WITNESS, own_ip};
 const WAITING: &str = "Waiting for ";
 
 impl Network {
-    /// Calls `attempt` with 1, 2, 3 and so on, until it says that its command had fewer writes than that.
-    fn at_each_write(&self, mut attempt: impl FnMut(u16) -> bool) {
+    fn build_killer(&self) {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/orders/kill.c");
         let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([self.path("kill.so"), source]).status();
         assert!(built.unwrap().success());
+    }
+
+    fn killed_at(&self, write: u16, command: &str) -> Command {
+        let mut command = self.command(&Vec::from_iter(command.split(' ')));
+        command.env("LD_PRELOAD", self.path("kill.so")).env("KILL_AT_WRITE", write.to_string());
+        command
+    }
+
+    /// Calls `attempt` with 1, 2, 3 and so on, until it says that its command had fewer writes than that.
+    fn at_each_write(&self, mut attempt: impl FnMut(u16) -> bool) {
+        self.build_killer();
         assert!((1..).take_while(|&write| attempt(write)).count() > 3, "the command was hardly killed");
     }
 
     /// Runs it to its end, or until it waits for a replica. Returns `None` if it was killed at that write before.
     fn run_until(&self, write: u16, command: &str) -> Option<Ran> {
-        let mut command = self.command(&Vec::from_iter(command.split(' ')));
-        command.env("LD_PRELOAD", self.path("kill.so")).env("KILL_AT_WRITE", write.to_string());
+        let mut command = self.killed_at(write, command);
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut out = String::new();
         for line in BufReader::new(child.stdout.take().unwrap()).lines() {
@@ -184,6 +194,53 @@ fn orders_about_witnesses() {
         assert_eq!(network.keys().witnesses.unwrap().members[1].address.to_string(), new);
         killed
     });
+}
+
+/// Two replacements at a time are tried in any order and killed at any write, and their homes are started at any moment.
+/// `WITNESS_SEED` and `WITNESS_ROUNDS` draw other runs.
+#[test]
+fn replacements_of_witnesses_that_overlap_each_take_effect_once() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (mut network, mut random) = (Network::start(), StdRng::seed_from_u64(setting("WITNESS_SEED", 1)));
+    network.build_killer();
+    network.grow_witnesses();
+    network.join("ana");
+    network.add_editor("eve");
+    network.prove("ana", "harbour", "hello");
+    let mut ports = 7920..;
+    for _ in 0..setting("WITNESS_ROUNDS", 2) {
+        let before = network.keys().witnesses.unwrap();
+        let mut old = Vec::from_iter(before.members.iter().map(|peer| peer.address.port()));
+        old.shuffle(&mut random);
+        network.kill(&format!("witness-{}", old[0]));
+        let new = [if random.random() { old[0] } else { ports.next().unwrap() }, ports.next().unwrap()];
+        let mut orders = Vec::from_iter(old.into_iter().zip(new).map(|(old, new)| (old, new, None)));
+        while !orders.is_empty() {
+            let (which, write) = (random.random_range(0..orders.len()), random.random_range(0..100u16));
+            let (old, new, listed) = &mut orders[which];
+            let name = format!("witness-{new}");
+            let command =
+                format!("admin replace-witness {} --new {} --wait-s 0", network.address(*old), network.address(*new));
+            let ran = Ran::from(network.killed_at(write.saturating_sub(30), &command).output().unwrap());
+            let may_fail = ["has not joined", "waits for the new one"].iter().any(|words| ran.err.contains(words));
+            assert!(may_fail || matches!(ran.code, None | Some(0)), "{ran:?}");
+            if ran.out.contains(WAITING) {
+                let key = network.key_in(network.home_of(&name));
+                assert_eq!(*listed.get_or_insert(key), key);
+                if random.random() && !network.names().contains(&name) {
+                    network.start_node(&name);
+                }
+            }
+            if ran.out.contains("have changed") {
+                assert!(network.keys().witnesses.unwrap().has(&listed.unwrap()));
+                (old != new).then(|| network.kill(&format!("witness-{old}")));
+                orders.remove(which);
+            }
+        }
+        assert_eq!(network.keys().witnesses.unwrap().generation, before.generation + 2);
+        network.await_status("a quorum is 3 of 4");
+    }
+    assert!(network.say("audit --home eve --story harbour").ok().contains("1 Proved"));
 }
 
 #[test]

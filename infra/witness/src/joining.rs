@@ -3,7 +3,7 @@
 //! A new witness copies all that a quorum of the old set holds, has its set [chosen](crate::election), and then *seals* a
 //! quorum of the old set with it. A sealed witness takes no more writes for the old set. Writes go on until then, so the first
 //! copy is not enough: every member of the new set, kept ones too, counts only once it has copied from a sealed quorum, or
-//! from a quorum of the new set.
+//! from a member that has. It is then like any member that has missed some writes.
 //!
 //! Disks of release 0.7.0 may have been sealed by rival sets of one generation. At most one has sealed a quorum, and a
 //! witness leaves a set that never can.
@@ -138,20 +138,20 @@ fn is_quorum(of: &[Peer], answers: &[Answer], counts: impl Fn(&Standing) -> bool
     count(of, answers, counts) >= WitnessSet::quorum_of(of.len())
 }
 
-fn has_old(set: &WitnessSet, standing: &Standing) -> bool {
-    standing.copied.is_some_and(|copied| copied + 1 >= set.generation)
+/// Whether these answers hold all that the old set has confirmed, and all that it took over in its turn.
+fn has_old(set: &WitnessSet, answers: &[Answer], counts: impl Fn(&Standing) -> bool) -> bool {
+    let has_served = |it: &Standing| it.copied.is_some_and(|copied| copied + 1 >= set.generation);
+    is_quorum(&set.previous, answers, counts) && count(&set.previous, answers, has_served) > 0
 }
 
-/// Whether these answers hold all that was confirmed before the set.
+/// Whether these answers hold all that will ever be confirmed before the set.
 fn is_whole(set: &WitnessSet, answers: &[Answer]) -> bool {
-    is_quorum(&set.previous, answers, |it| it.set == *set && has_old(set, it))
-        || is_quorum(&set.members, answers, |it| it.set == *set && it.serves())
+    has_old(set, answers, |it| it.set == *set) || count(&set.members, answers, |it| it.set == *set && it.serves()) > 0
 }
 
 /// Sealing stops the old set, so it waits until enough of the new one run.
 fn may_seal(set: &WitnessSet, answers: &[Answer]) -> bool {
-    is_whole(set, answers)
-        || is_quorum(&set.previous, answers, |it| has_old(set, it)) && is_quorum(&set.members, answers, |_| true)
+    is_whole(set, answers) || has_old(set, answers, |_| true) && is_quorum(&set.members, answers, |_| true)
 }
 
 async fn yield_to_rival(node: &Node, store: &Arc<Store<Registers>>, standing: &Standing) -> io::Result<()> {

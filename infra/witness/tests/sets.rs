@@ -374,6 +374,19 @@ async fn rival_changes_are_settled_with_two_of_six_lost() {
     }
 }
 
+#[tokio::test]
+async fn a_witness_that_missed_a_change_joins_though_another_is_lost_since() {
+    let (mut rig, first) = (Rig::new(4).await, Held::default());
+    rig.servers[0] = None;
+    swap(&rig.writer(), &first, "a", PATIENCE).await.unwrap();
+    rig.change_to(&[0, 4, 2, 3]);
+    rig.add(4).await;
+    rig.await_serving(&[4, 2, 3]).await;
+    (rig.servers[1], rig.servers[3]) = (None, None);
+    rig.start(0).await;
+    assert!(has(&held(&rig.client()).await, "a"));
+}
+
 fn flip_a_bit(path: &PathBuf) {
     let mut bytes = fs::read(path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;

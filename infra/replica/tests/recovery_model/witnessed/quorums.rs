@@ -121,7 +121,8 @@ impl Set {
             }
             Step::Seal(at) => state.has_begun.then(|| state.disks[at].is_sealed = true)?,
             Step::Copy { at, from } => {
-                let is_old = from & self.members(0) == from && bits(from).all(|it| state.disks[it].is_sealed);
+                let is_old =
+                    self.quorums(0).any(|quorum| quorum == from) && bits(from).all(|it| state.disks[it].is_sealed);
                 let is_new = bits(from).all(|it| state.disks[it].has_copied);
                 let (held, disk) = (state.held(from), &mut state.disks[at]);
                 ((is_old || is_new) && !disk.has_copied && (disk.is_sealed || at == self.size)).then_some(())?;
@@ -165,9 +166,8 @@ impl Model for Set {
             steps.extend((state.image.is_none() && [0, 1, self.size].contains(&at)).then_some(Step::Image(at)));
             if self.replaces {
                 steps.extend((at < self.size).then_some(Step::Seal(at)));
-                steps.extend(
-                    (0..2).flat_map(|set| self.quorums(set)).filter(|_| at > 0).map(|from| Step::Copy { at, from }),
-                );
+                let sources = self.quorums(0).chain(bits(self.members(1)).map(|member| 1 << member));
+                steps.extend(sources.filter(|_| at > 0).map(|from| Step::Copy { at, from }));
             }
         }
         steps.push(Step::GoBack);
