@@ -19,7 +19,7 @@ use crate::changing::{Change, Edit};
 use crate::member::Member;
 use crate::raft;
 use crate::recovery::{ASK_TIMEOUT, Electorate};
-use crate::report::{Ask, Reaches, Report};
+use crate::report::{Ask, HasQuorum, Reaches, Report};
 
 /// The fewest voters of which one is barred unasked. One more disk may then be lost.
 const FEWEST_VOTERS: usize = 5;
@@ -41,6 +41,8 @@ impl Member {
     }
 
     /// While this replica waits for a survey, bars one voter of five that stays silent to all the others.
+    ///
+    /// A group with a leader waits for nobody, whatever keeps this replica from rejoining it. So that time does not count.
     pub async fn bar_the_silent(&self) {
         let mut silent_since = BTreeMap::<Peer, Instant>::new();
         loop {
@@ -55,7 +57,9 @@ impl Member {
             others.retain(|voter| voter.key != self.roll.own);
             let ask = async |peer: &Peer| Some((*peer, self.node.call(*peer, &Ask, ASK_TIMEOUT).await.ok()?));
             let heard = BTreeMap::from_iter(join_all(others.iter().map(ask)).await.into_iter().flatten());
-            let silent = others.iter().filter(|peer| !heard.contains_key(peer));
+            let ask = async |peer: &Peer| self.node.call(*peer, &HasQuorum, ASK_TIMEOUT).await;
+            let is_led = join_all(heard.keys().map(ask)).await.contains(&Ok(true));
+            let silent = others.iter().filter(|peer| !is_led && !heard.contains_key(peer));
             silent_since = silent.map(|peer| (*peer, silent_since.get(peer).copied().unwrap_or(asked))).collect();
             let [(&silent, since)] = Vec::from_iter(&silent_since)[..] else { continue };
             let reports = Vec::from_iter(heard.values().chain([&own]));

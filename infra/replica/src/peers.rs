@@ -14,7 +14,7 @@ use crate::member::Member;
 use crate::network::{Append, Canvass, HandOver, Install, ReadIndex};
 use crate::raft::{LogId, Types};
 use crate::rejoining::Rejoin;
-use crate::report::{Ask, Reaches};
+use crate::report::{Ask, HasQuorum, Reaches};
 use crate::skipping::LastSave;
 use crate::transfer::{Copy, Fetch};
 use crate::{Unavailable, state};
@@ -48,6 +48,7 @@ impl Member {
         let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
         let named = |member: &Self, key: &PublicKey| member.roll.may_ask(key);
         self.serve(named, async |member, _, Ask| member.report());
+        self.serve(named, async |member, _, HasQuorum| member.status().has_quorum);
         self.serve(named, async |member, _, Reaches(peer)| member.reaches(peer).await);
         self.serve_within(members, async |member, _, Append(request)| member.append(request).await);
         self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);

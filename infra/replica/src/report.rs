@@ -61,3 +61,12 @@ impl Call for Reaches {
     const NAME: &'static str = "replica.reaches";
     type Reply = bool;
 }
+
+/// Asks whether a replica has lately led a majority, or heard from a leader.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasQuorum;
+
+impl Call for HasQuorum {
+    const NAME: &'static str = "replica.has-quorum";
+    type Reply = bool;
+}

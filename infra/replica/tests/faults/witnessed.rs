@@ -166,6 +166,21 @@ async fn none_is_barred_that_alone_holds_what_was_witnessed_or_that_another_hear
     assert_eq!(cluster.register().await.barred.len(), 0);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_waits_for_its_own_disk_bars_nobody_from_a_group_that_works() {
+    let mut cluster = Cluster::new(5).await;
+    let leader = cluster.settle(0..5).await;
+    let [full, off] = [1, 2].map(|step| (leader + step) % 5);
+    cluster.kill(full);
+    cluster.disk_fault(full, "full");
+    cluster.bar_after = A_WHILE;
+    cluster.start(full);
+    cluster.wait_for(full, "running", |_| true).await;
+    cluster.kill(off);
+    tokio::time::sleep(4 * A_WHILE).await;
+    assert_eq!(cluster.register().await.barred.len(), 0);
+}
+
 /// The group loses what the witnesses never had, and goes another way. One disk from before that then comes back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_of_an_abandoned_fork_is_set_aside() {
