@@ -9,6 +9,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_directory::Order;
 use alibi_records::roster::{Role, Roster};
+use alibi_records::witness::Held;
 use alibi_replica::{Admin, GroupName};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
@@ -26,6 +27,7 @@ pub(crate) const FORMAT: u32 = 1;
 /// How often a command that waits for a new replica looks whether another has removed it.
 const REMOVAL_POLL: Duration = Duration::from_secs(1);
 const ASK_TIME: Duration = Duration::from_secs(3);
+pub(crate) const OLD_LIST: &str = "the directory has a replica that this folder's network.toml lacks: copy the present file here, from that replica's host";
 
 /// The directory or a log shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -89,6 +91,15 @@ impl Session {
         Ok(Group { shard, members })
     }
 
+    /// Refuses a folder that has missed a change of the directory's replicas. Silence says nothing.
+    async fn check_directory_list(&self) -> anyhow::Result<()> {
+        let Ok(reading) = self.witnesses()?.read(GroupName::Directory, ASK_TIME).await else { return Ok(()) };
+        match self.folder.unknown_voter(&self.group(None).await?, &reading.groups()) {
+            Some(voter) => bail!(BadInput(format!("{}: {OLD_LIST}", voter.address))),
+            None => Ok(()),
+        }
+    }
+
     /// A replica of the directory is found without asking the directory, which may be what is down.
     async fn look_for_replica(&self, address: SocketAddr) -> anyhow::Result<Option<(Group, Peer)>> {
         let directory = self.group(None).await?;
@@ -116,6 +127,7 @@ impl Session {
 
     /// As [`Self::find_replica`], but only its shard may know of it, or an earlier try may have removed it.
     async fn find_old_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, Peer)> {
+        self.check_directory_list().await?;
         if let Some(found) = self.look_for_replica(address).await? {
             return Ok(found);
         }
@@ -191,6 +203,7 @@ impl Session {
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
     pub async fn prepare_replica(&self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
+        self.check_directory_list().await?;
         let mut directory = self.group(None).await?.members;
         // The directory may be waiting for the replica of an earlier try.
         if directory.extract_if(.., |replica| replica.address == address).count() > 0 {
@@ -259,6 +272,12 @@ impl Session {
             let is_down = force && group.shard.is_none();
             let roster = if is_down { Default::default() } else { self.present_keys().await?.1.roster };
             self.folder.lock()?.check_room(&roster, &group, new)?;
+        }
+        // An earlier replacement whose new replica has since been barred is over, even if its command was cut short.
+        if new == old
+            && self.registers().await?.groups().get(&group.name()).is_some_and(|it| it.barred.contains(&found.key))
+        {
+            self.folder.record(|orders| orders.rebuilding.insert(old, found.key))?;
         }
         // Any other key at that address is then the new replica's.
         if new != old || self.folder.record(|orders| *orders.rebuilding.entry(old).or_insert(found.key))? == found.key {
@@ -333,6 +352,16 @@ impl Folder {
         check_address(address)?;
         self.check_new_address(roster, address)?;
         if group.shard.is_none() { self.check_free(registry_of(address)) } else { Ok(()) }
+    }
+
+    /// One that a group's register names, and of which this folder knows nothing. The folder is then an old copy.
+    pub(crate) fn unknown_voter(&self, group: &Group, registers: &BTreeMap<GroupName, Held>) -> Option<Peer> {
+        let gone = self.orders().ok()?.gone;
+        registers
+            .get(&group.name())?
+            .voters()
+            .into_iter()
+            .find(|it| !group.members.contains(it) && !gone.contains(&it.key))
     }
 
     /// Every group, with no word from the directory: by the roster that the folder last saw, or else by its homes.

@@ -64,6 +64,19 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
 }
 
 #[test]
+fn a_folder_that_missed_a_new_replica_of_the_directory_is_told_so_and_removes_none() {
+    let mut network = Network::start();
+    let (copy, address) = (network.copy_folder(), network.address(7004));
+    network.kill("directory-7004");
+    let replace = format!("admin replace-replica {address} --new {address} --wait-s");
+    network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+    network.start_node("directory-7004");
+    network.say(&format!("{replace} 60")).ok();
+    network.say(&format!("status --home {copy}")).fails(1, "network.toml lacks");
+    network.say(&format!("admin remove-replica {address} --home {copy}")).fails(2, "network.toml lacks");
+}
+
+#[test]
 fn a_restore_learns_of_a_change_of_keys_from_a_running_replica_or_a_survivors_unsaved_entries() {
     let mut network = Network::start();
     let copy = network.copy_folder();

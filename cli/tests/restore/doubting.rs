@@ -21,6 +21,8 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_hav
 
     switch.cut(&[COMMANDS], &LOG_PORTS);
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "a bureau saves to it");
+    switch.cut(&[COMMANDS], &DIRECTORY_PORTS);
+    network.run(&["admin", "restore", "backup", "--group", "directory"]).fails(2, "the witnesses see it working");
     switch.heal();
 
     // Each leaps hours past the clock, which only the witnesses then know.

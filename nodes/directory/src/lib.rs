@@ -47,6 +47,6 @@ pub use listing::{Application, Fault, Finding, Listing};
 pub use marking::Marker;
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
 pub use reporters::{Book, Headcount, Page, Table};
-pub use restoring::{Restoring, Seen, ledger_in};
+pub use restoring::{Restoring, Seen, ledger_in, view_in};
 pub use sites::same_site;
 pub use view::{Event, View};

@@ -67,6 +67,11 @@ pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
     Ok(alibi_replica::replay::<State>(source, &())?.ledger)
 }
 
+/// The same copy's view.
+pub fn view_in(source: &Path) -> io::Result<View> {
+    Ok(alibi_replica::replay::<State>(source, &())?.view)
+}
+
 /// A restore of the directory. Give every replica the same.
 pub struct Restoring<'a> {
     source: Source,

@@ -6,18 +6,24 @@ use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_records::roster::Role;
-use alibi_records::witness::Held;
+use alibi_records::witness::{GroupName, Held};
 use alibi_replica::{Admin, Examined, Phase, Status};
 use futures_util::future::join_all;
 
 use crate::Session;
 use crate::replicas::Group;
 
+/// A directory that gives leases commits something more often than this.
+const WATCH_TIME: Duration = Duration::from_secs(3);
+const WITNESS_TIME: Duration = Duration::from_secs(1);
+
 pub(super) struct Heard {
     /// Each group's replicas, by its shard. `None` for one that is silent.
     replicas: BTreeMap<Option<u16>, Vec<(Peer, Option<Status>)>>,
     /// The shards to which a bureau has just saved.
     saving: Vec<u16>,
+    /// Whether the witnesses have just seen a directory go on that is partly silent.
+    directory_goes_on: bool,
 }
 
 impl Session {
@@ -26,8 +32,21 @@ impl Session {
             let answers = Admin::new(&self.node, &group.members).status().await;
             (group.shard, Vec::from_iter(answers.into_iter().map(|(peer, status)| (peer, status.ok()))))
         };
-        let replicas = join_all(groups.iter().map(ask)).await.into_iter().collect();
-        let mut heard = Heard { replicas, saving: Vec::new() };
+        let (witnesses, watched) = (self.witnesses()?, tokio::time::sleep(WATCH_TIME));
+        let progress = async || {
+            let answers = witnesses.each(WITNESS_TIME).await.into_iter();
+            BTreeMap::from_iter(
+                answers.filter_map(|(peer, it)| Some((peer, it.ok()?.held(GroupName::Directory)?.committed()))),
+            )
+        };
+        let (replicas, before) = tokio::join!(join_all(groups.iter().map(ask)), progress());
+        let mut heard =
+            Heard { replicas: replicas.into_iter().collect(), saving: Vec::new(), directory_goes_on: false };
+        if !heard.silent(None).is_empty() {
+            watched.await;
+            let after = progress().await;
+            heard.directory_goes_on = before.keys().filter_map(|peer| after.get(peer)).max() > before.values().max();
+        }
         let shards = || groups.iter().filter_map(|group| group.shard);
         // A shard may be out of this machine's reach only.
         if shards().any(|shard| wanted(shard) && !heard.silent(Some(shard)).is_empty())
@@ -77,6 +96,9 @@ impl Heard {
         let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
         if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {
             return Some("most of its replicas are running, and have all that the copy has".into());
+        }
+        if shard.is_none() && self.directory_goes_on {
+            return Some("this machine cannot reach all of it, but the witnesses see it working".into());
         }
         let saves = shard.is_some_and(|shard| self.saving.contains(&shard)) && !self.silent(shard).is_empty();
         saves.then(|| "this machine cannot reach all of it, but a bureau saves to it".into())

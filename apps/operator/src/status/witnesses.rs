@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::{Cause, GroupState, Problem, TIMEOUT};
 use crate::Session;
-use crate::replicas::Group;
+use crate::replicas::{Group, OLD_LIST};
 
 #[derive(Default, Serialize)]
 pub struct WitnessStates {
@@ -55,13 +55,17 @@ impl Session {
     }
 
     /// The groups that work and have no register, of these shards and the directory, which has just been read.
+    /// And a `network.toml` that lacks one of the directory's voters.
     pub(super) async fn unwitnessed(&self, shards: &[GroupState]) -> Vec<Problem> {
         let Ok(registers) = self.registers().await.map(|reading| reading.groups()) else { return Vec::new() };
         let working = shards.iter().filter(|group| group.leader.is_some()).map(|group| group.shard).chain([None]);
         let groups = working.map(|shard| Group { shard, members: Vec::new() });
         let advice = "the witnesses hold nothing of it: give them and its replicas the present network.toml";
         let lacking = groups.filter(|group| !registers.contains_key(&group.name()));
-        lacking.map(|group| Cause::CutOffFromWitnesses.of(group, advice)).collect()
+        let unknown = self.folder.unknown_voter(&self.directory_group(), &registers);
+        let old =
+            unknown.map(|it| Cause::FolderUnusable.of("the operator's folder", format!("{}: {OLD_LIST}", it.address)));
+        lacking.map(|group| Cause::CutOffFromWitnesses.of(group, advice)).chain(old).collect()
     }
 }
 
