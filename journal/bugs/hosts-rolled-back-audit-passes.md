@@ -21,3 +21,21 @@ That costs a write without a sync for each batch, and one small call a second fr
 replicas have restarted, until it is back, dropped or revoked. Waiting for it whatever the audit's days failed `a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost`.
 
 **Left.** The loss was still missed if the endpoint that knew was down and no longer listed. [That entry](dead-bureau-hides-loss.md) has the fix, and what remains.
+
+## Again in 0.7.0
+
+Case: `regressions/hosts-rolled-back-audit-passes`. The independent test of 0.7.0 for regressions found it. It showed just as above.
+
+**Cause.** c107d497 deleted the endpoints' marks, since witnesses were to replace them. But `init` may put three of four witnesses on the replicas' hosts. The fourth still held the lost head, and the leader overwrote that as a fork that was never witnessed.
+
+**Fix.** Whoever has seen a head that the shard lacks has it record those days as lost.
+- An endpoint gets a bookmark with the answer to each opening, and writes it before it says "saved". It shows it with each opening and every 3 s. A replica asks every endpoint before it tells an audit of its losses.
+- A leader overwrites a witness's fork only once its machine has recorded that. After a start, its first round waits a second for every witness. This closes the directory too.
+- `status` fails until the shard is restored, which replays the operator's holds and begins a new origin.
+
+**Tests.** `the_bureau_is_heard_when_a_shard_goes_back_with_every_witness` and the two after it, in `cli/tests/restore/losing.rs`, and `the_fourth_witness_closes_a_directory_that_went_back_with_three_before_it_serves_anyone`, in `closing.rs`.
+
+**Cost.** A synced write at the endpoint for each batch of openings, and a call every 3 s to each shard that it has used. While a listed endpoint is down, an audit takes 5 s longer. With a witness down, a group that restarts whole takes a second longer.
+Openings use a new call, so the log is upgraded before the endpoints. A shard's state has a new format.
+
+**Left.** If every endpoint and witness that saw more is down, the audit passes until one is back. [That entry](../limits-of-the-witnesses.md) has the argument.

@@ -23,3 +23,18 @@ It refuses if one is a whole restore ahead. The answer is signed by the endpoint
 No full fix is possible. Cut every node that has the new `network.toml` off from her and from the old hosts. What she then reaches has the same keys, disks and packets as a sound network whose bureaus are down, and that one's audits must pass:
 `a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn` demands it.
 `known_issue_an_audit_refuses_a_network_that_was_replaced_whole_and_runs_on_while_every_bureau_is_down`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+
+## Again in 0.7.0
+
+Case: `regressions/replaced-network-passes-audit`. The independent test of 0.7.0 for regressions found it. Hosts that had been given up for lost came back with three of the four old witnesses, and an editor with her first file audited them.
+
+**Cause.** 8779bedb deleted the question to the endpoints. Only witnesses could retire an epoch, and nothing told the old ones of a founding.
+
+**Fix.** The operator's folder lists every witness that a founding supersedes, and gives the list to each new witness. Those tell the old ones every 2 s, for good. One that hears of a later founding never serves again, so its groups confirm nothing.
+An audit could come before that word, but it first waits 5 s for the listed endpoints, which never call the old hosts, and then needs a round. Unlike the first fix, this holds while every bureau is down.
+
+**Test.** `a_witness_that_was_given_up_for_lost_serves_nobody_once_it_is_back`, in `cli/tests/restore/founding.rs`.
+
+**Cost.** Each witness keeps dialling the old addresses. A founding can no longer be taken back once a new witness has reached the old ones.
+
+**Passed over.** Having callers follow an old witness to the new set. An old replica that did so could bring an epoch that outranks the restore's.

@@ -1,11 +1,8 @@
 //! Holding the log to what its witnesses remember.
 
-use std::time::{Duration, SystemTime};
-
 use alibi_log::calls::{Consistency, Refusal};
 use alibi_log::{Head, Loss, Shards};
 use alibi_records::Network;
-use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::witness::GroupName;
 use anyhow::{Context, ensure};
@@ -53,8 +50,7 @@ pub async fn check_held(shards: &Shards, pinned: &[Pinned]) -> anyhow::Result<()
 
 /// The days of which only a lost set of witnesses knew.
 pub fn forgotten(shards: &Shards) -> Option<Loss> {
-    let founded = SystemTime::UNIX_EPOCH + Duration::from_secs(shards.witnesses.founded?);
-    Some(Loss { from: None, to: Day::of(founded) })
+    Some(Loss { from: None, to: shards.witnesses.founded_on()? })
 }
 
 pub async fn extends(

@@ -4,11 +4,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_records::Network;
+use alibi_records::receipts::Day;
 use alibi_records::witness::{Answer, Reading, WitnessSet};
 use alibi_witness::{Superseded, Witnesses};
 use anyhow::{Context, bail, ensure};
@@ -25,6 +26,7 @@ use crate::{Folder, Session};
 const READ_TIME: Duration = Duration::from_secs(5);
 const ASK_TIME: Duration = Duration::from_secs(3);
 const JOIN_POLL: Duration = Duration::from_millis(200);
+const MOST_SKEW: Duration = Duration::from_secs(24 * 3600);
 const DRAFT: &str = "witnesses";
 const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi status` names, or if their disks are lost, \
                          run `alibi admin found-witnesses`";
@@ -33,6 +35,7 @@ const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi statu
 #[must_use]
 pub struct Named {
     pub homes: Vec<Home>,
+    pub founded_on: Option<Day>,
     new: Vec<Peer>,
     marks: Vec<PathBuf>,
 }
@@ -70,7 +73,8 @@ impl Folder {
     fn named(&self, addresses: &[SocketAddr]) -> Named {
         let new = Vec::from_iter(self.witnesses().iter().copied().filter(|peer| addresses.contains(&peer.address)));
         let homes = new.iter().map(|peer| self.hosts().home(Program::Witness, peer.address)).collect();
-        Named { homes, marks: new.iter().map(|peer| self.mark_of(peer)).collect(), new }
+        let founded_on = self.network.witnesses.as_ref().and_then(WitnessSet::founded_on);
+        Named { homes, founded_on, marks: new.iter().map(|peer| self.mark_of(peer)).collect(), new }
     }
 
     fn mark_of(&self, witness: &Peer) -> PathBuf {
@@ -325,12 +329,10 @@ impl Session {
         );
         let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
         ensure!(reading.is_err(), BadInput::new(advice));
-        let (old, now) = (witnesses.set(), keys.map(|()| now.as_secs())?);
+        let (old, now) = (witnesses.set(), keys.and(now)?.as_secs());
         let same = || old.members.iter().map(|peer| peer.address).collect();
         let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };
-        // Nodes take the set that was founded last.
-        let now = now.max(old.founded.map_or(0, |last| last + 1));
-        let found = |operator: &Identity, members| WitnessSet::found(operator, members, now);
+        let found = |operator: &Identity, members| WitnessSet::found(operator, members, old.next_founding(now));
         folder.name_witnesses(&[], &addresses, found)
     }
 
@@ -340,10 +342,21 @@ impl Session {
         answers.into_iter().flatten().collect()
     }
 
-    /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass.
-    async fn latest_clock(&self, replicas: &[Peer]) -> Duration {
+    /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass,
+    /// and a late one fails sound ones.
+    async fn latest_clock(&self, replicas: &[Peer]) -> anyhow::Result<Duration> {
         let mut clocks = Vec::from_iter(self.statuses(replicas).await.into_iter().map(|status| status.clock));
         clocks.sort();
-        clocks.get(clocks.len() / 2).copied().unwrap_or_default().max(alibi_net::clock::wall())
+        let (own, day) = (alibi_net::clock::wall(), |clock| Day::of(SystemTime::UNIX_EPOCH + clock));
+        let theirs = clocks.get(clocks.len() / 2).copied().unwrap_or(own);
+        ensure!(
+            own.abs_diff(theirs) < MOST_SKEW,
+            BadInput(format!(
+                "this machine's date is {}, and the replicas' is {}: set the wrong one",
+                day(own),
+                day(theirs)
+            ))
+        );
+        Ok(own.max(theirs))
     }
 }

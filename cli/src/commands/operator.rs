@@ -351,9 +351,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::FoundWitnesses { new } => {
             let founded = session(folder)?.found_witnesses(&new).await?;
-            println!("Stop the old witnesses for good. Audits of the days until now will fail.");
+            let day = founded.founded_on.map(|day| format!(", {day},")).unwrap_or_default();
+            println!("Stop the old witnesses for good. Audits of the days until now{day} will fail.");
             to_start(&founded.homes);
-            println!("Then copy network.toml to every replica of the directory and the log, and to every endpoint.");
+            println!("Then copy network.toml to every replica of the directory and the log.");
             founded.end()?
         }
         Action::Archive { settings } => {

@@ -210,3 +210,25 @@ fn a_command_that_a_restore_overtakes_does_not_keep_the_directory_closed() {
     network.confirm_members();
     network.await_log("late", "a restore has overtaken this command");
 }
+
+#[test]
+fn the_fourth_witness_closes_a_directory_that_went_back_with_three_before_it_serves_anyone() {
+    let mut network = Network::start();
+    network.grow_witnesses();
+    network.add_editor("eve");
+    network.join("ana");
+    ["log", "endpoint"].iter().for_each(|group| drop(network.stop(group)));
+    let mut old = network.keep_directory_disks();
+    for name in [WITNESS, "witness-7911", "witness-7912"] {
+        network.kill(name);
+        network.copy(&network.home_of(name).join("data"), name);
+        network.start_node(name);
+        old.push(name.into());
+    }
+    // So the fourth is sure to be in the quorum.
+    network.signal(WITNESS, Signal::STOP);
+    network.await_directory();
+    network.run(&["admin", "revoke", "eve"]).ok();
+    network.roll_back(&old);
+    network.assert_closed();
+}

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use alibi_records::receipts::Day;
 use rustix::process::Signal;
 
-use crate::common::{Network, WITNESS, eventually};
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, WITNESS, eventually};
 use crate::replaced::AUDIT;
 
 const FORGOTTEN: &str = "witnesses of these dates were lost";
@@ -74,4 +74,12 @@ fn a_witness_that_was_given_up_for_lost_serves_nobody_once_it_is_back() {
     network.spawn("new witness", &["witness", "--home", told.lines().find_map(|it| it.strip_prefix("  ")).unwrap()]);
     network.start_node(WITNESS);
     eventually("it has heard", || network.run(&["status"]).out.find("founded in its place").ok_or(()));
+}
+
+#[test]
+fn no_set_is_founded_on_a_date_far_from_the_replicas() {
+    let (mut network, switch) = crate::switch::start();
+    network.kill(WITNESS);
+    DIRECTORY_PORTS.iter().chain(&LOG_PORTS).for_each(|&port| switch.step_date(port, -365));
+    network.run(&["admin", "found-witnesses"]).fails(2, "set the wrong one");
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, WITNESS, eventually};
 use crate::replaced::AUDIT;
 use crate::switch;
 
@@ -141,6 +141,64 @@ fn a_replica_that_lagged_vouches_for_no_others_that_went_back() {
         network.start_node(name);
     }
     network.shows_the_loss();
+}
+
+impl Network {
+    /// Saves a receipt, copies the disks of the shard and of these witnesses, and saves another. Returns all their names.
+    fn save_one_after_copying(&mut self, witnesses: &[&str]) -> Vec<String> {
+        self.prove("ana", "harbour", "kept");
+        let names = Vec::from_iter(["log"].iter().chain(witnesses).flat_map(|name| self.stop(name)));
+        for name in &names {
+            self.copy(&self.home_of(name).join("data"), name);
+            self.start_node(name);
+        }
+        self.await_status("receipts: 1 Proved");
+        self.prove("ana", "harbour", "lost");
+        names
+    }
+}
+
+#[test]
+fn the_bureau_is_heard_when_a_shard_goes_back_with_every_witness() {
+    let mut network = Network::start();
+    network.join("ana");
+    let old = network.save_one_after_copying(&[WITNESS]);
+    network.kill("endpoint-7400");
+    network.roll_back(&old);
+    network.start_node("endpoint-7400");
+    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+    network.audit("harbour").0.fails(1, LOST);
+
+    network.stop("log");
+    network.restore(&[network.home_of("log-7100").to_str().unwrap()]);
+    network.await_status("receipts: 1 Proved");
+    network.audit("harbour").0.fails(1, LOST);
+}
+
+#[test]
+fn an_audit_asks_the_bureau_that_cannot_reach_a_shard_which_went_back() {
+    let (mut network, switch) = switch::start();
+    let old = network.save_one_after_copying(&[WITNESS]);
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    network.roll_back(&old);
+    network.await_directory();
+    network.audit("harbour").0.fails(1, LOST);
+}
+
+#[test]
+fn the_fourth_witness_is_heard_when_a_shard_goes_back_with_three_and_the_bureau_is_gone() {
+    let mut network = Network::start();
+    network.grow_witnesses();
+    network.join("ana");
+    let old = network.save_one_after_copying(&[WITNESS, "witness-7911", "witness-7912"]);
+    network.await_status("receipts: 2 Proved");
+    ["endpoint-7400", "witness-7913"].iter().for_each(|name| network.kill(name));
+    network.roll_back(&old);
+    eventually("the shard goes on", || network.run(&["status"]).out.find("receipts: 1 Proved").ok_or(()));
+    network.start_node("witness-7913");
+    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
+    network.add_editor("eve");
+    network.run(&AUDIT).fails(1, " lost ");
 }
 
 impl Network {

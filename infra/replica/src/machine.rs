@@ -37,4 +37,10 @@ pub trait Machine: Send + Sync + Sized + 'static {
     ///
     /// A replica that says no has parted from its group, and is refilled. An error says that it cannot tell for now.
     fn descends_from(&self, head: &[u8]) -> io::Result<bool>;
+
+    /// For a head that a witness holds and this state lacks, although a quorum has taken this state: the command that
+    /// records that loss, unless it is on record. The witness keeps the head until then.
+    fn own_up(&self, _head: &[u8]) -> io::Result<Option<Self::Command>> {
+        Ok(None)
+    }
 }

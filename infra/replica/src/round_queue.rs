@@ -1,9 +1,12 @@
 //! What waits for the next [round](crate::rounds) of the witnesses.
 
+use std::sync::OnceLock;
+
 use alibi_base::Peer;
 use alibi_records::witness::EntryId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use crate::Unavailable;
 
@@ -14,6 +17,7 @@ pub(crate) struct Rounds {
     pub wanted: Notify,
     /// With the disk's filling, it names a series of values that descend from each other.
     pub process: u64,
+    pub caught_up: OnceLock<Instant>,
     pub proposing: Mutex<Proposing>,
 }
 
@@ -24,11 +28,19 @@ pub(crate) struct Proposing {
     pub intent: Option<(u64, Vec<Peer>)>,
     /// The series and the entry of a value that has had its round.
     pub witnessed: Option<(u64, Option<EntryId>)>,
+    /// A command that records a loss, and the term in which that was found.
+    pub admission: Option<(u64, Vec<u8>)>,
 }
 
 impl Rounds {
     pub fn new() -> Self {
-        Self { waiting: Mutex::default(), wanted: Notify::new(), process: rand::random(), proposing: Mutex::default() }
+        Self {
+            waiting: Mutex::default(),
+            wanted: Notify::new(),
+            process: rand::random(),
+            caught_up: OnceLock::new(),
+            proposing: Mutex::default(),
+        }
     }
 
     /// Every round that begins from now on in this term names these voters too.

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::epoch::Within;
 use crate::member::Member;
+use crate::state::AnyMachine;
 use crate::{Epoch, Unavailable, raft};
 
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,6 +31,9 @@ const ROUNDS_AT_ONCE: usize = 4;
 const UNASKED_EVERY: Duration = Duration::from_millis(250);
 /// A witness that has gone back is mended this soon, even by a group that is idle.
 const IDLE_EVERY: Duration = Duration::from_secs(5);
+/// For so long after it has caught up, a leader's first round waits for the slowest witness. A later leader follows one that did.
+const JUST_STARTED: Duration = Duration::from_secs(5);
+const SLOWEST_WITNESS: Duration = Duration::from_secs(1);
 
 /// Asks the leader for a round that covers a follower's state: so many entries, with this head.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +79,10 @@ impl Member {
         let (mut failed, mut last_round) = (false, Instant::now());
         loop {
             sleep(UNASKED_EVERY).await;
+            if self.is_caught_up() {
+                self.rounds.caught_up.get_or_init(Instant::now);
+            }
+            let _ = self.own_up().await;
             let (applied, held) =
                 (self.state.position().map(raft::entry_id), self.roll.sighting().and_then(|it| it.held));
             let is_current = held.is_some_and(|held| matches!(&held.now[..], [value] if value.committed == applied));
@@ -86,6 +94,16 @@ impl Member {
                 (failed, last_round) = (outcome.is_err(), Instant::now());
             }
         }
+    }
+
+    /// Commits the record of a loss that a witness has shown. Returns whether there was one.
+    async fn own_up(&self) -> Result<bool, Unavailable> {
+        let admission = self.rounds.proposing.lock().admission.clone();
+        let Some((_, command)) = admission.filter(|(term, _)| Ok(*term) == self.own_term()) else { return Ok(false) };
+        let written = timeout(ROUND_TIMEOUT, self.raft()?.client_write(raft::Command(command.into()))).await;
+        written.ok().and_then(Result::ok).ok_or(Unavailable::NoQuorum)?;
+        self.rounds.proposing.lock().admission = None;
+        Ok(true)
     }
 
     async fn round(self: &Arc<Self>) -> Result<(), Unavailable> {
@@ -123,10 +141,35 @@ impl Member {
         let proposal = spawn_blocking(move || first(&[])).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
         let offered = (proposal.series, proposal.value.committed);
         let swapped = self.register.swap(&self.roll.to_pass_on(epoch), proposal, propose, ROUND_TIMEOUT).await;
-        swapped.map(|_| self.rounds.proposing.lock().witnessed = Some(offered)).map_err(|error| {
-            tracing::debug!(%error, "a round of the witnesses failed");
-            Unavailable::NoWitnesses
-        })
+        swapped
+            .inspect_err(|error| tracing::debug!(%error, "a round of the witnesses failed"))
+            .or(Err(Unavailable::NoWitnesses))?;
+        // The quickest witnesses may share their hosts with the group, and have started on old disks beside it.
+        let has_just_started = self.rounds.caught_up.get().is_none_or(|since| since.elapsed() < JUST_STARTED);
+        if has_just_started && self.rounds.proposing.lock().witnessed.is_none() {
+            let (member, values) = (self.clone(), self.register.values_at_each(epoch, SLOWEST_WITNESS).await);
+            let compare = move || {
+                member.state.inspect(|it, _, _| values.iter().all(|value| member.is_on_record(it, term, value)))
+            };
+            spawn_blocking(compare).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
+            if self.own_up().await? {
+                return Err(Unavailable::CatchingUp);
+            }
+        }
+        self.rounds.proposing.lock().witnessed = Some(offered);
+        Ok(())
+    }
+
+    /// Whether the machine has all of a value, or has recorded its loss. If not, [`Self::own_up`] will do that.
+    fn is_on_record(&self, machine: &dyn AnyMachine, term: u64, value: &Register) -> bool {
+        match value.committed.map_or(Ok(None), |_| machine.admission(&value.head)) {
+            Ok(Some(command)) => {
+                tracing::error!("a witness holds what the group lacks, so the group has gone back");
+                self.rounds.proposing.lock().admission = Some((term, command));
+                false
+            }
+            other => other.is_ok(),
+        }
     }
 
     async fn await_applied(&self, is_far_enough: impl Fn() -> bool) -> Result<(), Unavailable> {
@@ -138,7 +181,8 @@ impl Member {
     /// This replica's state as a value, if it descends from these, and its last entry is of the term that it leads.
     ///
     /// It need not descend from a value that is no further on than one of its own that was witnessed. Such a value is an
-    /// ancestor, or else of a fork that holds nothing witnessed which this state lacks.
+    /// ancestor, or else of a fork that holds nothing witnessed which this state lacks. But more witnesses may have gone
+    /// back than is allowed for, so a fork stays until the machine has recorded its loss.
     fn proposal_after(&self, epoch: Epoch, term: u64, held: &[Register]) -> Option<Proposal> {
         let proposal = self.state.inspect(|machine, applied, members| {
             let entry = raft::entry_id(applied.filter(|id| raft::term_of(*id) == term)?);
@@ -149,7 +193,10 @@ impl Member {
                 let is_before = |id: EntryId| id <= entry && id.index <= entry.index;
                 value.committed.is_none_or(|id| is_before(id) && machine.extends(&value.head).unwrap_or(false))
             };
-            let may_go = |value: &Register| value.committed <= witnessed || is_ancestor(value);
+            let may_go = |value: &Register| {
+                is_ancestor(value)
+                    || witnessed.is_some() && self.is_on_record(machine, term, value) && value.committed <= witnessed
+            };
             (self.roll.epoch() == Some(epoch) && held.iter().all(may_go)).then_some(())?;
             let (head, mut proposing) = (machine.account(), self.rounds.proposing.lock());
             proposing.proposals += 1;

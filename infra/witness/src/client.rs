@@ -39,17 +39,23 @@ impl Witnesses {
 
     /// Keeps looking for another set in this home's `network.toml`, since no witness tells of one that was founded anew.
     pub fn following(self, home: &Home) -> Self {
-        let (sets, home) = (Arc::downgrade(&self.sets), home.clone());
+        let (sets, home, mut founded) = (Arc::downgrade(&self.sets), home.clone(), self.set().founded);
         tokio::spawn(async move {
             while let Some(sets) = sets.upgrade() {
                 let home = home.clone();
                 if let Ok(Ok(Network { witnesses: Some(set), .. })) = spawn_blocking(move || Network::of(&home)).await {
-                    sets.lock().take(set);
+                    let is_news = std::mem::replace(&mut founded, set.founded) != set.founded;
+                    if is_news { sets.lock().take(set) } else { sets.lock().learn(set) }
                 }
                 sleep(REREAD_EVERY).await;
             }
         });
         self
+    }
+
+    /// Takes a set that a shard tells of, if that is newer.
+    pub fn learn(&self, set: WitnessSet) {
+        self.sets().learn(set);
     }
 
     /// The newest set that it has heard of. The one in force is that of a [`Reading`].

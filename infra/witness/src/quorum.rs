@@ -36,12 +36,16 @@ impl Sets {
         self.newest.clone().knowing(self.served)
     }
 
-    /// Takes the set of a `network.toml` that was handed out.
-    pub fn take(&mut self, set: WitnessSet) {
-        if set.founded != self.newest.founded || (set.generation, set.served()) > (self.newest.generation, self.served)
-        {
+    /// Takes a set that is newer.
+    pub fn learn(&mut self, set: WitnessSet) {
+        if (set.founded, set.generation, set.served()) > (self.newest.founded, self.newest.generation, self.served) {
             *self = Self::new(set);
         }
+    }
+
+    /// Takes the set of a `network.toml` that has just been handed out, which may take back a founding.
+    pub fn take(&mut self, set: WitnessSet) {
+        if set.founded == self.newest.founded { self.learn(set) } else { *self = Self::new(set) }
     }
 
     /// A witness is known by its key, and does not lie.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_records::receipts::Attempt;
-use alibi_records::witness::{Answer, GroupName, Held, Reading, Register, WitnessSet};
+use alibi_records::witness::{Answer, Epoch, GroupName, Held, Reading, Register, WitnessSet};
 
 use crate::calls::{Outcome, Pass, Swap, Turn, Write, Written};
 use crate::client::{counted, merged};
@@ -46,6 +46,13 @@ impl Writer {
     pub async fn read_each(&self, set: &WitnessSet, timeout: Duration) -> Vec<Answer> {
         let answers = self.witnesses.each(timeout).await.into_iter().filter_map(|(_, answer)| answer.ok());
         answers.filter(|answer| answer.standing.set == *set && answer.standing.serves()).collect()
+    }
+
+    /// What any witness that answers holds of this epoch.
+    pub async fn values_at_each(&self, epoch: Epoch, timeout: Duration) -> Vec<Register> {
+        let answers = self.witnesses.each(timeout).await.into_iter().filter_map(|(_, answer)| answer.ok());
+        let values = answers.filter_map(|answer| Some(answer.held(self.group)?.now.clone())).flatten();
+        values.filter(|value| value.epoch == epoch).collect()
     }
 
     /// Has a quorum hold all the barred replicas that are `known`, and returns what it holds then.

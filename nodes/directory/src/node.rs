@@ -31,7 +31,7 @@ use crate::history::History;
 use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
-use crate::state::{Command, State};
+use crate::state::{Command, State, closing_above};
 use crate::{ListedKeys, inheriting, marking};
 
 /// The least time between snapshots.
@@ -44,8 +44,6 @@ pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: usize = 256;
-/// More than one node can have seen beyond another. The date covers a node that was down for months.
-const LEAP: u64 = 1 << 24;
 /// Only saves and whole views are larger, and those are rare.
 const REUSED_BYTES: i32 = 128 << 10;
 
@@ -393,8 +391,7 @@ impl Server {
     async fn close(&self, caller: PublicKey, seen: u64) -> Unavailable {
         let close = async {
             let reached = self.replica.local(|state| state.view.position)?.max(seen);
-            let start = (reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64);
-            self.replica.propose(&Command::GoneBack(start)).await?;
+            self.replica.propose(&closing_above(reached)).await?;
             tracing::error!(%caller, "the directory has closed: it and its witnesses lack what this node has seen");
             Ok(())
         };

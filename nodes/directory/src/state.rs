@@ -33,6 +33,13 @@ use crate::{Ledger, Order, View, key_changes};
 const FORMAT: u8 = 7;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
+/// More than one node can have seen beyond another. The date covers a node that was down for months.
+const LEAP: u64 = 1 << 24;
+
+/// For a directory that lacks a position or a snapshot which another node has `reached`.
+pub fn closing_above(reached: u64) -> Command {
+    Command::GoneBack((reached + LEAP).max(alibi_net::clock::wall().as_millis() as u64))
+}
 
 pub struct State {
     pub view: View,
@@ -191,6 +198,13 @@ impl Machine for State {
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
         codec::decode::<Head>(head).map_err(io::Error::other)?.is_ancestor_of(self)
+    }
+
+    fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
+        let head = codec::decode::<Head>(head).map_err(io::Error::other)?;
+        let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
+        let is_news = !self.is_closed && reached >= self.sound_from && !head.is_ancestor_of(self)?;
+        Ok(is_news.then(|| closing_above(reached.max(self.view.position))))
     }
 }
 

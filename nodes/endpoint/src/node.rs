@@ -61,7 +61,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             key: identity.public(),
             circuit_key: keys.circuit_key(),
             started,
-            log: Submitter::new(node.clone(), directory.clone(), Witnesses::new(&node, &network)?.following(home)),
+            log: Submitter::new(node.clone(), directory.clone(), Witnesses::new(&node, &network)?.following(home))
+                .of_home(home),
             saving_time: metrics::histogram!("alibi_endpoint_saving_seconds"),
             planners: Planners::new(node.clone(), directory.clone()),
             directory,

@@ -15,6 +15,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
+use crate::head::Bookmark;
 use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
@@ -41,6 +42,29 @@ impl Call for Submit {
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
     const MAX_REQUEST: usize = 6 * MIB;
     type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
+}
+
+/// The same for openings, or for no run at all. The shard first records all that it lacks of the endpoint's bookmarks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Open {
+    pub bookmarks: Vec<Bookmark>,
+    pub runs: Submit,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Opened {
+    pub answers: Vec<Result<Saved, NotSaved>>,
+    /// To keep in place of those shown. They cover those, and these runs.
+    pub bookmarks: Vec<Bookmark>,
+    /// Those that the shard answers to.
+    pub witnesses: WitnessSet,
+}
+
+impl Call for Open {
+    const NAME: &'static str = "log.open";
+    const MAX_REQUEST: usize = Submit::MAX_REQUEST + 4 * MIB;
+    const MAX_REPLY: usize = 4 * MIB;
+    type Reply = Result<Opened, Unavailable>;
 }
 
 /// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.
@@ -100,7 +124,7 @@ impl Call for GetWitnesses {
     type Reply = Result<WitnessSet, Unavailable>;
 }
 
-/// Asks when the shard was restored in a way that touches these days.
+/// Asks of which of these days the shard may lack receipts, by its own record and by what the endpoints have seen.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Losses {
     pub from: Option<Day>,

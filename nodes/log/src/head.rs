@@ -1,7 +1,8 @@
-//! What the witnesses keep of a shard.
+//! What the witnesses and the endpoints keep of a shard.
 
 use alibi_base::codec;
 use alibi_records::receipts::tree::TreeHead;
+use alibi_records::witness::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::days::Span;
@@ -17,6 +18,15 @@ pub struct Head {
     pub(crate) spans: Vec<Span>,
     /// And by this sum of the holds' versions, whether it lacks a change of one.
     pub(crate) hold_changes: u64,
+}
+
+/// What an endpoint keeps. Its disk is apart from the shard's, which the witnesses' may not be.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub(crate) epoch: Epoch,
+    pub(crate) head: Head,
+    /// How many of the head's last spans the shard lacked.
+    pub(crate) missing: usize,
 }
 
 impl Head {

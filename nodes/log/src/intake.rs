@@ -1,5 +1,7 @@
 //! The leader's path for a write: gather calls, check their runs, commit them, and only then answer.
 
+mod opening;
+
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::{Arc, Weak};

@@ -18,8 +18,8 @@ use crate::archiving::{self, Configured};
 use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch, hand_over};
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Read, Retain, Spare,
-    Submit, Trial,
+    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, Latest, Losses, Open, Read, Retain,
+    Spare, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
@@ -148,6 +148,9 @@ impl Server {
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
         let [gate, inquirer] = [(); 2].map(|()| Gate { own: key, directory: directory.clone() });
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
+        let (it, named) = (intake.clone(), witnesses.clone());
+        let is_endpoint = with_role(&directory, |role| matches!(role, Role::Endpoint { .. }));
+        node.serve(is_endpoint, move |_, call: Open| it.clone().open(call, named.set()));
         // The set is public, and signed.
         node.serve(move |key| gate.has_heard_of(key), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
         serve(&node, log, cosigning, intake);
@@ -241,6 +244,7 @@ fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {
         totals: state.totals().clone(),
         stored_bytes: state.stored_bytes(),
         not_saved: intake.not_saved(),
+        has_gone_back: state.has_gone_back(),
     })
 }
 

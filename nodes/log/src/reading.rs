@@ -15,7 +15,9 @@ use tokio::sync::Semaphore;
 
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
-use crate::machine::Log;
+use crate::days::Span;
+use crate::head::Bookmark;
+use crate::machine::{Log, lacking};
 use crate::released_mark::ReleasedMark;
 use crate::store::{Ahead, Archive, Dictionaries, READS_AT_ONCE, ReadError, View};
 use crate::{Filter, Loss};
@@ -85,7 +87,15 @@ impl Reading {
 
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         let days = Filter { from, to, ..Filter::default() };
-        let (mut losses, size) = self.replica.read(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
+        // Hosts that were replaced hear from no endpoint. While they wait for one, their witnesses are told so.
+        let answers = self.directory.canvass(self.shard).await;
+        let (mut losses, size) =
+            self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
+        for answer in answers {
+            for bookmark in alibi_base::codec::decode::<Vec<Bookmark>>(&answer).or(Err(Unavailable::CatchingUp))? {
+                losses.extend(lacking(&self.replica, &bookmark).await?.iter().map(Span::days));
+            }
+        }
         let marks = self.directory.released_marks(self.shard).await.or(Err(Unavailable::CatchingUp))?;
         for mark in marks {
             let Ok(mark) = alibi_base::codec::decode::<ReleasedMark>(&mark) else { continue };

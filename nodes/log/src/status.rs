@@ -44,6 +44,8 @@ pub struct Status {
     pub stored_bytes: u64,
     /// The runs that this replica has turned away since it started.
     pub not_saved: BTreeMap<NotSaved, u64>,
+    /// Whether it has lost receipts since its last restore.
+    pub has_gone_back: bool,
 }
 
 impl Status {

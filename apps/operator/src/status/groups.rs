@@ -62,6 +62,8 @@ struct Figures {
 struct Receipts {
     proved: u64,
     unproved: BTreeMap<&'static str, u64>,
+    #[serde(skip)]
+    has_gone_back: bool,
 }
 
 impl Session {
@@ -146,9 +148,10 @@ impl Session {
     }
 
     async fn receipts(&self, leader: Peer) -> Option<Receipts> {
-        let totals = self.node.call(leader, &GetStatus, TIMEOUT).await.ok()?.ok()?.totals;
+        let alibi_log::Status { totals, has_gone_back, .. } =
+            self.node.call(leader, &GetStatus, TIMEOUT).await.ok()?.ok()?;
         let unproved = totals.unproved.iter().map(|(reason, count)| (reason.name(), *count)).collect();
-        Some(Receipts { proved: totals.proved, unproved })
+        Some(Receipts { proved: totals.proved, unproved, has_gone_back })
     }
 }
 
@@ -236,7 +239,11 @@ impl GroupState {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
         });
         let archive = self.archive.iter().flat_map(|archive| archive.problems(&self.name));
-        self.leader.is_none().then_some(whole).into_iter().chain(each).chain(archive).collect()
+        let advice = "it has gone back together with its witnesses, and lacks receipts that it had saved: stop its \
+                      replicas, and restore it from the newest disk or backup";
+        let lost =
+            self.receipts.iter().filter(|it| it.has_gone_back).map(|_| Cause::GroupGoneBack.of(&self.name, advice));
+        self.leader.is_none().then_some(whole).into_iter().chain(lost).chain(each).chain(archive).collect()
     }
 }
 
@@ -253,7 +260,7 @@ impl fmt::Display for GroupState {
             writeln!(f)?;
         }
         self.archive.iter().try_for_each(|archive| write!(f, "{archive}"))?;
-        let Some(Receipts { proved, unproved }) = &self.receipts else { return Ok(()) };
+        let Some(Receipts { proved, unproved, .. }) = &self.receipts else { return Ok(()) };
         write!(f, "  receipts: {proved} Proved")?;
         unproved.iter().try_for_each(|(reason, count)| write!(f, ", {count} Unproved ({reason})"))?;
         writeln!(f)

@@ -1,15 +1,23 @@
 //! Who the witnesses are.
 
+use std::time::{Duration, SystemTime};
+
 use alibi_base::{Identity, Peer, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::Day;
+
 const SET: &str = "alibi witnesses 1";
+/// More seconds than any date has.
+const ERA: u64 = 1 << 40;
 
 /// The witnesses of a network, on the operator's word.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessSet {
     /// When it was founded in place of a set that was lost, in Unix seconds. It knows nothing of the time before.
+    ///
+    /// This also orders the foundings, so one whose date is no later than the last one's adds a multiple of 2<sup>40</sup>.
     pub founded: Option<u64>,
     /// How often its members have changed.
     pub generation: u64,
@@ -40,8 +48,17 @@ impl WitnessSet {
     }
 
     /// For a network that has no quorum of witnesses left. Each member must be new.
-    pub fn found(operator: &Identity, members: Vec<Peer>, now_s: u64) -> Self {
-        Self::signed(operator, Some(now_s), 0, members, Vec::new())
+    pub fn found(operator: &Identity, members: Vec<Peer>, founded: u64) -> Self {
+        Self::signed(operator, Some(founded), 0, members, Vec::new())
+    }
+
+    /// The `founded` of a set that takes this one's place now.
+    pub fn next_founding(&self, now_s: u64) -> u64 {
+        self.founded.map_or(0, |last| last / ERA + u64::from(now_s <= last % ERA)) * ERA + now_s
+    }
+
+    pub fn founded_on(&self) -> Option<Day> {
+        Some(Day::of(SystemTime::UNIX_EPOCH + Duration::from_secs(self.founded? % ERA)))
     }
 
     /// The set that takes over from this one, which must be the one in force.
@@ -96,6 +113,17 @@ impl WitnessSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_founding_follows_one_with_a_fast_date_and_keeps_its_own() {
+        let found = |founded| WitnessSet::found(&Identity::from_seed([1; 32]), Vec::new(), founded);
+        let mut last = found(900 * 86_400);
+        for day in [500, 500, 400, 901] {
+            let next = found(last.next_founding(u64::from(day) * 86_400));
+            assert!(next.founded > last.founded && next.founded_on() == Some(Day(day)));
+            last = next;
+        }
+    }
 
     #[test]
     fn any_two_quorums_share_two_witnesses() {

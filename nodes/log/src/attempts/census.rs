@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alibi_directory::Follower;
-use alibi_records::receipts::{Day, ItemMark, SessionId};
+use alibi_records::receipts::{ItemMark, SessionId};
 use alibi_records::witness::GroupName;
 use alibi_replica::{Group, Witnesses};
 use alibi_rpc::Node;
@@ -41,11 +41,11 @@ impl Census {
         // This comes first, or the attempts could be read before a handover that it then sees done.
         let is_handed_over = self.is_handed_over().await?;
         let (set, named) = self.witnesses.attempts_at(mark, WITNESS_TIME).await.ok()?;
-        let founded = set.founded.map(|seconds| Day::of(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)));
+        let founded = set.founded_on();
         let others = named.iter().chain(known).copied().filter(|session| Some(*session) != question.own);
         // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
         let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
-        let mut trace = Trace::expecting(others, founded, is_named && is_handed_over);
+        let mut trace = Trace::expecting(others, founded, is_named && is_handed_over && is_lasting(&set));
         if trace.is_whole() {
             return Some(trace);
         }

@@ -38,7 +38,11 @@ impl Log {
     }
 
     pub(super) fn has_passed(&self, head: &Head) -> io::Result<bool> {
-        if head.tree.size > self.tree().size || head.hold_changes > self.state.hold_versions.values().sum() {
+        Ok(head.hold_changes <= self.state.hold_versions.values().sum() && self.has_tree_of(head)?)
+    }
+
+    pub(super) fn has_tree_of(&self, head: &Head) -> io::Result<bool> {
+        if head.tree.size > self.tree().size {
             return Ok(false);
         }
         if let Some(own) = self.trail.0.iter().copied().chain([self.tree()]).rfind(|own| own.size == head.tree.size) {

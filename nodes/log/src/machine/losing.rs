@@ -1,8 +1,22 @@
 //! The days that a shard has filed, and those of which it may lack records.
 
+use std::io;
+
+use alibi_records::witness::Epoch;
+use alibi_replica::{Replica, Unavailable};
+
 use super::{Log, State};
 use crate::Loss;
 use crate::days::{Filed, Print, Span};
+use crate::head::{Bookmark, Head};
+use crate::reading::unavailable;
+
+/// The spans of a bookmark that a replica neither has, nor has recorded as lost.
+pub async fn lacking(replica: &Replica<Log>, bookmark: &Bookmark) -> Result<Vec<Span>, Unavailable> {
+    let (own, Bookmark { head, missing, .. }) = (replica.clone(), bookmark.clone());
+    let find = tokio::task::spawn_blocking(move || own.local(|log| log.lacking(&head, missing)));
+    replica.unless_reads_hang(find).await?.or(Err(Unavailable::CatchingUp))??.map_err(|why| unavailable(&why))
+}
 
 impl State {
     /// Its spans if the open segment were sealed, which adds no record.
@@ -23,10 +37,40 @@ impl Log {
     }
 
     /// Records those of another copy's spans that this one does not have.
-    pub(super) fn note_lacking(&mut self, mut spans: Vec<Span>) {
-        let own = self.state.filed_so_far().0;
-        spans.retain(|span| own.iter().all(|own| own.tree != span.tree));
-        spans.into_iter().for_each(|span| self.state.missing.add(span));
+    pub(super) fn note_lacking(&mut self, spans: Vec<Span>) {
+        self.unrecorded(spans).into_iter().for_each(|span| self.state.missing.add(span));
+    }
+
+    pub(super) fn note_going_back(&mut self, spans: Vec<Span>) {
+        if !self.unrecorded(spans.clone()).is_empty() {
+            tracing::error!(
+                "this shard has gone back together with its witnesses, and lacks receipts that it had saved"
+            );
+            self.fork(false);
+            self.state.has_gone_back = true;
+            self.note_lacking(spans);
+        }
+    }
+
+    fn unrecorded(&self, mut spans: Vec<Span>) -> Vec<Span> {
+        let own = std::cell::LazyCell::new(|| self.state.filed_so_far().0);
+        spans.retain(|span| !self.state.missing.has(span) && own.iter().all(|own| own.tree != span.tree));
+        spans
+    }
+
+    /// A log with the head's tree may still have lost the record of its last spans, which were `missing`.
+    pub(super) fn lacking(&self, head: &Head, missing: usize) -> io::Result<Vec<Span>> {
+        let had = if self.has_tree_of(head)? { head.spans.len().saturating_sub(missing) } else { 0 };
+        Ok(self.unrecorded(head.spans[had..].into()))
+    }
+
+    pub fn bookmark(&self, epoch: Epoch) -> Bookmark {
+        Bookmark { epoch, head: self.own_head(), missing: self.state.missing.0.len() }
+    }
+
+    /// Whether it has lost receipts since its last restore.
+    pub fn has_gone_back(&self) -> bool {
+        self.state.has_gone_back
     }
 
     /// All the days of which it lacks records, or may.

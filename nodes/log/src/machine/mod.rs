@@ -20,6 +20,7 @@ pub use appending::Append;
 pub use archiving::{Archival, Inventory};
 use descent::Trail;
 pub use lineage::Branch;
+pub use losing::lacking;
 use released::{FirstLost, FirstRetain};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -82,10 +83,12 @@ pub enum Command {
     Name(u64),
     /// Only in what release 0.6 left in a replica's write-ahead log. It does nothing.
     FirstRoll(Day),
-    /// Written by a restore: the spans of the head that the witnesses held.
+    /// Spans that the witnesses or an endpoint saw before a restore.
     Compare(Vec<Span>),
     Archive(Archival),
     Append(Append, Snapshots),
+    /// Spans that an endpoint or a witness has seen in this epoch, and that the shard lacks.
+    GoneBack(Vec<Span>),
 }
 
 #[derive(Debug)]
@@ -153,6 +156,7 @@ impl Machine for Log {
                 let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
                 let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
                 self.fork(true);
+                self.state.has_gone_back = false;
                 self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)
             }
@@ -163,6 +167,10 @@ impl Machine for Log {
             Command::FirstRoll(_) => Ok(Outcome::Done),
             Command::Compare(spans) => {
                 self.note_lacking(spans);
+                Ok(Outcome::Done)
+            }
+            Command::GoneBack(spans) => {
+                self.note_going_back(spans);
                 Ok(Outcome::Done)
             }
             Command::Archive(archival) => self.archive(archival).map(|()| Outcome::Done),
@@ -184,6 +192,11 @@ impl Machine for Log {
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
         self.has_passed(&codec::decode(head).map_err(io::Error::other)?)
+    }
+
+    fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
+        let spans = self.lacking(&codec::decode(head).map_err(io::Error::other)?, 0)?;
+        Ok((!spans.is_empty()).then_some(Command::GoneBack(spans)))
     }
 }
 

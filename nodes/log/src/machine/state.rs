@@ -14,6 +14,8 @@ use crate::{Filter, Loss, Totals};
 
 /// Those before it are [released](super::released).
 pub const FORMAT: u32 = 5;
+/// The same, for a shard that has gone back. An earlier release would forget that, and so must not read it.
+pub const GONE_BACK: u32 = 6;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -33,6 +35,9 @@ pub struct State {
     /// Of the sealed segments.
     pub filed: Filed,
     pub missing: Missing,
+    /// Since its last restore.
+    #[serde(skip)]
+    pub has_gone_back: bool,
     /// Once the shard has an archive. It is saved after the rest.
     #[serde(skip)]
     pub catalogue: Option<Arc<Catalogue>>,
@@ -40,7 +45,7 @@ pub struct State {
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode(&(FORMAT, self));
+        let mut bytes = codec::encode(&(if self.has_gone_back { GONE_BACK } else { FORMAT }, self));
         self.catalogue.iter().for_each(|catalogue| codec::encode_into(&mut bytes, catalogue));
         bytes
     }

@@ -13,15 +13,16 @@ use alibi_base::{Hash, InUse, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::credential::Credential;
 use alibi_records::receipts::{NotSaved, Saved};
-use alibi_replica::{Group, GroupError, Unavailable};
+use alibi_replica::{Group, GroupError, TENURE, Unavailable, Witnesses};
 use alibi_rpc::Node;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::bookmarks::Bookmarks;
 use super::{TRIAL_PAUSE, Waiting};
-use crate::calls::{Submit, Trial};
+use crate::calls::{Open, Submit, Trial};
 use crate::intake::IDLE_CIRCUIT;
 
 /// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
@@ -29,11 +30,15 @@ pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
 /// The other shards that an endpoint may use. With more, a log that is slow everywhere would be sent ever more lines.
 const STAND_INS: usize = 2;
 const CALL_TIME: Duration = Duration::from_secs(8);
+/// The age of a read is on a clock that virtual time does not move.
+const LISTED_FOR: Duration = if cfg!(test) { Duration::ZERO } else { TENURE };
 const REMEMBERED_CONTEXTS: usize = 65_536;
 
 pub struct Lines {
     node: Node,
     directory: Follower,
+    pub witnesses: Witnesses,
+    pub bookmarks: Arc<Bookmarks>,
     known: Mutex<HashMap<u16, Arc<Line>>>,
     /// Each endpoint ranks the other shards its own way, so that no one of them takes all of a dead one's load.
     ranking: RandomState,
@@ -43,6 +48,8 @@ pub struct Line {
     shard: u16,
     node: Node,
     directory: Follower,
+    witnesses: Witnesses,
+    bookmarks: Arc<Bookmarks>,
     group: Mutex<(Vec<Peer>, Group)>,
     /// Contexts that the leader most likely has, and so are not sent.
     sent: InUse<Hash, ()>,
@@ -52,8 +59,9 @@ pub struct Line {
 }
 
 impl Lines {
-    pub fn new(node: Node, directory: Follower) -> Self {
-        Self { node, directory, known: Mutex::default(), ranking: RandomState::default() }
+    pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
+        let bookmarks = Arc::default();
+        Self { node, directory, witnesses, bookmarks, known: Mutex::default(), ranking: RandomState::default() }
     }
 
     pub fn to(&self, shard: u16) -> Result<Arc<Line>, NotSaved> {
@@ -76,6 +84,8 @@ impl Lines {
             shard,
             node: self.node.clone(),
             directory: self.directory.clone(),
+            witnesses: self.witnesses.clone(),
+            bookmarks: self.bookmarks.clone(),
             group: Mutex::new((members, group)),
             sent: InUse::new(REMEMBERED_CONTEXTS),
             opened: Instant::now(),
@@ -150,8 +160,10 @@ impl Line {
             Ok(run.context)
         };
         let added: Vec<_> = batch.iter().map(&mut add).collect();
-        let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
-        let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); call.runs.len()]).into_iter();
+        let (count, opens) = (call.runs.len(), call.runs.iter().any(|run| run.is_opening()));
+        let outcomes = if opens { self.open(call).await } else { self.claim(call).await };
+        let outcomes = outcomes.inspect(|_| *self.answered.lock() = Instant::now());
+        let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); count]).into_iter();
         let settle = |context: Result<Hash, NotSaved>| {
             let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
             match outcome {
@@ -162,6 +174,31 @@ impl Line {
             outcome
         };
         added.into_iter().map(settle).collect()
+    }
+
+    /// A restore waits out the [`TENURE`] of the hosts that it unlists, but their clocks may have stood still meanwhile.
+    /// An endpoint's does not. So unless it has lately seen these hosts listed, it has their witnesses vouch for them.
+    async fn claim(&self, runs: Submit) -> Result<Vec<Result<Saved, NotSaved>>, GroupError> {
+        let (listed, group) = (self.replicas(), self.group());
+        let answers = group.call(&runs, CALL_TIME).await?;
+        if !self.directory.is_fresher_than(LISTED_FOR) || listed != self.replicas() {
+            let witnessed = group.call(&Trial { snapshot: None, client: None, opening: true }, CALL_TIME).await?;
+            witnessed.or(Err(Unavailable::NoWitnesses))?;
+        }
+        Ok(answers)
+    }
+
+    fn replicas(&self) -> Vec<Peer> {
+        self.directory.view().roster.log_replicas(self.shard)
+    }
+
+    /// A lost claim shows as a gap in its session, so only openings wait for a bookmark that covers them.
+    pub async fn open(&self, runs: Submit) -> Result<Vec<Result<Saved, NotSaved>>, GroupError> {
+        let call = Open { bookmarks: self.bookmarks.of(self.shard), runs };
+        let opened = self.group().call(&call, CALL_TIME).await?;
+        self.witnesses.learn(opened.witnesses);
+        self.bookmarks.replace(self.shard, &call.bookmarks, opened.bookmarks).await;
+        Ok(opened.answers)
     }
 
     /// A write that stores nothing, under the newest snapshot.
@@ -205,7 +242,7 @@ impl Line {
 
     /// The shard's replicas as the roster has them now.
     pub(super) fn group(&self) -> Group {
-        let members = self.directory.view().roster.log_replicas(self.shard);
+        let members = self.replicas();
         let mut known = self.group.lock();
         if known.0 != members && !members.is_empty() {
             known.1 = Group::new(&self.node, &members);

@@ -1,6 +1,7 @@
 //! An endpoint's way into the log.
 
 mod asking;
+mod bookmarks;
 mod lines;
 #[cfg(test)]
 mod tests;
@@ -9,7 +10,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::PublicKey;
+use alibi_base::{Home, PublicKey, codec};
 use alibi_directory::Follower;
 use alibi_records::credential::Credential;
 use alibi_records::receipts::{Context, MAX_CLAIMS, NotSaved, Run, Saved};
@@ -36,6 +37,8 @@ const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200,
 const TRIAL_PAUSE: Duration = Duration::from_millis(200);
 /// How long a client's trial may take.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A shard that has gone back hears of it this soon, even from a bureau that is idle.
+const SHOW_EVERY: Duration = Duration::from_secs(3);
 
 /// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
 #[derive(Clone)]
@@ -69,8 +72,8 @@ struct Waiting {
 
 impl Submitter {
     pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
-        let census = Census::new(node.clone(), directory.clone(), witnesses);
-        let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone())));
+        let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
+        let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone(), witnesses)));
         Self {
             instance,
             directory,
@@ -80,6 +83,21 @@ impl Submitter {
             askers: Arc::default(),
             census,
         }
+    }
+
+    /// Keeps its bookmarks in an endpoint's home, and shows them to the shards, both unasked and before every audit.
+    pub fn of_home(self, home: &Home) -> Self {
+        let (lines, bookmarks) = (Arc::downgrade(&self.lines), self.lines.bookmarks.clone());
+        bookmarks.keep_in(home.data().join("log-bookmarks"));
+        self.directory.answer_canvasses(move |shard| codec::encode(&bookmarks.of(shard)));
+        tokio::spawn(async move {
+            while let Some(lines) = lines.upgrade() {
+                let all = lines.bookmarks.shards().into_iter().filter_map(|shard| lines.to(shard).ok());
+                futures_util::future::join_all(all.map(async |line| line.open(Submit::default()).await)).await;
+                sleep(SHOW_EVERY).await;
+            }
+        });
+        self
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it

@@ -15,7 +15,7 @@ use alibi_records::witness::WitnessSet;
 use alibi_records::{DirectoryReplica, Network};
 
 use super::*;
-use crate::calls::Trial;
+use crate::calls::{Open, Opened, Trial};
 
 fn bind() -> Node {
     Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap()
@@ -24,13 +24,14 @@ fn bind() -> Node {
 /// It counts the runs that it saves.
 fn saving_replica(runs: &Arc<AtomicUsize>) -> Node {
     let (node, runs) = (bind(), runs.clone());
-    node.serve(
-        |_| true,
-        move |_, call: Submit| {
-            runs.fetch_add(call.runs.len(), Relaxed);
-            ready(Ok(call.runs.iter().map(|run| Ok(Saved::committed(run.id(), Default::default()))).collect()))
-        },
-    );
+    let save = move |call: Submit| {
+        runs.fetch_add(call.runs.len(), Relaxed);
+        call.runs.iter().map(|run| Ok(Saved::committed(run.id(), Default::default()))).collect()
+    };
+    let (open, witnesses) = (save.clone(), WitnessSet::found(&Identity::generate(), Vec::new(), 7));
+    let opened = move |runs| Opened { answers: open(runs), bookmarks: Vec::new(), witnesses: witnesses.clone() };
+    node.serve(|_| true, move |_, call: Submit| ready(Ok(save(call))));
+    node.serve(|_| true, move |_, call: Open| ready(Ok(opened(call.runs))));
     node.serve(|_| true, |_, _: Trial| ready(Ok(Ok(()))));
     node
 }
@@ -93,6 +94,7 @@ async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds()
     tick();
     let hang = |node: &Node| {
         node.serve(|_| true, |_, _: Submit| pending());
+        node.serve(|_| true, |_, _: Open| pending());
         node.serve(|_| true, |_, _: Trial| pending());
     };
     for fail in [Node::close, hang] {
@@ -138,4 +140,27 @@ async fn a_full_shard_gets_no_run_until_the_open_one_is_down() {
     shards[1].iter().for_each(Node::close);
     save_both_kinds(50).await;
     assert!(counts[0].load(Relaxed) >= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_claim_is_called_saved_by_hosts_that_may_have_been_replaced_while_their_clocks_stood_still() {
+    tick();
+    let (client, shards) = (Identity::generate(), [[(); 3].map(|()| saving_replica(&Arc::default()))]);
+    let ((directory, submitter), context) = (start(client.public(), &shards, None).await, context(client.public()));
+    let (hash, context) = (context.hash(), Arc::new(context));
+    let save = async |count| submitter.submit(context.clone(), Run::close(&client, hash, count)).await;
+    directory.close();
+    save(1).await.unwrap();
+    shards[0].iter().for_each(|node| node.serve(|_| true, |_, _: Trial| ready(Ok(Err(NotSaved::Unwitnessed)))));
+    assert_eq!(save(2).await.err(), Some(NotSaved::Unwitnessed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_endpoint_learns_of_new_witnesses_from_the_log() {
+    tick();
+    let (client, shards) = (Identity::generate(), [[(); 3].map(|()| saving_replica(&Arc::default()))]);
+    let ((_directory, submitter), context) = (start(client.public(), &shards, None).await, context(client.public()));
+    let opening = Run::open(&client, context.hash(), 0);
+    submitter.submit(context.into(), opening).await.unwrap();
+    assert_eq!(submitter.lines.witnesses.set().founded, Some(7));
 }

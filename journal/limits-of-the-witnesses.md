@@ -1,0 +1,45 @@
+# What the witnesses cannot do
+
+The manual of 0.7.0 admitted these as limits. Each was taken up as a bug. Where no fix is possible, the argument gives two histories that leave every node which can speak in the same state.
+
+## The directory or a shard goes back with more than one witness
+
+Mended as far as any node can tell. [Any witness or endpoint that saw more](bugs/hosts-rolled-back-audit-passes.md) closes the directory, or has the shard record its loss. A group that starts waits a second for every witness before it confirms anything, and an audit waits 5 s for every listed endpoint.
+
+What is left needs all of those to be down, cut off or on old disks too. Take a network that loses power at the moment of those disks, and comes back without the sites that are silent here. The same processes then run on the same disks, and get the same packets.
+That network must serve, since three witnesses of four are promised to be enough, and a dead bureau must hold up no audit. So this one serves too, until such a node is back.
+
+Waiting for every witness after each start was passed over. A round needs only a quorum, so the fourth may have missed what was lost, and one dead site would keep the network down after every power cut.
+
+## Two replicas of five are forced out, and a third has an old disk
+
+No fix is possible. A receipt is saved on three disks, and all three are then gone: no running node holds its bytes. That is the loss of a majority, of which the promise is only that audits fail.
+They do. An opening is witnessed, so the group stops if it lacks one. A lost claim leaves a gap or an unclosed session, and its endpoint's bookmark shows it too if that is 3 s old.
+Saving on four disks would not help, since the group must save with two replicas down.
+
+## A shard, the directory and the endpoint all went back before the upgrade to 0.7
+
+No fix is possible. No witness ran then, so every node of the cooperative holds just what it held before those sessions began. A network in which they never began has the same bytes, and its audits must pass.
+Only the reporter and an editor who audited in between know more. The editor's own checkpoint does fail her audit.
+
+## A lone witness that gained others goes back to its old disk
+
+Narrowed. Every later witness keeps telling it of the present set, however many changes follow. Before, that ended one change after it had left. An endpoint also learns of the takeover from the log, as an editor does.
+
+What is left is a caller whose file lacks `took_over`, and who asks within 2 s of that start, or while every other witness is cut off from it. Its file and all that it hears are those of a network whose other witnesses have yet to start.
+That one must be served: [refusing it was tried](a-former-lone-witness.md), and stopped every trial that grew.
+
+## Audits of the days before a founding fail for good
+
+No bug. The lost witnesses were the proof that no session of those days is missing. Endpoints' bookmarks cannot stand in for them, since an endpoint may have been revoked, or have lost its disk, and nothing says so.
+For the same reason a group that restarts under new witnesses cannot tell that its disks are the newest. `status` names the cause and the restore that ends it.
+
+## Groups that wait
+
+| What happens | Why it is no bug |
+|---|---|
+| With two of five down, restarting a third stops the group. | The silent two and the third's lost disk may have saved receipts that the others lack. Going on would lose those with the loss of one disk. |
+| After a power cut, a group of three waits for all three. | The same, with the silent one and one old disk. The witnesses cannot settle it, since claims do not wait for them. |
+| After a power cut, a group of five waits a minute for the fifth, and then bars it for good. | The fifth may still run, with entries that the others have since replaced, so it may return only as a new member. A longer wait is a longer outage, and a shorter one bars more hosts that boot slowly. |
+
+In each, `status` names the silent replicas and the command that ends the wait, or that replaces the barred one.
