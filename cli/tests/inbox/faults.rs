@@ -174,6 +174,23 @@ fn what_is_deleted_by_hand_comes_back_and_what_is_removed_is_gone_until_it_is_se
 }
 
 #[test]
+fn files_are_stored_while_the_inboxs_own_folder_is_dead_even_after_a_restart() {
+    let mut site = site("folders = ['b', 'c']");
+    start(&mut site, "a", PORT);
+    eventually("the folder is blocked", || {
+        lose(&site, "a");
+        fs::write(site.path("a"), "in the way")
+    });
+    let first = file(&site.address(PORT), noise(1, 100_000)).unwrap();
+    site.kill("a");
+    start(&mut site, "a", PORT);
+    let stored = [first, file(&site.address(PORT), noise(2, 100_000)).unwrap()];
+    assert!(stored.iter().all(|item| has(&site.path("b"), item) && has(&site.path("c"), item)));
+    fs::remove_file(site.path("a")).unwrap();
+    await_copies(&site, &FOLDERS, &stored);
+}
+
+#[test]
 fn a_backup_under_load_has_all_that_was_stored_before_it_and_a_restore_under_load_takes_nothing_away() {
     let mut site = site(THREE);
     start(&mut site, "a", PORT);

@@ -14,54 +14,55 @@ use std::time::Duration;
 use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
-use crate::disk::{Folders, make_folder, refusal, set_aside, sync};
+use crate::disk::{Folders, Unfit, make_folder, refusal, set_aside, sync};
 use crate::partial::{self, MANIFEST, unless_gone};
-use crate::stores::{OWN, Stores};
+use crate::stores::Stores;
 use alibi_protocol::upload::{Answer, FILE_PREFIX, Manifest, UploadId, file_name, measure};
 
 /// A longer wait for a check would eat into the round trip's proof, so the sender asks again.
 const WAIT: Duration = Duration::from_millis(150);
 
+type Outcome = Result<Answer, Unfit>;
+
 #[derive(Default)]
 pub struct Check {
     read_bytes: Arc<AtomicU64>,
-    outcome: Mutex<Option<Answer>>,
+    outcome: Mutex<Option<Outcome>>,
     ended: Condvar,
 }
 
 impl Check {
     /// Its outcome, if that comes soon.
-    pub fn wait(&self) -> Result<Answer, u64> {
+    pub fn wait(&self) -> Result<Outcome, u64> {
         let mut outcome = self.outcome.lock();
         self.ended.wait_while_for(&mut outcome, |outcome| outcome.is_none(), WAIT);
         outcome.clone().ok_or_else(|| self.read_bytes.load(Relaxed))
     }
 
-    pub fn end(&self, outcome: Answer) {
+    pub fn end(&self, outcome: Outcome) {
         *self.outcome.lock() = Some(outcome);
         self.ended.notify_all();
     }
 
     /// Checks an upload that has every piece, or a file that was stored before, since it may have changed.
-    pub fn run(&self, folders: &Folders, stores: &Stores, id: UploadId, manifest: &Manifest) -> Answer {
-        let checked = stores.name_for(id, OWN).and_then(|name| {
+    pub fn run(&self, folders: &Folders, stores: &Stores, id: UploadId, manifest: &Manifest) -> Outcome {
+        let checked = stores.name_for(id, folders.store).and_then(|name| {
             let is_stored = folders.stored(id).try_exists()?;
             match if is_stored { self.stored(folders, id, manifest) } else { self.upload(folders, id, manifest) }? {
                 Ok(_) if name != folders.name(id) => Ok(Err(Answer::Checking(0))),
-                Ok(file) => stores.member(OWN).record(&name, manifest).map(|()| Ok((name, file))),
+                Ok(file) => stores.member(folders.store).record(&name, manifest).map(|()| Ok((name, file))),
                 Err(answer) => Ok(Err(answer)),
             }
         });
-        match unless_gone(checked) {
-            Ok(Some(Ok((name, file)))) => {
-                let kept = stores.keep_file(&name, manifest.clone(), file, self.read_bytes.clone());
+        Ok(match unless_gone(checked)? {
+            Some(Ok((name, file))) => {
+                let kept = stores.keep_file(&name, manifest.clone(), (folders.store, file), self.read_bytes.clone());
                 kept.map_or_else(refusal, |()| Answer::Stored(name.to_string()))
             }
-            Ok(Some(Err(answer))) => answer,
+            Some(Err(answer)) => answer,
             // It was moved or deleted meanwhile, and the next offer finds out how things stand.
-            Ok(None) => Answer::Checking(0),
-            Err(error) => refusal(error),
-        }
+            None => Answer::Checking(0),
+        })
     }
 
     fn stored(&self, folders: &Folders, id: UploadId, manifest: &Manifest) -> io::Result<Result<File, Answer>> {

@@ -1,4 +1,4 @@
-//! The layout of the inbox's own folder, and changes to folders that survive a power loss.
+//! The layout of a folder that takes uploads, and changes to folders that survive a power loss.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
@@ -6,7 +6,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::item::{FILES, Name};
-use crate::stores::TAKEN;
+use crate::stores::{OWN, Stores, TAKEN};
+use alibi_base::{Hash, codec};
 use alibi_protocol::upload::{Answer, UploadId};
 
 pub const FAILURES: &str = "alibi_inbox_failures_total";
@@ -15,19 +16,35 @@ pub const RESERVED_BYTES: u64 = 100_000_000;
 
 /// Where an inbox keeps a file, at each of its stages.
 #[derive(Clone)]
-pub struct Folders(pub PathBuf);
+pub struct Folders {
+    /// Its place among the stores.
+    pub store: usize,
+    pub root: PathBuf,
+    /// Has the unfinished uploads. Another store may be another inbox's own folder, so there they are kept apart.
+    work: PathBuf,
+}
 
 impl Folders {
+    /// The inbox's own folder, and then each other store that is one.
+    pub fn of(stores: &Stores) -> impl Iterator<Item = Self> {
+        let own = Hash::of("alibi inbox folder 1", &stores.member(OWN).label);
+        let spare = format!("spare-{}", codec::to_hex(&own.0[..8]));
+        stores.all().filter_map(move |store| {
+            let root = stores.member(store).medium.folder()?.to_owned();
+            Some(Self { store, work: if store == OWN { root.clone() } else { root.join(&spare) }, root })
+        })
+    }
+
     pub fn uploads(&self) -> PathBuf {
-        self.0.join("partial")
+        self.work.join("partial")
     }
 
     pub fn all_checked(&self) -> PathBuf {
-        self.0.join("checked")
+        self.work.join("checked")
     }
 
     pub fn files(&self) -> PathBuf {
-        self.0.join(FILES)
+        self.root.join(FILES)
     }
 
     pub fn upload(&self, id: UploadId) -> PathBuf {
@@ -41,11 +58,21 @@ impl Folders {
     /// The first of a file's names whose removal is not noted here.
     pub fn name(&self, id: UploadId) -> Name {
         let mut names = std::iter::successors(Some(Name::of_file(id)), |name| Some(name.again()));
-        names.find(|name| !self.0.join(TAKEN).join(name.to_string()).exists()).expect("they never end")
+        names.find(|name| !self.root.join(TAKEN).join(name.to_string()).exists()).expect("they never end")
     }
 
     pub fn stored(&self, id: UploadId) -> PathBuf {
-        self.0.join(self.name(id).to_string())
+        self.root.join(self.name(id).to_string())
+    }
+}
+
+/// A folder cannot take an upload. This is what to tell the sender if no other can.
+#[derive(Clone)]
+pub struct Unfit(pub Answer);
+
+impl From<io::Error> for Unfit {
+    fn from(error: io::Error) -> Self {
+        Self(refusal(error))
     }
 }
 
@@ -53,7 +80,11 @@ impl Folders {
 pub fn refusal(error: io::Error) -> Answer {
     tracing::warn!(%error, "cannot store a file");
     metrics::counter!(FAILURES).increment(1);
-    Answer::Refused(format!("its disk failed ({})", error.kind()))
+    match error.kind() {
+        // A stall may pass, so she is to offer the file again.
+        io::ErrorKind::TimedOut => Answer::Unknown,
+        kind => Answer::Refused(format!("its disk failed ({kind})")),
+    }
 }
 
 /// Makes a private folder, and any above it, so that it survives a power loss. One may vanish at any time.

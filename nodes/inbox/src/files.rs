@@ -1,4 +1,4 @@
-//! Offers of files: which are let in, and which are being checked.
+//! The uploads in one folder: which are let in, and which are being checked.
 
 use std::collections::HashMap;
 use std::io;
@@ -6,16 +6,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Hash;
 use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::check::{self, Check};
-use crate::disk::{Folders, RESERVED_BYTES, free_bytes};
+use crate::disk::{Folders, RESERVED_BYTES, Unfit, free_bytes, make_folder};
 use crate::partial::{self, unless_gone};
-use crate::released;
 use crate::stores::Stores;
-use alibi_protocol::upload::{Answer, Counted, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
+use alibi_protocol::upload::{Answer, Manifest, UploadId};
 
 const MAX_RANGES: usize = 128;
 /// Room is kept for all that an upload lacks, until it has been idle for this long. No connection lasts through that.
@@ -33,45 +31,47 @@ pub struct Files {
 /// Those that are running.
 type Checks = HashMap<UploadId, Arc<Check>>;
 
-/// One connection of a sender's. It is told the outcome only of a check that was running while it asked.
-#[derive(Default)]
-pub struct Visit {
-    /// With whether it began that check.
-    awaited: Mutex<Option<(UploadId, Arc<Check>, bool)>>,
-}
+/// A check that a sender waits for, and whether her own offer began it.
+pub type Awaited = (Arc<Check>, bool);
 
 impl Files {
     pub fn new(folders: Folders, stores: Stores) -> Self {
         Self { folders, stores, checks: Arc::default() }
     }
 
-    pub fn offer(&self, id: UploadId, manifest: Manifest, visit: &Visit) -> io::Result<Answer> {
-        if manifest.size > MAX_FILE_BYTES || manifest.name.len() > MAX_NAME_BYTES {
-            let limits = format!("it takes files of {MAX_FILE_BYTES} bytes at most, with names of {MAX_NAME_BYTES}");
-            return Ok(Answer::Refused(limits));
+    pub fn store(&self) -> usize {
+        self.folders.store
+    }
+
+    pub fn offer(
+        &self,
+        id: UploadId,
+        manifest: &Manifest,
+        awaited: Option<Awaited>,
+    ) -> Result<(Answer, Option<Awaited>), Unfit> {
+        // This also shows a folder that has hung under a check.
+        if !self.folders.root.try_exists()? {
+            make_folder(&self.folders.root)?;
         }
-        let mut awaited = visit.awaited.lock();
-        let (check, is_own) = match awaited.take() {
-            Some((awaited, check, is_own)) if awaited == id => (check, is_own),
-            _ => match unless_gone(self.check_if_whole(id, manifest))? {
+        let (check, is_own) = match awaited {
+            Some(awaited) => awaited,
+            None => match unless_gone(self.check_if_whole(id, manifest.clone()))? {
                 Some(Ok(check)) => check,
-                Some(Err(answer)) => return Ok(answer),
-                None => return Ok(Answer::Unknown),
+                Some(Err(refusal @ Answer::Refused(_))) => return Err(Unfit(refusal)),
+                Some(Err(answer)) => return Ok((answer, None)),
+                None => return Ok((Answer::Unknown, None)),
             },
         };
         Ok(match check.wait() {
-            // A store may have failed it before this visit asked, so the next offer tries again.
-            Ok(Answer::Refused(_)) if !is_own => Answer::Checking(0),
-            Ok(outcome) => outcome,
-            Err(read_bytes) => {
-                *awaited = Some((id, check, is_own));
-                Answer::Checking(read_bytes)
-            }
+            // A store may have failed it before she asked, so the next offer tries again.
+            Ok(Ok(Answer::Refused(_))) if !is_own => (Answer::Checking(0), None),
+            Ok(outcome) => (outcome?, None),
+            Err(read_bytes) => (Answer::Checking(read_bytes), Some((check, is_own))),
         })
     }
 
-    /// The file's check and whether this call began it, or the answer if it is not ready for one.
-    fn check_if_whole(&self, id: UploadId, manifest: Manifest) -> io::Result<Result<(Arc<Check>, bool), Answer>> {
+    /// The file's check, or the answer if it is not ready for one.
+    fn check_if_whole(&self, id: UploadId, manifest: Manifest) -> io::Result<Result<Awaited, Answer>> {
         let mut checks = self.checks.lock();
         if let Some(check) = checks.get(&id) {
             return Ok(Ok((check.clone(), false)));
@@ -132,7 +132,7 @@ impl Files {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        free_bytes(&self.folders.0)
+        free_bytes(&self.folders.root)
     }
 
     /// Stores the files that a crash left checked, and gives up the uploads that have had their time.
@@ -146,13 +146,9 @@ impl Files {
         stale.try_for_each(|(_, upload)| give_up(upload, &checks).map(drop))
     }
 
-    pub fn recall(&self, sha256: Hash, uploads: &[Counted]) -> io::Result<Answer> {
-        released::recall(&self.folders, sha256, uploads).map(Answer::Recalled)
-    }
-
-    pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> io::Result<Answer> {
+    pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> Result<Answer, Unfit> {
         if self.free_bytes()? < RESERVED_BYTES / 2 {
-            return Ok(Answer::Refused(NO_ROOM.into()));
+            return Err(Unfit(Answer::Refused(NO_ROOM.into())));
         }
         Ok(unless_gone(partial::write_piece(&self.folders.upload(id), index, bytes))?.unwrap_or(Answer::Unknown))
     }

@@ -16,11 +16,12 @@ pub mod roll;
 mod server;
 mod store;
 mod stores;
+mod uploads;
 
 pub use alibi_stream::Guests;
-pub use files::Visit;
 pub use item::Name;
 pub use server::serve;
 pub use store::Store;
 pub use stores::removal::remove;
 pub use stores::{backup, listed_folders};
+pub use uploads::Visit;

@@ -66,7 +66,7 @@ impl Store {
     fn put(&self, manifest: Manifest, offset: u64, bytes: &[u8]) -> Result<Answer, Failure> {
         let (id, visit) = (mail::editors_file(&manifest), Visit::default());
         let offer = || loop {
-            match self.files.offer(id, manifest.clone(), &visit).unwrap_or_else(crate::disk::refusal) {
+            match self.uploads.offer(id, manifest.clone(), &visit) {
                 upload::Answer::Checking(_) => {}
                 upload::Answer::Missing { pieces, .. } => return Ok(Answer::Lacks(pieces[0].start * PIECE_BYTES)),
                 upload::Answer::Stored(folder) => return Ok(Answer::Stored(manifest.path_in(&folder))),

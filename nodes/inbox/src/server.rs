@@ -92,7 +92,7 @@ pub fn serve(
 async fn sweep(store: Arc<Store>) {
     loop {
         let store = store.clone();
-        tokio::task::spawn_blocking(move || store.sweep());
+        tokio::task::spawn_blocking(move || store.uploads.sweep());
         sleep(SWEEP_GAP).await;
     }
 }

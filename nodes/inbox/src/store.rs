@@ -1,25 +1,28 @@
-//! The inbox's own folder, which takes uploads and is the first of its stores.
+//! An inbox's stores, with all that takes things into them and reads them.
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use alibi_base::BadInput;
 use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
-use crate::files::{Files, Visit};
 use crate::item::Name;
-use crate::stores::{OWN, Parcels, Stores};
+use crate::released::Earlier;
+use crate::stores::{OWN, Parcels, Stores, Wait};
+use crate::uploads::{Uploads, Visit};
 use alibi_protocol::upload::{Answer, Ask};
 
-use crate::disk::{FAILURES, Folders, make_folder, refusal};
+use crate::disk::{FAILURES, make_folder};
 
 pub struct Store {
     pub(crate) stores: Stores,
     pub(crate) parcels: Parcels,
-    pub(crate) files: Files,
+    pub(crate) uploads: Uploads,
+    earlier: Earlier,
     /// Keeps a second inbox out of the folder.
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl Store {
@@ -35,33 +38,18 @@ impl Store {
             tracing::info!(number, store, "using a store");
         }
         metrics::counter!(FAILURES).increment(0);
-        let open = || {
-            let folder = std::path::absolute(folder)?;
-            make_folder(&folder)?;
-            let lock = File::open(&folder)?;
-            lock.try_lock().context("another inbox is using it")?;
-            stores.member(OWN).read_mark().map_err(|why| alibi_base::files::blame(&folder, why))?;
-            stores.mark_new();
-            let parcels = Parcels::new(stores.clone());
-            anyhow::Ok(Self { parcels, files: Files::new(Folders(folder), stores.clone()), stores, _lock: lock })
-        };
-        open().with_context(|| folder.display().to_string())
+        let lock = lock(&stores, std::path::absolute(folder)?).with_context(|| folder.display().to_string())?;
+        stores.mark_new();
+        let (parcels, uploads) = (Parcels::new(stores.clone()), Uploads::new(stores.clone()));
+        Ok(Self { parcels, uploads, earlier: Earlier::new(stores.clone()), stores, _lock: lock })
     }
 
     /// It blocks until what the answer says is on disk.
     pub fn answer(&self, ask: Ask, visit: &Visit) -> Answer {
-        let answer = match ask {
-            Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
-            Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
-            Ask::Recall { sha256, uploads } => self.files.recall(sha256, &uploads),
-        };
-        answer.unwrap_or_else(refusal)
-    }
-
-    /// Finishes what a crash left, and removes uploads that were abandoned long ago. It blocks.
-    pub(crate) fn sweep(&self) {
-        if let Err(error) = self.files.sweep() {
-            tracing::warn!(%error, "cannot remove abandoned uploads");
+        match ask {
+            Ask::Offer { secret, manifest } => self.uploads.offer(manifest.id(&secret), manifest, visit),
+            Ask::Piece { id, index, bytes } => self.uploads.take_piece(id, index, bytes),
+            Ask::Recall { sha256, uploads } => Answer::Recalled(self.earlier.recall(sha256, uploads)),
         }
     }
 
@@ -76,5 +64,20 @@ impl Store {
     /// Returns the reply to an empty message, once a majority of the stores have shown that they would take one.
     pub(crate) fn try_disk(&self) -> io::Result<String> {
         self.stores.try_writing().map(|()| INBOX_IS_WELL.into())
+    }
+}
+
+/// `None` if the inbox's own folder has failed, and the other stores can make a majority without it.
+fn lock(stores: &Stores, folder: PathBuf) -> anyhow::Result<Option<File>> {
+    let opened = stores.ask_one(OWN, Wait::READING, move |own| {
+        make_folder(&folder)?;
+        own.read_mark()?;
+        File::open(&folder)
+    });
+    match opened {
+        Ok(lock) => lock.try_lock().context("another inbox is using it").map(|()| Some(lock)),
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(BadInput::new(error).into()),
+        Err(error) if stores.all().len() < 3 => Err(error.into()),
+        Err(_) => Ok(None),
     }
 }

@@ -64,6 +64,23 @@ impl<T: Send + 'static> Outcomes<T> {
         self.deadline = self.deadline.min(Instant::now() + limit);
     }
 
+    /// Waits until a majority of the stores has succeeded, or cannot.
+    pub fn majority(&mut self) -> io::Result<Vec<T>> {
+        let (all, mut answers) = (self.stores.0.len(), Vec::new());
+        let mut spare = (all - 1) / 2;
+        while answers.len() <= all / 2 {
+            match self.next().expect("a majority succeeds or fails") {
+                (_, Ok(answer)) => answers.push(answer),
+                (index, Err(error)) if spare > 0 => {
+                    tracing::debug!(store = self.stores.0[index].label, %error, "a store failed");
+                    spare -= 1;
+                }
+                (index, Err(error)) => return Err(self.stores.blame(index, &error)),
+            }
+        }
+        Ok(answers)
+    }
+
     fn call(&self, index: usize, work: impl FnOnce(&Member) -> Word<T> + Send + 'static) -> io::Result<()> {
         let (member, tell) = (self.stores.0[index].clone(), self.tell.clone());
         let call = member.calls.clone().try_acquire_owned().map_err(|_| silent())?;
@@ -104,7 +121,7 @@ fn silent() -> io::Error {
 }
 
 impl Stores {
-    pub(super) fn all(&self) -> Range<usize> {
+    pub(crate) fn all(&self) -> Range<usize> {
         0..self.0.len()
     }
 
@@ -153,19 +170,7 @@ impl Stores {
         wait: Wait,
         work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<Vec<T>> {
-        let (majority, mut outcomes) = (self.0.len() / 2 + 1, self.start(self.all(), wait, work));
-        let (mut answers, mut spare) = (Vec::new(), self.0.len() - majority);
-        while answers.len() < majority {
-            match outcomes.next().expect("a majority succeeds or fails") {
-                (_, Ok(answer)) => answers.push(answer),
-                (index, Err(error)) if spare > 0 => {
-                    tracing::debug!(store = self.0[index].label, %error, "a store failed");
-                    spare -= 1;
-                }
-                (index, Err(error)) => return Err(self.blame(index, &error)),
-            }
-        }
-        Ok(answers)
+        self.start(self.all(), wait, work).majority()
     }
 
     pub(super) fn blame(&self, index: usize, error: &io::Error) -> io::Error {

@@ -76,6 +76,10 @@ impl Medium for Folder {
         PathBuf::from_iter(path.components()).display().to_string()
     }
 
+    fn folder(&self) -> Option<&Path> {
+        Some(&self.0)
+    }
+
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let entries = unless_gone(self.0.join(path).read_dir())?.into_iter().flatten();
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
+use std::path::Path;
 
 use alibi_base::Hash;
 
@@ -12,6 +13,11 @@ use alibi_protocol::upload::Manifest;
 pub trait Medium: Send + Sync {
     /// Says where the store is. It is the same for any two ways of naming one store that can be told apart.
     fn place(&self) -> String;
+
+    /// Its path, if it is a folder. Only there does this process see a write synced.
+    fn folder(&self) -> Option<&Path> {
+        None
+    }
 
     /// The names directly under a path, which are none if there is no such path.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;

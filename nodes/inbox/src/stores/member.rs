@@ -1,8 +1,9 @@
 //! One of an inbox's stores, with what this process knows of it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub const BUFFER_BYTES: usize = 1 << 18;
 const MAX_RECORD_BYTES: u64 = 1 << 14;
 /// More than an inbox has connections. A store with so many calls unanswered has hung, and gets no more.
 const MOST_CALLS: usize = 640;
+/// An S3 server is taken to have synced a write after this long.
+pub const SETTLED: Duration = Duration::from_secs(120);
 
 pub struct Member {
     pub medium: Box<dyn Medium>,
@@ -34,6 +37,8 @@ pub struct Member {
     pub calls: Arc<Semaphore>,
     /// Found by reading. A listing shows only names.
     flaws: Mutex<HashMap<Name, Flaw>>,
+    /// The copies that a bucket may not have synced yet, the oldest first.
+    young: Mutex<VecDeque<(Instant, Name)>>,
     /// Just received, and on their way here.
     pub arriving: Mutex<Vec<Name>>,
 }
@@ -48,7 +53,14 @@ struct Flaw {
 impl Member {
     pub fn new(label: String, medium: impl Medium + 'static) -> Arc<Self> {
         let (medium, calls) = (Box::new(medium), Arc::new(Semaphore::new(MOST_CALLS)));
-        Arc::new(Self { medium, label, calls, flaws: Mutex::default(), arriving: Mutex::default() })
+        Arc::new(Self {
+            medium,
+            label,
+            calls,
+            flaws: Mutex::default(),
+            young: Mutex::default(),
+            arriving: Mutex::default(),
+        })
     }
 
     /// Whether it has a mark. That takes a store which works no time.
@@ -141,6 +153,9 @@ impl Member {
         self.medium
             .write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
         self.flaws.lock().remove(name);
+        if self.medium.folder().is_none() {
+            self.young.lock().push_back((Instant::now(), name.clone()));
+        }
         Ok(())
     }
 
@@ -162,9 +177,11 @@ impl Member {
         self.record(name, manifest)
     }
 
-    /// The copies that it could not give when it was last asked.
-    pub fn flawed(&self) -> BTreeSet<Name> {
-        self.flaws.lock().keys().cloned().collect()
+    /// The copies to read before their turn: those that it could not give, and, once, each that has had time to settle.
+    pub fn doubtful(&self, now: Instant) -> BTreeSet<Name> {
+        let mut young = self.young.lock();
+        let settled = young.partition_point(|(written, _)| *written + SETTLED <= now);
+        young.drain(..settled).map(|(_, name)| name).chain(self.flaws.lock().keys().cloned()).collect()
     }
 
     /// Reads an item and its record through, and remembers how they were. Returns about how many bytes that was.

@@ -26,7 +26,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, files};
 use serde::Deserialize;
@@ -41,6 +41,8 @@ pub use self::survey::Survey;
 use crate::item::Name;
 use alibi_protocol::upload::{Manifest, measure};
 
+/// How long an item that only buckets have is held back for a folder.
+const SYNCING: Duration = Duration::from_secs(10);
 /// The place of the inbox's own folder among its stores.
 pub const OWN: usize = 0;
 
@@ -123,14 +125,20 @@ impl Stores {
         put: impl Fn(usize, &Member, &Name) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<()> {
         let (name, began) = (name.clone(), Instant::now());
-        let kept = self.by_majority(Wait::WRITING.for_bytes(size), move |index, member| {
+        let mut outcomes = self.start(self.all(), Wait::WRITING.for_bytes(size), move |index, member| {
             member.arriving.lock().push(name.clone());
             let outcome = put(index, member, &name);
             let mut arriving = member.arriving.lock();
             arriving.iter().position(|other| *other == name).map(|place| arriving.swap_remove(place));
-            outcome
+            outcome.map(|()| member.medium.folder().is_some())
         });
-        kept.map(|_| metrics::histogram!("alibi_inbox_storing_seconds").record(began.elapsed()))
+        // An S3 server may answer before it syncs, so one power cut could take a majority of buckets' copies.
+        if !outcomes.majority()?.contains(&true) {
+            outcomes.hurry(SYNCING);
+            outcomes.find(|(_, is_synced)| matches!(is_synced, Ok(true)));
+        }
+        metrics::histogram!("alibi_inbox_storing_seconds").record(began.elapsed());
+        Ok(())
     }
 
     pub fn keep_bytes(&self, name: &Name, bytes: Vec<u8>) -> io::Result<()> {
@@ -143,11 +151,17 @@ impl Stores {
         &self.0[index]
     }
 
-    /// Takes a file that the inbox's own folder has handed to the editors and recorded, and counts the bytes read.
-    pub fn keep_file(&self, name: &Name, manifest: Manifest, file: File, read_bytes: Arc<AtomicU64>) -> io::Result<()> {
-        self.keep(name, manifest.size, move |index, member, name| match index {
-            OWN => Ok(()),
-            _ => member.put(name, &manifest, Shared { file: &file, offset: 0, read_bytes: &read_bytes }),
+    /// Takes a file that one store has and has recorded, and counts the bytes read.
+    pub fn keep_file(
+        &self,
+        name: &Name,
+        manifest: Manifest,
+        (holder, file): (usize, File),
+        read_bytes: Arc<AtomicU64>,
+    ) -> io::Result<()> {
+        self.keep(name, manifest.size, move |index, member, name| match index == holder {
+            true => Ok(()),
+            false => member.put(name, &manifest, Shared { file: &file, offset: 0, read_bytes: &read_bytes }),
         })
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Instant;
 
 use alibi_protocol::upload::MAX_FILE_BYTES;
 use parking_lot::Mutex;
@@ -35,10 +36,10 @@ impl Stores {
         self.inspect_those(survey, index, |_| true)
     }
 
-    /// A store may have failed to give a copy only for a moment.
-    pub(super) fn inspect_flawed(&self, survey: &Survey, index: usize) -> Work {
-        let flawed = self.0[index].flawed();
-        self.inspect_those(survey, index, |name| flawed.contains(name))
+    /// A store may have failed to give a copy only for a moment, and a power cut may have spoilt a new one.
+    pub(super) fn inspect_doubtful(&self, survey: &Survey, index: usize, now: Instant) -> Work {
+        let doubtful = self.0[index].doubtful(now);
+        self.inspect_those(survey, index, |name| doubtful.contains(name))
     }
 
     fn inspect_those(&self, survey: &Survey, index: usize, is_due: impl Fn(&&Name) -> bool) -> Work {

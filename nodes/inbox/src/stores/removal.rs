@@ -10,9 +10,9 @@ use alibi_base::BadInput;
 use alibi_protocol::upload::UploadId;
 use anyhow::{Context, ensure};
 
-use super::Stores;
 use super::calls::Wait;
 use super::stock::Standing;
+use super::{Member, Stores};
 use crate::item::{KINDS, Name};
 
 /// Deletes items from every store. Each is given by its name, or by a path that leads to it or into it.
@@ -35,7 +35,7 @@ impl Stores {
         };
         let names = items.iter().map(find).collect::<Result<std::collections::BTreeSet<_>, _>>()?;
         // Every store has the notes before any loses a copy, so a running inbox puts none back.
-        let steps: [fn(&super::Member, &Name) -> io::Result<()>; 2] =
+        let steps: [fn(&Member, &Name) -> io::Result<()>; 2] =
             [|member, name| member.note_removal(name), |member, name| member.medium.remove(&name.to_string())];
         for (step, name) in steps.into_iter().flat_map(|step| names.iter().cloned().map(move |name| (step, name))) {
             for (index, done) in self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)) {
@@ -45,19 +45,29 @@ impl Stores {
         Ok(names.len())
     }
 
-    /// The first of a file's names whose removal is noted neither in this store nor in a majority, which has the
-    /// note of any removal that was finished. This store is given the notes that it lacks.
+    /// The first of a file's names that was never removed. This store is given the notes that it lacks.
     pub fn name_for(&self, id: UploadId, store: usize) -> io::Result<Name> {
         let mut name = Name::of_file(id);
         loop {
             if !self.0[store].notes_removal(&name)? {
-                let asked = name.clone();
-                if !self.by_majority(Wait::READING, move |_, member| member.notes_removal(&asked))?.contains(&true) {
+                if !self.was_removed(name.clone()) {
                     return Ok(name);
                 }
                 self.0[store].note_removal(&name)?;
             }
             name = name.again();
         }
+    }
+
+    /// Every store is heard, unless a majority that has caught up knows of no removal. One that is silent takes no copy either.
+    fn was_removed(&self, name: Name) -> bool {
+        let (ask, mut denials) = (move |_, it: &Member| Ok((it.probe()?, it.notes_removal(&name)?)), 0);
+        for (is_marked, is_noted) in self.start(self.all(), Wait::READING, ask).flat_map(|(_, answer)| answer) {
+            denials += usize::from(is_marked);
+            if is_noted || denials > self.0.len() / 2 {
+                return is_noted;
+            }
+        }
+        false
     }
 }

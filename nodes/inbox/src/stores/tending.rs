@@ -48,7 +48,7 @@ const CHORES: [fn(&Stores, &Survey, usize) -> Duration; 3] = [
         Duration::ZERO
     },
     |stores, muster, index| rest_after(stores.inspect(muster, index)),
-    |stores, muster, index| rest_after(stores.inspect_flawed(muster, index)),
+    |stores, muster, index| rest_after(stores.inspect_doubtful(muster, index, Instant::now())),
 ];
 
 fn rest_after(Work { items, bytes }: Work) -> Duration {

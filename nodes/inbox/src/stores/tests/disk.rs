@@ -38,6 +38,7 @@ pub struct State {
     pub objects: Objects,
     /// It has no room for an item of this kind.
     pub refuses: Option<&'static str>,
+    pub is_folder: bool,
     bare: Objects,
     writes: u64,
 }
@@ -76,6 +77,10 @@ impl Disk {
 impl Medium for Disk {
     fn place(&self) -> String {
         format!("{:p}", self.0)
+    }
+
+    fn folder(&self) -> Option<&std::path::Path> {
+        self.0.lock().is_folder.then_some("".as_ref())
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

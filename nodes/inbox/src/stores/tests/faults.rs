@@ -126,3 +126,35 @@ fn a_write_does_not_wait_for_ever_for_a_store_that_hangs() {
     assert!(site.inbox.by_majority(wait, |_, member| member.medium.try_writing()).is_err());
     site.disks[2].set(Mode::Up);
 }
+
+#[test]
+fn two_buckets_confirm_nothing_while_the_folder_is_still_syncing_and_their_copies_are_read_once_settled() {
+    let site = Site::new(3);
+    site.disks[0].0.lock().is_folder = true;
+    site.disks[0].set(Mode::Hung);
+    let name = crate::Name::for_message();
+    std::thread::scope(|scope| {
+        let keeping = scope.spawn(|| site.inbox.keep_bytes(&name, b"news".into()).unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        let was_confirmed = keeping.is_finished();
+        site.disks[0].set(Mode::Up);
+        assert!(!was_confirmed);
+    });
+    let item = site.message(1).unwrap();
+    site.disks[1].spoil(&item.path, Some(&[0; 9]));
+    site.inbox.inspect_doubtful(&site.inbox.muster(), 1, std::time::Instant::now() + crate::stores::member::SETTLED);
+    site.refill();
+    assert!(site.disks[1].has(&item));
+}
+
+#[test]
+fn stores_that_are_empty_or_not_mounted_do_not_outvote_a_note_of_removal() {
+    let site = Site::new(3);
+    let first = site.file(1).unwrap();
+    site.remove(&first).unwrap();
+    site.disks[1].set(Mode::Unmounted);
+    for _ in 0..20 {
+        site.disks[0].0.lock().objects.clear();
+        assert_ne!(site.file(1).unwrap().name, first.name);
+    }
+}
