@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use alibi_inbox::Name;
 use alibi_inbox::roll::Condition::{Unread, Unwritable, Whole};
 
-use crate::common::{THIS_BUILD, eventually};
+use crate::common::{Network, THIS_BUILD, eventually};
 use crate::load::{Load, file, message, noise};
 use crate::{FOLDERS, PORT, await_copies, await_whole, bucket_at, call_roll, copy, has, lose, site, start};
 
@@ -238,16 +238,29 @@ fn a_store_that_is_listed_twice_is_refused_and_no_error_shows_a_key() {
     assert!(ran.code == Some(2) && !ran.err.contains("hush"), "{ran:?}");
 }
 
+fn start_with_small_store(site: &mut Network, small: &str) {
+    let (address, mount) = (site.address(PORT), format!("mkdir {small} && mount -t tmpfs -o size=64k small {small}"));
+    let inbox = format!("{mount} && exec {THIS_BUILD} inbox --folder a --stores stores.toml --listen {address}");
+    site.program = "unshare".into();
+    site.spawn("a", &["--map-root-user", "--mount", "sh", "-c", &inbox]);
+    eventually("the inbox listens", || TcpStream::connect(&address));
+}
+
+#[test]
+#[ignore = "mounts a small disk, in a namespace of its own"]
+fn a_full_own_folder_costs_no_file() {
+    let mut site = site(THREE);
+    start_with_small_store(&mut site, "a");
+    let stored = file(&site.address(PORT), noise(1, 100_000)).unwrap();
+    assert!(has(&site.path("b"), &stored) && has(&site.path("c"), &stored));
+}
+
 #[test]
 #[ignore = "mounts a small disk, in a namespace of its own"]
 fn a_full_store_costs_no_answer_and_is_not_taken_for_whole() {
     let mut site = site(THREE);
-    let (address, small) = (site.address(PORT), "mkdir c && mount -t tmpfs -o size=64k small c");
-    let inbox = format!("{small} && exec {THIS_BUILD} inbox --folder a --stores stores.toml --listen {address}");
-    site.program = "unshare".into();
-    site.spawn("a", &["--map-root-user", "--mount", "sh", "-c", &inbox]);
-    eventually("the inbox listens", || TcpStream::connect(&address));
-    let load = Load::on(&[address]);
+    start_with_small_store(&mut site, "c");
+    let load = Load::on(&[site.address(PORT)]);
     eventually("the store is full", || {
         load.await_more();
         Some(call_roll(&site, &[])).filter(|it| it.stores[2] == Unwritable).ok_or(())

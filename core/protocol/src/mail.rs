@@ -272,6 +272,14 @@ mod tests {
     }
 
     #[test]
+    fn a_reply_holds_only_for_the_story_under_which_it_was_stored() {
+        let (label, sha256) = (Label { kind: Kind::Reply, id: ItemId([1; 16]), shelf: Shelf([2; 16]) }, Hash::ZERO);
+        let manifest = Manifest { name: label.name_under(Shelf::of_story("sport")), size: 9, sha256 };
+        let held = Held { label, file: editors_file(&manifest), size: 9 };
+        assert_eq!(["sport", "harbour"].map(|story| held.is_from_editor_of(story, sha256)), [true, false]);
+    }
+
+    #[test]
     fn an_editor_lists_reads_and_answers_only_her_own_stories_and_stores_no_item() {
         let given = ["harbour".to_owned()];
         let list = |stories: Option<&[&str]>| {

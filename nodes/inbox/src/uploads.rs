@@ -59,7 +59,7 @@ impl Uploads {
 
     /// Finishes what a crash left, and removes uploads that were abandoned long ago.
     pub fn sweep(&self) {
-        for files in self.places.iter().cloned() {
+        for files in self.places.clone() {
             if let Err(error) = self.stores.ask_one(files.store(), Wait::WRITING, move |_| files.sweep()) {
                 tracing::warn!(%error, "cannot remove abandoned uploads");
             }

@@ -42,7 +42,7 @@ impl Chore {
     }
 }
 
-const CHORES: [fn(&Stores, &Survey, usize) -> Duration; 3] = [
+pub(super) const CHORES: [fn(&Stores, &Survey, usize) -> Duration; 3] = [
     |stores, muster, index| {
         stores.refill(muster, index);
         Duration::ZERO

@@ -158,3 +158,18 @@ fn stores_that_are_empty_or_not_mounted_do_not_outvote_a_note_of_removal() {
         assert_ne!(site.file(1).unwrap().name, first.name);
     }
 }
+
+#[test]
+fn a_stall_does_not_lengthen_the_rest_after_a_chore() {
+    let site = Site::new(1);
+    site.message(1).unwrap();
+    let muster = site.inbox.muster();
+    let rests = || crate::stores::tending::CHORES.map(|chore| chore(&site.inbox, &muster, 0));
+    site.disks[0].set(Mode::Hung);
+    std::thread::scope(|scope| {
+        let stalled = scope.spawn(rests);
+        std::thread::sleep(Duration::from_millis(200));
+        site.disks[0].set(Mode::Up);
+        assert_eq!(stalled.join().unwrap(), rests());
+    });
+}
