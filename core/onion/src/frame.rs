@@ -65,6 +65,8 @@ pub enum Frame<'a> {
     /// For an endpoint that is the first anchor.
     Question(Question),
     Answer(Answer),
+    /// The circuit has passed its count, so no more of any reply may leave.
+    Stop,
 }
 
 /// The endpoint's raw clock in microseconds, before a cell left.

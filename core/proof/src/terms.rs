@@ -82,6 +82,11 @@ impl Terms {
         if lease_age_ms > LEASE_MS {
             return Some(Reason::StaleLease);
         }
+        self.too_slow(timings)
+    }
+
+    /// Why these times are not Proved, if no longer ones would be either.
+    pub fn too_slow(&self, timings: &Timings) -> Option<Reason> {
         if self.timed(timings).any(|(stage, rtt_us)| stage.is_too_slow(rtt_us)) {
             return Some(Reason::TooSlow);
         }

@@ -10,6 +10,7 @@ use alibi_protocol::advice::{Hops, RelayId};
 use foldhash::{HashMap, HashSet};
 
 use crate::course::Course;
+use crate::flight::InFlight;
 
 /// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
 pub const DEFAULT_MAX_UNPROVED: u32 = 3;
@@ -43,7 +44,7 @@ pub struct Counts {
     last_reason: Reason,
 }
 
-/// One circuit has not passed its count, and would not even if every round trip whose times are overdue were Unproved.
+/// One circuit has not passed its count, and would not even if the round trips that are in doubt were Unproved.
 #[derive(Debug, Clone, Copy)]
 pub struct Carrying(pub(crate) LinkId);
 
@@ -201,12 +202,22 @@ impl Counts {
         self.last_reason
     }
 
-    pub fn carrying(&self, course: &Course, wire: &ClientCircuit, now: Stamp) -> Option<Carrying> {
-        // Round trips whose times are overdue are likely to be counted, and a relay that withholds them must gain nothing.
-        let overdue = wire.untimed().chain(course.unreported()).filter(|&it| it + wire.timeout() <= now);
+    /// Whether she has set a count of her own, or asked for never-twice.
+    pub fn is_strict(&self) -> bool {
+        self.max_unproved.or(self.stop_after).is_some() || self.never_twice
+    }
+
+    /// `flights` are all of the circuit's.
+    pub fn carrying<'a>(
+        &self,
+        course: &Course,
+        wire: &ClientCircuit,
+        flights: impl Iterator<Item = &'a InFlight>,
+        now: Stamp,
+    ) -> Option<Carrying> {
+        let in_doubt = flights.filter(|flight| flight.is_in_doubt(self.is_strict(), wire, now)).count();
         let relays = course.context().relays();
-        let is_allowed =
-            !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, overdue.count());
+        let is_allowed = !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, in_doubt);
         is_allowed.then_some(Carrying(course.link))
     }
 

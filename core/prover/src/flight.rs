@@ -20,8 +20,11 @@ pub type Outcome = Result<(Timings, u64), Flaw>;
 pub struct InFlight {
     id: ClaimId,
     under: FreshLease,
-    /// Why it can no longer be Proved, once it has been counted for that.
-    spoiled: Option<(Reason, Counted)>,
+    /// The flaw that it has been told of, and its count, if it was known to be Unproved before it ended.
+    spoiled: Option<Reason>,
+    counted: Option<Counted>,
+    /// Whether her own clock, on which no verdict may rest, says that it is too slow.
+    looks_late: bool,
     /// When its reply was whole.
     replied: Option<Stamp>,
     /// Over TCP: the datagrams among which its cells are, each way.
@@ -58,7 +61,15 @@ impl InFlight {
             .connection
             .as_ref()
             .map(|it| [OWN, ENTRY].map(|end| Span { start: it.before[end], end: it.passed[end] }));
-        Self { id, under, spoiled: None, replied: None, cells: cells.unwrap_or_default() }
+        Self {
+            id,
+            under,
+            spoiled: None,
+            counted: None,
+            looks_late: false,
+            replied: None,
+            cells: cells.unwrap_or_default(),
+        }
     }
 
     pub fn id(&self) -> ClaimId {
@@ -70,6 +81,10 @@ impl InFlight {
     }
 
     pub fn is_counted(&self) -> bool {
+        self.counted.is_some()
+    }
+
+    pub fn is_spoiled(&self) -> bool {
         self.spoiled.is_some()
     }
 
@@ -104,6 +119,8 @@ impl InFlight {
             None | Some(Finding::SentOnce) => outcome,
             Some(Finding::Resent) => Err(Flaw::Lost),
             Some(Finding::Unacknowledged) if wire.is_open() => return None,
+            // No report could have made a proof of these, and they may show a diversion.
+            Some(_) if outcome.is_ok_and(|(timings, _)| course.terms().too_slow(&timings).is_some()) => outcome,
             Some(Finding::Unacknowledged) => Err(Flaw::Closed),
         };
         Some(Settled { id: self.id, outcome })
@@ -111,8 +128,32 @@ impl InFlight {
 
     /// Counts it at once, so that its circuit can stop before a resend. `cells` is a guess at all that it will have.
     pub fn spoil(&mut self, course: &Course, flaw: Flaw, cells: u32, counts: &mut Counts, now: Stamp) {
-        let reason = reason(flaw, course.timing());
-        self.spoiled.get_or_insert_with(|| (reason, counts.unproved(course.context().relays(), reason, cells, now)));
+        let reason = *self.spoiled.get_or_insert(reason(flaw, course.timing()));
+        self.count(course, reason, cells, counts, now);
+    }
+
+    /// The same, if the times that it has so far are already too long. It goes on being timed, for its receipt.
+    pub fn take_times(&mut self, course: &Course, timings: &Timings, cells: u32, counts: &mut Counts, now: Stamp) {
+        if let Some(reason) = course.terms().too_slow(timings) {
+            self.count(course, if course.is_anyway() { Reason::SentAnyway } else { reason }, cells, counts, now);
+        }
+    }
+
+    pub fn take_hint(&mut self, course: &Course, likely: &Timings) {
+        self.looks_late = course.terms().too_slow(likely).is_some();
+    }
+
+    /// Whether to take it for Unproved until its verdict comes, when deciding if more payload may leave.
+    ///
+    /// Under a strict count any reply is enough. Otherwise it takes a sign, since bulk always has several replies whose
+    /// verdicts are on their way. Overdue times are one, for a relay that withholds them must gain nothing.
+    pub(crate) fn is_in_doubt(&self, is_strict: bool, wire: &ClientCircuit, now: Stamp) -> bool {
+        let awaits_verdict = self.replied.is_some_and(|replied| is_strict || replied + wire.timeout() <= now);
+        !self.is_counted() && (self.looks_late || awaits_verdict)
+    }
+
+    fn count(&mut self, course: &Course, reason: Reason, cells: u32, counts: &mut Counts, now: Stamp) {
+        self.counted.get_or_insert_with(|| counts.unproved(course.context().relays(), reason, cells, now));
     }
 
     /// Judges and counts it.
@@ -127,7 +168,7 @@ impl InFlight {
     ) -> Timed {
         assert_eq!((self.id, self.under.link), (id, course.link), "a round trip ends as it was settled");
         let outcome = outcome.map_err(|flaw| reason(flaw, course.timing()));
-        let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), |(reason, _)| Err(reason)));
+        let outcome = outcome.and_then(|timed| self.spoiled.map_or(Ok(timed), Err));
         let outcome = if course.is_anyway() { Err(Reason::SentAnyway) } else { outcome };
         let timed = outcome.as_ref().ok().map(|(timings, left_us)| (timings, *left_us));
         let lease_age_ms = leases.age_ms(&self.under, course, timed, now);
@@ -136,8 +177,7 @@ impl InFlight {
 
         let relays = course.context().relays();
         if let Verdict::Unproved(reason) = verdict {
-            let counted =
-                self.spoiled.map_or_else(|| counts.unproved(relays, reason, cells, now), |(_, counted)| counted);
+            let counted = self.counted.unwrap_or_else(|| counts.unproved(relays, reason, cells, now));
             counts.ended(relays, counted, cells, now);
         } else {
             counts.proved(relays, cells, self.replied.unwrap_or(now));

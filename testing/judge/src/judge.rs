@@ -85,12 +85,12 @@ impl Judge {
     /// Returns whether the payload truly broke its policy.
     fn check(&mut self, trip: &Trip, sent: &Sent) -> bool {
         let unused = || SessionUse::new(trip.client, self.world.clients[trip.client].max_unproved);
-        self.sessions.entry(sent.id.session).or_insert_with(unused).note(sent, trip.policy.never_twice);
+        let is_virtual = self.world.clients[trip.client].is_virtual;
+        self.sessions.entry(sent.id.session).or_insert_with(unused).note(trip, sent, is_virtual);
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
         let (counts, world) = (&mut self.summary.totals.whole_run, &self.world);
-        let is_virtual = world.clients[trip.client].is_virtual;
         counts.detoured += u64::from(detoured);
         counts.echo_sent += u64::from(is_virtual);
         counts.echo_detoured += u64::from(is_virtual && detoured);

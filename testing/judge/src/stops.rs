@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::{Sent, TripId};
+use crate::{Sent, Trip, TripId};
 
 /// The count for a client who gave none.
 const DEFAULT_COUNT: u32 = 3;
@@ -52,8 +52,20 @@ impl SessionUse {
         self.max_unproved.is_none() && !self.never_twice
     }
 
-    pub fn note(&mut self, sent: &Sent, never_twice: bool) {
-        self.never_twice |= never_twice;
+    /// From when she had to take a round trip for Unproved, whenever she counted it. That is from its reply if her own clock
+    /// had timed it by then, or if her count is strict, and so allows no doubt. The log's verdict counts from when it came.
+    fn unproved_from_us(&self, trip: &Trip, sent: &Sent, is_virtual: bool) -> Option<i64> {
+        let judged_us = sent.judged_us?;
+        let is_her_verdict = sent.saved_us.is_none_or(|saved_us| judged_us < saved_us);
+        let is_strict = self.max_unproved.is_some() || trip.policy.never_twice;
+        let was_timed = !is_virtual && trip.reason.as_deref() == Some("too_slow");
+        let replied_us = sent.replied_us.filter(|_| is_her_verdict && (is_strict || was_timed));
+        Some(judged_us.min(replied_us.unwrap_or(judged_us)))
+    }
+
+    pub fn note(&mut self, trip: &Trip, sent: &Sent, is_virtual: bool) {
+        self.never_twice |= trip.policy.never_twice;
+        let unproved_us = self.unproved_from_us(trip, sent, is_virtual);
         let (last_payload, may_fade) = ((sent.last_payload_us, sent.id), self.may_fade());
         let unused = || CircuitUse { first_sent_us: sent.sent_us, last_payload, endings: Vec::new() };
         let circuit = self.circuits.entry(sent.relays.clone()).or_insert_with(unused);
@@ -61,8 +73,8 @@ impl SessionUse {
         if last_payload.0 > circuit.last_payload.0 {
             circuit.last_payload = last_payload;
         }
-        if let Some(at_us) = sent.judged_us.or(sent.replied_us.filter(|_| may_fade)) {
-            circuit.endings.push(Ending { at_us, unproved: sent.judged_us.is_some(), cells: sent.least_cells() });
+        if let Some(at_us) = unproved_us.or(sent.replied_us.filter(|_| may_fade)) {
+            circuit.endings.push(Ending { at_us, unproved: unproved_us.is_some(), cells: sent.least_cells() });
         }
     }
 

@@ -324,6 +324,18 @@ fn payload_must_stop_once_the_count_is_passed() {
 }
 
 #[test]
+fn a_round_trip_counts_from_its_reply_however_late_she_counted_it_unless_only_the_log_knew() {
+    let counted_at = |judged_s, saved_s| {
+        let mut records = Vec::from_iter((0..4).map(unproved).chain([honest(4)]));
+        let last = &mut records[3].sent;
+        (last.judged_us, last.saved_us) = (Some(judged_s * SECOND), Some(saved_s * SECOND));
+        records
+    };
+    expect(&[], &counted_at(5, 6), &[Fault::PayloadAfterCount]);
+    expect(&[], &counted_at(6, 6), &[]);
+}
+
+#[test]
 fn a_count_fades_only_for_a_default_never_once_session_with_two_recent_stops() {
     // Some circuits are stopped. Then another has three Unproved, some Proved, a fourth Unproved, and more payload.
     let overruns = |stopped: usize, from_s: i64, proved: i64, edit: &dyn Fn(&mut Record)| {

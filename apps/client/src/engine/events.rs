@@ -59,7 +59,8 @@ impl Core {
             // Streams resend their own pieces, and would only be ended by leaving an instance that has merely stalled.
             WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
             WireEvent::Warned => circuit.health.warned(turn),
-            WireEvent::Spoiled { trip, flaw } => self.spoiled(id, trip, flaw, turn),
+            WireEvent::Spoiled { trip, flaw } => self.foresee(id, trip, Err(flaw), turn),
+            WireEvent::AtLeast { trip, timings, likely } => self.timed_so_far(id, trip, timings, &likely, turn),
             WireEvent::ReplyBegan { trip } => self.reply_began(id, trip),
             WireEvent::Replied { trip, reply } => {
                 circuit.health.heard_endpoint(turn.now);

@@ -18,6 +18,8 @@ impl Core {
         if circuit.role == Role::Trying || matches!(self.progress.activity, Activity::Until(_)) {
             self.progress.enter(Activity::Free);
         }
+        let owed = circuit.proving.iter().flat_map(|it| it.flights.values()).filter_map(|it| it.left.as_ref());
+        service.unexplained += owed.filter(|it| it.owed.is_counted() && !it.owed.is_spoiled()).count() as u32;
         // Round trips in flight count as one, lest a relay swallow them unnoticed.
         service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
         let resent = circuit.proving.as_ref().and_then(|proving| proving.course.resent());
@@ -74,12 +76,19 @@ impl Core {
     pub(super) fn heed_counts(&mut self, turn: &mut Turn) {
         let barred = self.session_bar(turn).is_some();
         for id in self.circuits.ids() {
-            if self.counts.has_stopped(&self.circuits[id].relays) && !self.awaits_verdicts(id) {
+            let is_stopped = self.counts.has_stopped(&self.circuits[id].relays) && !self.awaits_verdicts(id);
+            if is_stopped {
                 self.leave(id, Ending::Stopped { explained: false }, turn);
             } else if barred {
                 self.leave(id, Ending::Closed, turn);
             }
-            self.reset_if_stopped(id);
+            let circuit = &mut self.circuits[id];
+            match circuit.link() {
+                _ if circuit.proving.is_none() || !is_stopped && self.counts.spent().is_none() => {}
+                // A kernel would go on sending, and resending, what the circuit had given it.
+                Link::Tcp => circuit.close(),
+                Link::Udp => circuit.wire.stop_both_ways(turn.now, self.counts.is_strict()),
+            }
         }
     }
 }

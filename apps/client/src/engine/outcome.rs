@@ -5,6 +5,7 @@ use alibi_onion::LinkId;
 use alibi_onion::client::{Flaw, Passage, Trip};
 use alibi_proof::Timings;
 use alibi_protocol::service::{Failure, Reply};
+use alibi_records::receipts::Link;
 
 use super::outbox::Mark;
 use super::state::Core;
@@ -44,16 +45,35 @@ impl Core {
         turn.act(Action::Tell(at, sent));
     }
 
-    pub(super) fn spoiled(&mut self, id: LinkId, trip: Trip, flaw: Flaw, turn: &mut Turn) {
+    /// Takes a flaw of a round trip that has yet to end, or its times so far, and counts it if they rule out its proof.
+    pub(super) fn foresee(&mut self, id: LinkId, trip: Trip, known: Result<Timings, Flaw>, turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        if let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), .. }) = proving.flights.get_mut(&trip)
-            && !owed.is_counted()
-        {
-            let cells = *cells + if owed.replied().is_some() { 0 } else { proving.reply_cells };
-            owed.spoil(&proving.course, flaw, cells, &mut self.counts, turn.now);
-            proving.service.lost += 1;
+        let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), .. }) = proving.flights.get_mut(&trip) else {
+            return;
+        };
+        let (was_counted, cells) = (owed.is_counted(), *cells + owed.replied().map_or(proving.reply_cells, |_| 0));
+        match known {
+            Ok(timings) => owed.take_times(&proving.course, &timings, cells, &mut self.counts, turn.now),
+            Err(flaw) => {
+                proving.service.lost += u32::from(!owed.is_spoiled());
+                owed.spoil(&proving.course, flaw, cells, &mut self.counts, turn.now);
+            }
+        }
+        if owed.is_counted() && !was_counted {
             turn.tell(Event::Counted { tag: attempt.offer.tag });
             self.heed_counts(turn);
+        }
+    }
+
+    pub(super) fn timed_so_far(&mut self, id: LinkId, trip: Trip, timings: Timings, likely: &Timings, turn: &mut Turn) {
+        let Some(proving) = &mut self.circuits[id].proving else { return };
+        if let Some(Flight { left: Some(left), .. }) = proving.flights.get_mut(&trip) {
+            left.owed.take_hint(&proving.course, likely);
+        }
+        // A count that fades must first get the credit of earlier replies. The doubt holds payload back meanwhile, though
+        // not what a kernel has.
+        if self.counts.is_strict() || self.circuits[id].link() == Link::Tcp {
+            self.foresee(id, trip, Ok(timings), turn);
         }
     }
 
@@ -99,7 +119,9 @@ impl Core {
 
     /// Gives a round trip its one claim. `outcome` has its times, and the endpoint's clock as its reply left.
     pub(super) fn finished(&mut self, id: LinkId, trip: Trip, outcome: Result<(Timings, u64), Flaw>, turn: &mut Turn) {
-        let Some(settled) = self.settle(id, trip, outcome) else { return };
+        let Some(settled) = self.settle(id, trip, outcome) else {
+            return self.foresee(id, trip, outcome.map(|(timings, _)| timings), turn);
+        };
         let (circuit, outcome) = (&mut self.circuits[id], settled.outcome());
         let Some(Flight { attempt, cells, left, .. }) =
             circuit.proving.as_mut().and_then(|it| it.flights.remove(&trip))
@@ -108,7 +130,7 @@ impl Core {
         };
         let Left { owed, first_payload, last_payload } = left.expect("only what has left is settled");
         let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
-        self.learn_from(id, outcome.map(|(timings, _)| timings), cells, was_counted, turn);
+        self.learn_from(id, outcome.map(|(timings, _)| timings), cells, owed.is_spoiled(), turn);
 
         let Circuit { proving: Some(proving), endpoint, .. } = &mut self.circuits[id] else { return };
         let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
@@ -152,7 +174,7 @@ impl Core {
         id: LinkId,
         outcome: Result<Timings, Flaw>,
         cells: u32,
-        was_counted: bool,
+        was_spoiled: bool,
         turn: &mut Turn,
     ) {
         let Circuit { proving: Some(proving), health, role, .. } = &mut self.circuits[id] else { return };
@@ -166,7 +188,7 @@ impl Core {
         if is_held && outcome.is_ok() && slack_us.is_none() {
             health.doubt(turn);
         }
-        let (service, counts) = (&mut proving.service, u32::from(!was_counted));
+        let (service, counts) = (&mut proving.service, u32::from(!was_spoiled));
         service.cells += cells;
         match (outcome, slack_us) {
             (_, Some(0..)) => {}

@@ -135,10 +135,12 @@ impl Core {
 
     /// The prover's word that payload may leave on a circuit that is fit.
     fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
-        let (course, wire) = (&circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?.course, &circuit.wire);
+        let proving = circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?;
+        let (course, wire) = (&proving.course, &circuit.wire);
+        let owed = proving.flights.values().filter_map(|flight| Some(&flight.left.as_ref()?.owed));
         let (lease, session) =
             (self.leases.fresh_for(course, wire, now)?, self.session.as_ref()?.as_open(circuit.moment(now)?)?);
-        Clearance::new(course, lease, session, self.counts.carrying(course, wire, now)?)
+        Clearance::new(course, lease, session, self.counts.carrying(course, wire, owed, now)?)
     }
 
     /// Has the attempts wait again that a circuit holds for its pace or a cue, if they should no longer leave by it.
@@ -239,7 +241,7 @@ impl Core {
 
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, id: LinkId, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
-        // All else was found in order, so only overdue times can be why there is none.
+        // All else was found in order, so only awaited verdicts can be why there is none.
         let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
             return Some((attempt, Cause::Busy.into()));
         };

@@ -79,15 +79,4 @@ impl Core {
         proving.unsettled.extend(settled.is_none().then_some((trip, outcome)));
         settled
     }
-
-    /// A kernel would go on sending, and resending, what a stopped circuit had given it.
-    pub(super) fn reset_if_stopped(&mut self, id: LinkId) {
-        let circuit = &mut self.circuits[id];
-        if circuit.link() == Link::Tcp
-            && circuit.proving.is_some()
-            && (self.counts.has_stopped(&circuit.relays) || self.counts.spent().is_some())
-        {
-            circuit.close();
-        }
-    }
 }

@@ -31,6 +31,13 @@ pub enum Event {
     ReplyBegan {
         trip: Trip,
     },
+    /// A pair has lengthened a stage of an unfinished round trip, whose times will be at least these.
+    AtLeast {
+        trip: Trip,
+        timings: Timings,
+        /// The same with what her own clock shows of the first stage. Under `echo` that is only a reason for doubt.
+        likely: Timings,
+    },
     /// The whole reply is here. Its timings follow at once, or under `echo` with the first anchor's answer.
     Replied {
         trip: Trip,

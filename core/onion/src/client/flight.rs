@@ -1,6 +1,6 @@
 //! One round trip or probe, from the client's side: its cells, their timings, and what it still lacks.
 //!
-//! [`Timings`] are made in one place, when every cell has been counted in: each request cell was sent once and has a
+//! It finishes with [`Timings`] in one place, when every cell has been counted in: each request cell was sent once and has a
 //! hold, each reply cell was paired, and, under `echo`, a question that was made after it has reached the first anchor.
 //! A flaw is never cleared, and is set before anything is sent or asked for a second time.
 
@@ -224,12 +224,14 @@ impl Flight {
 
     /// Takes an answer from the first anchor.
     pub fn answered(&mut self, answer: &Answer, shared: &mut CircuitState) {
+        let before_us = self.pairs.sum_us();
         self.pairs.echo(answer).unwrap_or_else(|flaw| self.spoil(flaw, shared));
-        self.settle(shared);
+        self.settle(before_us, shared);
     }
 
     /// Takes a frame from the endpoint, whose payload cells are `gap` apart.
     pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, gap: Duration, shared: &mut CircuitState) {
+        let before_us = self.pairs.sum_us();
         match frame {
             Frame::Reply { held, chunk, .. } if self.is_sent() && self.reply.add(chunk, shared.shape) => {
                 self.reply_cell(cell, held, chunk, shared);
@@ -245,7 +247,7 @@ impl Flight {
             }
             _ => {}
         }
-        self.settle(shared);
+        self.settle(before_us, shared);
     }
 
     fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut CircuitState) {
@@ -354,6 +356,17 @@ impl Flight {
         }
     }
 
+    pub fn awaits_reply(&self) -> bool {
+        !self.is_probe() && self.replied.is_none()
+    }
+
+    /// Asks after its reply soon, however slow its service is.
+    pub fn lose_patience(&mut self, now: Stamp, shared: &CircuitState) {
+        if self.awaiting == Awaiting::Reply {
+            self.due = self.due.min(now + shared.timeout());
+        }
+    }
+
     pub fn fail(&mut self, flaw: Flaw, shared: &mut CircuitState) {
         self.finish(Err(self.flaw.unwrap_or(flaw)), shared);
     }
@@ -371,15 +384,21 @@ impl Flight {
         (!self.unpaired.is_empty()).then_some(Flaw::Lost).or(self.needed_question().map(|_| Flaw::NoEcho))
     }
 
-    fn settle(&mut self, shared: &mut CircuitState) {
-        if !self.reply.is_whole() {
-            return;
-        }
-        if let Some(flaw) = self.flaw {
-            self.fail(flaw, shared);
-        } else if self.lack().is_none() {
-            let timing = if shared.echo.is_some() { Timing::Echo } else { Timing::Own };
-            self.finish(Ok(self.pairs.timings(shared.shape, timing)), shared);
+    /// `before_us` is the sum of its times before the latest news.
+    fn settle(&mut self, before_us: u64, shared: &mut CircuitState) {
+        let timing = if shared.echo.is_some() { Timing::Echo } else { Timing::Own };
+        let timings = || self.pairs.timings(shared.shape, timing);
+        match self.flaw {
+            Some(flaw) if self.reply.is_whole() => self.fail(flaw, shared),
+            None if self.reply.is_whole() && self.lack().is_none() => self.finish(Ok(timings()), shared),
+            None if self.pairs.sum_us() != before_us && !self.is_probe() => {
+                shared.events.push_back(Event::AtLeast {
+                    trip: self.trip,
+                    timings: timings(),
+                    likely: self.pairs.likely(shared.shape),
+                });
+            }
+            _ => {}
         }
     }
 

@@ -68,6 +68,7 @@ pub struct ClientCircuit {
     inbound: control::Inbound,
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
+    stop_due: Option<Stamp>,
     last_sent: Stamp,
     prompt: bool,
     /// The packets that have left or come beside round trips and their questions, since that was last asked.
@@ -128,6 +129,7 @@ impl ClientCircuit {
             outbound: control::Outbound::new(),
             inbound: control::Inbound::default(),
             confirm_by: None,
+            stop_due: None,
             last_sent: now,
             prompt: false,
             upkeep: 0,
@@ -275,6 +277,19 @@ impl ClientCircuit {
         self.each_flight(Flight::stop_payload);
     }
 
+    /// The same, and tells the endpoint to send no more of those replies. What it has sent by then is still timed.
+    ///
+    /// Unless it is `at_once`, that word waits until the replies that are already streaming have had time to end.
+    pub fn stop_both_ways(&mut self, now: Stamp, at_once: bool) {
+        self.stop_due.get_or_insert(if at_once { now } else { now + self.shared.grace() });
+        self.stop_payload();
+    }
+
+    /// When to tell the endpoint so, for as long as it may owe a reply.
+    fn stop_due(&self) -> Option<Stamp> {
+        self.stop_due.filter(|_| self.flights.iter().any(Flight::awaits_reply))
+    }
+
     /// Drops a round trip of which no cell has left, with no event. Returns whether it was one.
     pub fn take_back(&mut self, trip: Trip) -> bool {
         let place = self.flights.iter().position(|flight| flight.trip == trip && !flight.has_begun());
@@ -357,7 +372,7 @@ impl ClientCircuit {
                 });
                 let echo =
                     echo.and_then(|echo| echo.deadline(&self.pacer, self.unsent_cells(), self.shared.lateness()));
-                let others = [self.outbound.deadline(), self.confirm_by, echo, Some(self.idle_at())];
+                let others = [self.outbound.deadline(), self.confirm_by, self.stop_due(), echo, Some(self.idle_at())];
                 flights.chain(others.into_iter().flatten()).min()
             }
         }

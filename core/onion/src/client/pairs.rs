@@ -51,6 +51,8 @@ pub struct Pairs {
     unechoed: Vec<Unechoed>,
     rtt_us: u32,
     stages_us: [u32; MOST_RELAYS],
+    /// The first stage by her own clock, under either timing. No result takes it from here.
+    hint_us: u32,
 }
 
 impl Pairs {
@@ -68,6 +70,7 @@ impl Pairs {
         }
         let came = planted::arrival(cell.now, sent);
         let up_to = |turn: Option<Turn>| own_stage_us(came, sent, turn?);
+        self.hint_us = self.hint_us.max(up_to(turns().next()).unwrap_or(0));
         if let Some(cue_us) = cue_us {
             let at_endpoint_us = (cell.left_us as u32).wrapping_sub(held.hold_us);
             let arrived_us = held.stamps.first().map_or(at_endpoint_us, |stamp| u32::from_be_bytes(*stamp));
@@ -123,7 +126,18 @@ impl Pairs {
         self.unechoed.clear();
     }
 
-    /// The caller has counted every cell in.
+    /// It changes whenever a time does.
+    pub fn sum_us(&self) -> u64 {
+        self.stages_us.into_iter().chain([self.hint_us]).map(u64::from).sum()
+    }
+
+    pub fn likely(&self, shape: Shape) -> Timings {
+        let mut stages_us = self.stages_us;
+        stages_us[0] = stages_us[0].max(self.hint_us);
+        Timings::summed(&stages_us[..shape.stages()])
+    }
+
+    /// They are the round trip's only once every cell has been counted in.
     pub fn timings(&self, shape: Shape, timing: Timing) -> Timings {
         let stages_us = &self.stages_us[..shape.stages()];
         match timing {

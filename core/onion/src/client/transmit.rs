@@ -143,6 +143,14 @@ impl ClientCircuit {
 
     fn send_the_rest(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
+        // It goes alone, since an endpoint reads nothing past a frame that it lacks.
+        if self.stop_due().is_some_and(|due| due <= now) {
+            self.stop_due = Some(now + 2 * self.shared.timeout());
+            self.each_flight(|flight, shared| flight.lose_patience(now, shared));
+            let mut draft = self.draft();
+            draft.push(&Frame::Stop);
+            self.onion.send(&mut draft.cell, draft.depth, None, 0, out);
+        }
         let mut asks = asks.iter().peekable();
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();

@@ -55,6 +55,7 @@ pub struct Circuit {
     building: Option<Box<Building>>,
     heard: Stamp,
     floor: Trip,
+    is_stopped: bool,
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
     notices: Notices,
@@ -90,6 +91,7 @@ impl Circuit {
             })),
             heard: now,
             floor: 0,
+            is_stopped: false,
             jobs: BTreeMap::new(),
             job_bytes: 0,
             notices: Notices::default(),
@@ -163,6 +165,11 @@ impl Circuit {
         let (now, circuit, shape) = (arrival.now, arrival.handle, self.mode.shape);
         match frame {
             Frame::Floor(floor) => self.raise_floor(floor),
+            Frame::Stop => {
+                self.is_stopped = true;
+                self.jobs.values_mut().filter(|job| !job.is_probe).for_each(Job::stop);
+            }
+            Frame::Request { .. } | Frame::Resend { .. } if self.is_stopped => {}
             Frame::Request { trip, gap_us, chunk } if self.mode.carries_payload && arrival.has_room => {
                 self.pacer.gap = Duration::from_micros(gap_us.into());
                 self.start(trip, false, arrival.tag)?;

@@ -69,6 +69,12 @@ impl Job {
         }
     }
 
+    /// Sends no more of its reply, which then counts as lost.
+    pub fn stop(&mut self) {
+        self.unsent = Chunks::default();
+        self.reply.get_or_insert_default();
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }

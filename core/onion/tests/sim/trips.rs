@@ -169,6 +169,26 @@ fn a_client_that_stops_at_a_flaw_lets_no_resend_leave_either_end() {
 }
 
 #[test]
+fn a_stop_keeps_back_the_replies_that_have_yet_to_leave_even_if_its_first_word_is_lost() {
+    for (at_once, is_lost) in [(true, false), (true, true), (false, false)] {
+        let mut net = Network::open(7, Own);
+        net.service_time = ms(400);
+        let slow = net.send(request(400, 400), 1);
+        net.run(ms(100));
+        net.service_time = ms(0);
+        let prompt = net.send(request(400, 400), 2);
+        net.run(ms(5));
+        if is_lost {
+            net.drop_nth(0, |packet| packet.from == CLIENT);
+        }
+        net.client.stop_both_ways(net.now(CLIENT), at_once);
+        net.run(ms(1000));
+        assert!(net.outcome(prompt).is_ok() && net.outcome(slow).is_err());
+        assert!(!net.log.iter().any(|packet| packet.from == ENDPOINT && packet.tag == 1));
+    }
+}
+
+#[test]
 fn stopping_cuts_a_long_request_short_and_each_cell_that_left_was_announced() {
     let mut net = Network::open(8, Own);
     let trip = net.send(request(MAX_MESSAGE_BYTES, 1), 1);

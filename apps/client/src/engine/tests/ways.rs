@@ -7,7 +7,7 @@ use alibi_records::receipts::{Basis, Link};
 
 use super::TIMINGS;
 use super::history::Trip;
-use super::sim::{CLIENT, RELAYS, Sim};
+use super::sim::{CLIENT, ENDPOINT, RELAYS, Sim};
 use crate::{Event, Refusal};
 
 fn with_tcp(seed: u64, timing: Timing, mtu: usize) -> Sim {
@@ -125,6 +125,50 @@ fn a_circuit_that_passes_its_count_has_its_connection_reset_in_that_very_turn() 
         sim.run(Duration::from_micros(100));
     }
     assert!(!sim.tcp.open.contains_key(&link));
+}
+
+#[test]
+fn no_write_follows_the_reply_that_passes_the_count_though_its_verdict_is_still_to_come() {
+    let faults: [fn(&mut Sim); 3] = [
+        |sim| sim.diversion = Duration::from_millis(45),
+        |sim| sim.diversion_back = Duration::from_millis(45),
+        |sim| sim.tcp.resends = [false, true],
+    ];
+    let cases = TIMINGS.into_iter().flat_map(|timing| [None, Some(0)].map(|most| (timing, most)));
+    for ((timing, most), mtu) in cases.flat_map(|case| [(case, 0), (case, usize::MAX)]) {
+        for fault in &faults[..if mtu == 0 && most.is_some() { 3 } else { 2 }] {
+            let mut sim = Sim::new(1, |profile| (profile.timing, profile.max_unproved) = (timing, most));
+            (sim.shared.has_tcp, sim.mtu) = (true, mtu);
+            let (circuit, allowed) = (sim.try_one().circuit(), most.unwrap_or(3) as usize + 1);
+            fault(&mut sim);
+            for _ in 0..=allowed {
+                let own = sim.offer();
+                let ends = |event: &Event| matches!(event, Event::Replied { tag, .. } | Event::Ended { tag, .. } | Event::Refused { tag, .. } if *tag == own);
+                while !sim.events.iter().any(|(_, event)| ends(event)) {
+                    sim.run(Duration::from_micros(200));
+                }
+            }
+            sim.run_s(5);
+            let trips = Vec::from_iter(sim.history().into_values().skip(1).filter(|trip| trip.circuit() == circuit));
+            assert!((1..=allowed).contains(&trips.len()), "{timing:?}, {most:?}, {mtu}: {}", trips.len());
+            assert!(!trips.iter().any(Trip::is_proved));
+        }
+    }
+}
+
+#[test]
+fn a_late_reply_counts_as_it_comes_and_keeps_its_times_though_its_connection_is_reset() {
+    for (timing, mtu) in [(Timing::Own, 0), (Timing::Echo, usize::MAX), (Timing::Echo, 0)] {
+        let mut sim = Sim::new(1, |profile| (profile.timing, profile.max_unproved) = (timing, Some(0)));
+        (sim.shared.has_tcp, sim.mtu) = (true, mtu);
+        assert!(sim.try_one().is_proved());
+        sim.detour = Box::new(|_, to, _| Some(Duration::from_millis(45) * u32::from(to == ENDPOINT)));
+        let trip = sim.try_one();
+        assert_eq!(trip.counted.map(|event| sim.events[event].0), trip.replied);
+        // An echo cannot come by a connection that is gone.
+        let reason = if (timing, mtu) == (Timing::Echo, 0) { Reason::TimedOut } else { Reason::TooSlow };
+        assert_eq!(trip.verdict(), Some(Verdict::Unproved(reason)), "{timing:?} {mtu}");
+    }
 }
 
 #[test]
