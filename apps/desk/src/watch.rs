@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{Hash, PublicKey};
 use alibi_log::Shards;
 use alibi_log::activity::{Activity, ReadActivity};
-use alibi_records::receipts::Circuits;
+use alibi_records::receipts::{Circuits, Day};
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize, Serializer};
@@ -55,6 +55,9 @@ pub struct State {
 struct Kept {
     /// For each shard, its epoch and where to read on.
     read: BTreeMap<u16, (String, u64)>,
+    /// The day on which each was last read to its end. A shard that is restored or new is read from there.
+    #[serde(default)]
+    read_on: BTreeMap<u16, Day>,
     alerts: Alerts,
 }
 
@@ -96,6 +99,11 @@ impl Watch {
     pub async fn follow(&self) {
         let mut shards = self.find().await;
         loop {
+            self.state.send_modify(|State { kept, .. }| {
+                if let Some(&earliest) = kept.read_on.values().min() {
+                    shards.numbers().for_each(|shard| _ = kept.read_on.entry(shard).or_insert(earliest));
+                }
+            });
             let reads = join_all(shards.numbers().map(|shard| self.follow_shard(&shards, shard)));
             let found = tokio::select! {
                 _ = reads, if !shards.numbers().is_empty() => unreachable!("each goes on for ever"),
@@ -119,10 +127,11 @@ impl Watch {
     async fn follow_shard(&self, shards: &Shards, shard: u16) {
         // A restored shard has other records at the same places.
         let epoch = shards.register(shard).map(|held| held.epoch.to_string()).unwrap_or_default();
+        let since = self.state.borrow().kept.read_on.get(&shard).copied();
         loop {
             let (began, read) = (Instant::now(), self.state.borrow().kept.read.get(&shard).cloned());
             let from = read.filter(|(read_in, _)| *read_in == epoch).map(|(_, from)| from);
-            let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from })).await;
+            let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from, since })).await;
             let told = told.unwrap_or_else(|_| Err(anyhow!("log shard {shard} does not answer")));
             match self.note(Part::Shard(shard), told.context("Alerts will be late")) {
                 Some(activity) => {
@@ -149,7 +158,7 @@ impl Watch {
     }
 
     fn take(&self, shard: u16, epoch: &str, activity: &Activity) {
-        let (now_ms, mut has_alert) = (unix_ms(SystemTime::now()), false);
+        let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), false);
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
             // A desk that was paused, or asleep, was not watching.
@@ -157,7 +166,7 @@ impl Watch {
                 .get(&shard)
                 .is_some_and(|at_ms| Duration::from_millis(now_ms.abs_diff(*at_ms)) < 2 * ANSWER_TIME);
             for ((_, key), found) in &activity.shifts {
-                has_alert |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
+                has_news |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
             }
             if is_live {
                 activity.counts.iter().for_each(|(story, counts)| stories.count(story, *counts, now_ms));
@@ -166,12 +175,15 @@ impl Watch {
                 }
             }
             current.extend(activity.is_last.then_some((shard, now_ms)));
+            if let Some(today) = activity.today.filter(|_| activity.is_last) {
+                has_news |= kept.read_on.insert(shard, today) != Some(today);
+            }
             kept.read.insert(shard, (epoch.into(), activity.next));
         });
         if activity.has_delivery {
             self.delivered.notify_one();
         }
-        if has_alert {
+        if has_news {
             self.save();
         }
     }

@@ -121,3 +121,25 @@ async fn an_alert_on_which_her_program_fails_is_tried_again_only_after_the_next(
     let alerts = alerts_until(&room, "editor", 50_000).await;
     assert_eq!(alerts[1]["during_us"], 50_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_desk_raises_what_it_missed_days_ago_in_a_shard_where_it_has_no_place() {
+    let mut room = Newsroom::start().await;
+    let (running, kept) = (desk(&room, "editor"), room.rig.path().join("editor/data/desk/alerts.json"));
+    shift(&room, "first", 40_000).await;
+    eventually("its place", async || std::fs::metadata(&kept).ok()).await.unwrap();
+    drop(running);
+    room.rig.add_shard(1).await.unwrap();
+    let ana = room.reporter("second", never(&["RU"])).await.identity;
+    shift_of(&room, room.session(ana, 1, "second", never(&["RU"])), 50_000).await;
+
+    // The replicas move into this process, whose clock can be stepped.
+    room.rig.logs.retain(|(shard, _), _| *shard == 0);
+    alibi_net::clock::adjust(2 * 86_400_000, 0);
+    let mut replicas = Vec::new();
+    for number in 0..alibi_logbench::REPLICAS {
+        replicas.push(alibi_log::Server::start(&room.rig.log_home(1, number)).await.unwrap());
+    }
+    let _running = desk(&room, "editor");
+    alerts_until(&room, "editor", 50_000).await;
+}

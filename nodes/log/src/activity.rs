@@ -29,12 +29,13 @@ const MOST_CIRCUITS: usize = 200;
 /// Asks what came next in all the stories that this key may read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReadActivity {
-    /// The `next` of an earlier reply in this epoch. `None` is the start of the shard's present day.
+    /// The `next` of an earlier reply in this epoch. `None` is the start of the day `since`, or else of the shard's present day.
     pub from: Option<u64>,
+    pub since: Option<Day>,
 }
 
 impl Call for ReadActivity {
-    const NAME: &'static str = "log.activity";
+    const NAME: &'static str = "log.activity.2";
     const MAX_REPLY: usize = Read::MAX_REPLY;
     type Reply = Reply<Activity>;
 }
@@ -55,6 +56,8 @@ pub struct Activity {
     pub next: u64,
     /// Whether that was all that had been saved before the call.
     pub is_last: bool,
+    /// The shard's date as the call began, if its replicas agree on one.
+    pub today: Option<Day>,
 }
 
 impl Activity {
@@ -81,8 +84,10 @@ fn has_room<K: Ord, V>(table: &BTreeMap<K, V>, key: &K, most: usize) -> bool {
 }
 
 pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked: ReadActivity) -> Reply<Activity> {
-    let today = if asked.from.is_none() { Some(log.calendar.today().await?) } else { None };
-    let filter = match narrow(Filter { from: today, ..Filter::default() }, reader, &role) {
+    let today = log.calendar.today().await;
+    let first =
+        asked.from.is_none().then(|| today.clone().map(|day| day.min(asked.since.unwrap_or(day)))).transpose()?;
+    let filter = match narrow(Filter { from: first, ..Filter::default() }, reader, &role) {
         Ok(scope) => scope,
         Err(refusal) => return Ok(Err(refusal)),
     };
@@ -104,7 +109,7 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
             leaf = view.find(is_wanted, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
         }
         let next = leaf.max(from).min(end.get());
-        Ok(Activity { next, is_last: next == size, ..found })
+        Ok(Activity { next, is_last: next == size, today: today.ok(), ..found })
     };
     log.with_view(size, search).await
 }
