@@ -47,6 +47,9 @@ fn a_certificate_is_small_and_holds_offline_for_its_own_files_alone() {
             ["\"ana\"", "\"harbour\"", "all content Proved", "bureau \"paris\"", " of at most ", "ends at the bureau"];
         assert!(words.iter().all(|words| told.contains(words)), "{told}");
     }
+    verify(&one, "photos/7.jpg").fails(0, "that the operator had disowned by 2");
+    fs::remove_file(room.path("edna/disowned.toml")).unwrap();
+    verify(&one, "photos/7.jpg").fails(0, "whether the operator has since disowned");
     verify(&one, "photos/8.jpg").fails(1, "none of the item's files");
     verify(&one, "photos/none.jpg").fails(2, "none.jpg");
     verify(&many, &format!("{many}/files/photos/8.jpg")).ok();

@@ -242,3 +242,19 @@ fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
     assert!(length < Certificate::MOST_BYTES, "{length}");
     assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);
 }
+
+#[test]
+fn of_files_with_one_name_each_original_passes_and_each_in_the_item_must_be_itself() {
+    let file = |(size, path): (u64, &str)| Listed { path: path.into(), size, sha256: Hash::of("file", &size) };
+    let files = Vec::from([(1, "files/a.jpg"), (2, "files/a (2).jpg"), (3, "files/day/a.jpg")].map(file));
+    let statement = Statement::new(&key(2), "harbour".into(), ItemTag([3; 16]), &files);
+    let certificate = Certificate::new(Listing { statement, files }, word().sign(&key(1)));
+    let certified = certificate.check(&network(), None).unwrap();
+    let passes = |name: &str| {
+        [1, 2, 3].map(|size| {
+            matches!(certified.find(name.as_ref(), (size, Hash::of("file", &size)), Path::new("")), Ok(Ok(Some(_))))
+        })
+    };
+    assert_eq!(passes("card/a.jpg"), [true; 3]);
+    assert_eq!(passes("item/files/a.jpg"), [true, false, false]);
+}

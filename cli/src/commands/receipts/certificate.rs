@@ -10,6 +10,8 @@ use alibi_records::receipts::Cosigners;
 use alibi_records::{Disowned, Network};
 use alibi_verify::Certificate;
 
+use super::verify::{NO_LIST, checked_against};
+
 /// Says whether it holds, shows all of the content Proved, and lists each of these files. `folder` is where it lies.
 pub fn verify(
     certificate: &Certificate,
@@ -38,7 +40,7 @@ pub fn verify(
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
     for (path, file) in paths.iter().zip(measured) {
-        let found = certified.find(path.file_name().unwrap_or_default(), file, folder)?;
+        let found = certified.find(path.as_os_str(), file, folder)?;
         passes &= matches!(found, Ok(Some(_)));
         match found {
             Ok(Some(listed)) => writeln!(out, "{} is the item's {listed:?}.", path.display())?,
@@ -47,6 +49,10 @@ pub fn verify(
             }
             Err(why) => writeln!(out, "{} FAILS: {why}.", path.display())?,
         }
+    }
+    match disowned {
+        Some(list) => writeln!(out, "{}", checked_against(&list.as_of))?,
+        None => writeln!(out, "All this is as of {}. {NO_LIST}", certified.word.given_on)?,
     }
     Ok(passes)
 }

@@ -13,7 +13,7 @@ const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so not
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
     with the same key, and give that to --permit-from.";
 
-const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that a proof rests on, ask \
+pub const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that a proof rests on, ask \
     an editor for a new disowned.toml, and give that to --disowned.";
 
 /// Another program may have laid one out more widely.
@@ -45,6 +45,10 @@ pub struct Verify {
     /// How many of those cosigners are enough [default: all]
     #[arg(long, value_name = "NUMBER", requires = "cosigner")]
     cosigners_needed: Option<usize>,
+}
+
+pub fn checked_against(time: &str) -> String {
+    format!("Checked against the anchors that the operator had disowned by {time}.")
 }
 
 impl Verify {
@@ -109,7 +113,7 @@ impl Verify {
         }
         match (as_of, bundle) {
             (None, _) if !checked.passed() => {}
-            (Some(time), _) => writeln!(out, "Checked against the anchors that the operator had disowned by {time}.")?,
+            (Some(time), _) => writeln!(out, "{}", checked_against(time))?,
             (None, Some(_)) => writeln!(out, "All this is as of the bundle's sealing. {NO_LIST}")?,
             (None, None) => writeln!(out, "All this is as of the day on which each receipt was saved. {NO_LIST}")?,
         }
