@@ -17,7 +17,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::wire::{self, Ask, Call, HEARTBEAT, MAX_FRAME_BYTES, Terms, Told};
@@ -43,8 +43,11 @@ struct Stock {
     stop: CancellationToken,
     places: Semaphore,
     /// Each with a ticket, by which the task that put it back finds it again.
-    idle: Mutex<Vec<(u64, Basis, Client)>>,
+    idle: Mutex<Vec<(Ticket, Basis, Client)>>,
 }
+
+/// A number, and when the session closes. Later commands do not put that off, since an audit may be waiting for its count.
+type Ticket = (u64, Instant);
 
 /// All that a client was started from.
 #[derive(PartialEq)]
@@ -108,9 +111,9 @@ impl Stock {
         let (reporter, profile) = self.read_home(terms.clone())?;
         let (network, contacts) = (reporter.network.clone(), profile.contacts.clone());
         let basis = Basis { terms, network, contacts, start_anywhere: profile.start_anywhere };
-        let client = match self.take(|(_, its, client)| *its == basis && is_ready(client)) {
-            Some(client) => client,
-            None => Client::start_to_lend(&reporter, profile)?,
+        let (client, closes_at) = match self.take(|(_, its, client)| *its == basis && is_ready(client)) {
+            Some(((_, closes_at), _, client)) => (client, Some(closes_at)),
+            None => (Client::start_to_lend(&reporter, profile)?, None),
         };
         let (told, asks) = wire::channels(command);
         let beats = told.downgrade();
@@ -128,29 +131,29 @@ impl Stock {
             told.send(Told::Status(Status::Stopped(closed))).ok();
             return Ok(());
         }
-        let ticket = rand::random();
+        let ticket = (rand::random(), closes_at.unwrap_or(Instant::now() + LENT_FOR));
         let oldest = self.put_back(ticket, basis, client);
         told.send(Told::Status(Status::Stopped(Ok(())))).ok();
         drop((loan, told, place));
         let linger = async {
-            timeout(LENT_FOR, self.stop.cancelled()).await.ok();
-            close(self.take(|(its, ..)| *its == ticket)).await
+            timeout_at(ticket.1, self.stop.cancelled()).await.ok();
+            close(self.take(|(its, ..)| *its == ticket).map(|(.., client)| client)).await
         };
         tokio::join!(close(oldest), linger);
         Ok(())
     }
 
     /// Returns the one that there is then no room for.
-    fn put_back(&self, ticket: u64, basis: Basis, client: Client) -> Option<Client> {
+    fn put_back(&self, ticket: Ticket, basis: Basis, client: Client) -> Option<Client> {
         let mut idle = self.idle.lock();
         idle.push((ticket, basis, client));
         (idle.len() > MOST_IDLE).then(|| idle.remove(0).2)
     }
 
     /// The one that was put back last, so that any others can close.
-    fn take(&self, is_wanted: impl Fn(&(u64, Basis, Client)) -> bool) -> Option<Client> {
+    fn take(&self, is_wanted: impl Fn(&(Ticket, Basis, Client)) -> bool) -> Option<(Ticket, Basis, Client)> {
         let mut idle = self.idle.lock();
-        idle.iter().rposition(is_wanted).map(|place| idle.remove(place).2)
+        idle.iter().rposition(is_wanted).map(|place| idle.remove(place))
     }
 
     /// Her other commands may have changed it since the app started.
