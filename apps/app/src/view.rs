@@ -125,6 +125,7 @@ impl Stored {
         let mut openings = BTreeMap::from_iter(items.into_iter().map(|item| (item.id, item.opening)));
         let listing = outbox.list()?;
         let mut damaged = Vec::from_iter(listing.damaged.iter().map(ToString::to_string));
+        damaged.extend(reporter.damage());
         if BTreeSet::from_iter(mailbox.ids()?) != replies.iter().map(|reply| reply.id).collect() {
             match mailbox.replies() {
                 Ok(all) => replies = all,

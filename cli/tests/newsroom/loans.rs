@@ -80,6 +80,18 @@ fn a_command_does_without_an_app_that_is_stopped() {
     room.succeed("send note --home ana");
 }
 
+#[test]
+fn a_damaged_ledger_is_told_of_although_it_is_the_app_that_finds_it() {
+    let room = Newsroom::start();
+    let _app = start_app(&room);
+    std::fs::create_dir_all(room.path("ana/data")).unwrap();
+    std::fs::write(room.path("ana/data/0123.commits"), [0; 100]).unwrap();
+    for command in ["send note", "doctor"] {
+        let ran = room.run(&format!("{command} --home ana"));
+        assert!(format!("{}{}", ran.out, ran.err).contains("0123.damaged"), "{ran:?}");
+    }
+}
+
 fn start_app(room: &Newsroom) -> Running {
     let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
     app.url();
@@ -191,5 +203,5 @@ fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
     room.network.signal("inbox", Signal::CONT);
     let second = room.seal("-m two");
     assert_eq!(room.tend_outbox(), [&*second]);
-    assert!(room.run("outbox --home ana --list").ok().contains("as judged at its delivery"));
+    assert!(room.run("outbox --home ana --list").ok().contains("as last judged"));
 }

@@ -53,6 +53,11 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     })
 }
 
+/// The length that the next record states, and all that follows its head.
+pub fn unchecked(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    Some((u32::from_le_bytes(*bytes.first_chunk()?) as usize, bytes.get(HEAD_BYTES..)?))
+}
+
 /// Whether these last bytes of a file are at most the start of a record, as a write that was cut short leaves it.
 pub fn is_torn(bytes: &[u8]) -> bool {
     let [len, stored, ..] = bytes.as_chunks().0 else { return true };

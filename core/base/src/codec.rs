@@ -34,6 +34,11 @@ pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Ma
     postcard::take_from_bytes(bytes).map_err(|_| Malformed)
 }
 
+/// Whether these bytes lack only their end to be a value.
+pub fn is_start_of<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    matches!(postcard::from_bytes::<T>(bytes), Err(postcard::Error::DeserializeUnexpectedEnd))
+}
+
 pub fn from_hex<const N: usize>(text: &str) -> Result<[u8; N], BadInput> {
     let mut bytes = [0; N];
     hex::decode_to_slice(text, &mut bytes).map_err(|why| BadInput(format!("expected {} hex digits: {why}", 2 * N)))?;

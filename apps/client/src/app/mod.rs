@@ -1,5 +1,6 @@
 //! What a reporter's programs use: her home, a running client, files, the proxy, and her outbox and mailbox.
 
+mod damage;
 pub mod forecast;
 pub mod handle;
 pub mod join;

@@ -37,6 +37,9 @@ pub async fn run(Doctor { service, session, json }: &Doctor) -> anyhow::Result<E
     line(json, "Policy", &describe(&profile.policy))?;
     describe_area(&profile.policy).map(|area| line(json, "Area", &area)).transpose()?;
     line(json, "Bureau", &profile.bureaus.to_string())?;
+    if let notices @ [_, ..] = &reporter.damage()[..] {
+        line(json, "Damage", &notices.join(" "))?;
+    }
 
     match session
         .way_in

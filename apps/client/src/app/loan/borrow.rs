@@ -50,7 +50,11 @@ impl Client {
     /// Borrows a client from her app, or else starts one. Closing a borrowed one waits for its receipts, and leaves
     /// the session's count to the app.
     pub async fn borrow_or_start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
-        Self::borrow(&reporter.home, &profile).await.map_or_else(|| Self::start(reporter, profile), Ok)
+        let Some(borrowed) = Self::borrow(&reporter.home, &profile).await else {
+            return Self::start(reporter, profile);
+        };
+        reporter.damage().iter().for_each(|notice| tracing::warn!("{notice}"));
+        Ok(borrowed)
     }
 
     async fn borrow(home: &Home, profile: &Profile) -> Option<Self> {

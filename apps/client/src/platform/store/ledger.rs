@@ -4,9 +4,10 @@
 //! on it. A program that starts reads them all, and takes over those whose program has ended. None ever waits for
 //! another, which may be stopped.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -70,12 +71,7 @@ impl Ledger {
                 replay(&path, &mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
             ledger.merge(values, ended);
             if ended && is_damaged {
-                tracing::warn!(
-                    "{} is damaged, perhaps by a failing disk or a power cut. Its sound records are used, and it is kept as {}. \
-                     If the damaged part held a receipt that was not yet saved, that receipt is lost, and its story's audit can fail.",
-                    path.display(),
-                    path.with_extension(DAMAGED).display(),
-                );
+                tracing::warn!("{}", notice_of_damage(&path));
                 ledger.damaged.push(path.clone());
             }
             ledger.held.extend(ended.then_some((path, file)));
@@ -163,6 +159,28 @@ impl Ledger {
     }
 }
 
+fn notice_of_damage(path: &Path) -> String {
+    format!(
+        "A file of receipts is damaged, perhaps by a failing disk or a power cut. Its sound records are used, and it is kept \
+         as {} until you delete it. If the damaged part held a receipt that was not yet saved, that receipt is lost, and \
+         its story's audit can fail.",
+        path.with_extension(DAMAGED).display(),
+    )
+}
+
+/// A notice of each damaged ledger that she has yet to delete. The program that finds one may have nobody to tell.
+pub fn damage(folder: &Path) -> io::Result<BTreeSet<String>> {
+    let mut notices = BTreeSet::new();
+    if folder.try_exists()? {
+        // In this order, one that is being set aside is not missed.
+        for (path, mut file) in open_all(folder, false)? {
+            notices.extend(replay(&path, &mut file)?.filter(|it| it.is_damaged).map(|_| notice_of_damage(&path)));
+        }
+        notices.extend(names(folder, &[DAMAGED])?.iter().map(|name| notice_of_damage(&folder.join(name))));
+    }
+    Ok(notices)
+}
+
 /// Sets room aside after a file's end, and returns how much.
 fn set_aside(file: &File) -> io::Result<u64> {
     match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
@@ -236,6 +254,7 @@ fn has_extension(path: impl AsRef<Path>, extension: &str) -> bool {
 /// `None` if the file has another format.
 fn replay(path: &Path, file: &mut File) -> io::Result<Option<Replayed>> {
     let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
+    let named = |why: io::Error| io::Error::new(why.kind(), files::blame(path, why).0);
+    commits::read_past_bad_sectors(file, &mut bytes).map_err(named)?;
     Ok(if has_extension(path, released::EXTENSION) { released::replay(&bytes) } else { commits::replay(bytes) })
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use alibi_base::PublicKey;
 use foldhash::HashMap;
 use ledger::{Changes, Ledger};
-pub(crate) use ledger::{peek, peek_all};
+pub(crate) use ledger::{damage, peek, peek_all};
 use others::Others;
 use parking_lot::{Condvar, Mutex};
 pub use slot::{Kept, Slot};

@@ -2,13 +2,13 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use super::commits::{Replay, Values};
+use super::commits::{Replay, Values, read_past_bad_sectors};
 use super::ledger;
 
 /// No file system gives two changes this far apart the same time.
@@ -78,7 +78,8 @@ impl Others {
         for (name, offset, replay) in &mut self.followed {
             let (mut file, before) = (File::open(self.folder.join(name))?, replay.unread.len());
             file.seek(SeekFrom::Start(*offset))?;
-            let count = file.read_to_end(&mut replay.unread).inspect_err(|_| replay.unread.truncate(before))?;
+            let count =
+                read_past_bad_sectors(&mut file, &mut replay.unread).inspect_err(|_| replay.unread.truncate(before))?;
             if count > 0 {
                 *offset += count as u64;
                 tell(replay.advance().ok_or_else(|| io::Error::other("a ledger has another format"))?.values);
