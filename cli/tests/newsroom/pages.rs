@@ -86,7 +86,7 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     tab.shows("#items .standing", "Delivered to paris");
     let facts = tab.text("#items .facts");
     assert!(
-        facts.starts_with("As judged at delivery")
+        facts.starts_with("As last judged")
             && facts.contains("All content Proved")
             && facts.contains("Unproved round trip"),
         "{facts}"
