@@ -74,6 +74,11 @@ impl Session {
             let why = format!("holds {old}, which the network does not: back up into a new folder");
             ensure!(groups.iter().any(|group| group.shard == old.shard), "{} {why}", out.display());
         }
+        // One that cannot be opened is for the copying to mend or refuse.
+        if let Ok(ledger) = alibi_directory::ledger_in(&out.join(self.directory_group().to_string())) {
+            let why = "has orders that the directory has lost, and may be their only copy: back up into a new folder";
+            ensure!(ledger.done.is_subset(&self.read_and_record().await?.1.done), "{} {why}", out.display());
+        }
         let (archive, mut incomplete) = (out.canonicalize()?.join(ARCHIVE), Ok(()));
         for group in &groups {
             let (node, folder) = (&self.node, out.join(group.to_string()));

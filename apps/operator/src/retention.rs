@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alibi_base::BadInput;
 use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
-use alibi_log::{Filter, Hold, Pruned};
+use alibi_log::{Filter, Hold, Pruned, is_archived};
 use alibi_records::receipts::Day;
 use alibi_replica::Group;
 use alibi_rpc::Call;
@@ -150,13 +150,33 @@ impl Retention<'_> {
         let mut doomed = self.call(shard, age).await?;
         let holds = Vec::from_iter(holds.values().filter_map(|hold| hold.filter.clone()));
         for other in (0..self.shards.len()).filter(|other| *other != shard) {
-            let (mut after, mut has_more) = (None, true);
-            while has_more && !doomed.is_empty() {
-                let held = self.call(other, &HeldSessions { holds: holds.clone(), after }).await?;
-                (after, has_more) = (held.last().copied(), held.len() == HeldSessions::MOST);
-                if !held.is_empty() {
-                    doomed = self.call(shard, &Spare { sessions: held.into_iter().collect(), doomed }).await?;
+            doomed = match self.sparing(other, &holds, shard, doomed.clone()).await {
+                // What it cannot read may have had any session that a hold takes.
+                Err(why) if is_archived(&why) => {
+                    let (from, to) = (doomed.iter().map(|it| it.day).min(), doomed.iter().map(|it| it.day).max());
+                    let unbounded = Vec::from_iter(holds.iter().map(|hold| Filter { from, to, ..hold.clone() }));
+                    self.sparing(shard, &unbounded, shard, doomed).await?
                 }
+                left => left?,
+            };
+        }
+        Ok(doomed)
+    }
+
+    /// Those of a shard's `doomed` that have none of the sessions which the holds keep in the shard `of`.
+    async fn sparing(
+        &self,
+        of: usize,
+        holds: &[Filter],
+        shard: usize,
+        mut doomed: Vec<Doomed>,
+    ) -> anyhow::Result<Vec<Doomed>> {
+        let (mut after, mut has_more) = (None, true);
+        while has_more && !doomed.is_empty() {
+            let held = self.call(of, &HeldSessions { holds: holds.into(), after }).await?;
+            (after, has_more) = (held.last().copied(), held.len() == HeldSessions::MOST);
+            if !held.is_empty() {
+                doomed = self.call(shard, &Spare { sessions: held.into_iter().collect(), doomed }).await?;
             }
         }
         Ok(doomed)

@@ -127,6 +127,22 @@ async fn folders_that_each_replica_has_to_itself_are_no_archive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_folders_on_one_disk_apart_from_the_replicas_count_once_and_a_backup_has_what_they_hold() {
+    let (mut room, disk) = (Newsroom::start().await, tempfile::tempdir_in("/dev/shm").unwrap());
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    let stores = ["a", "b"].map(|name| disk.path().join(name));
+    room.rig.set_archive(0, &format!("folders = {stores:?}\ndisk_gb = 1e-8")).await.unwrap();
+    let is_named = |it: &Condition| it.stores[1].trouble.iter().any(|why| why.contains("shares its disk"));
+    room.await_archive("a copy", |it| is_named(it) && it.archived_bytes > 0).await;
+
+    let replicas = Vec::from_iter((0..REPLICAS).map(|number| room.rig.log_peer(0, number).unwrap()));
+    let [copy, archive] = ["copy", "backed-up"].map(|name| room.rig.path().join(name));
+    alibi_log::archiving::back_up(&room.rig.node, &replicas, &copy, &archive).await.unwrap();
+    assert!(archive.read_dir().is_ok_and(|mut shards| shards.next().is_some()));
+    assert_eq!(room.await_archive("a leader", is_named).await.dropped_bytes, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
     let mut room = Newsroom::start().await;
     room.build_date_changer();

@@ -103,6 +103,24 @@ fn status_passes_only_once_a_new_store_has_the_whole_archive() {
     network.restart_log();
     network.await_status("archive: ");
     assert!(network.path("new").join(first.strip_prefix(network.path("a")).unwrap()).exists());
+
+    fs::rename(network.path("a"), network.path("old disk")).unwrap();
+    network.await_status("archive: ");
+    assert!(first.exists());
+}
+
+#[test]
+fn a_restore_takes_back_what_was_archived_after_its_backup() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.await_send();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.archive_in(["a", "b"]);
+    network.send_to_archive("later");
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("archive: ");
+    assert!(network.audit("later").1 >= 1);
 }
 
 #[test]

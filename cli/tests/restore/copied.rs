@@ -1,13 +1,18 @@
-//! A home comes to its host by tools that sync nothing.
+//! What must be on a disk before a node answers, or a command exits.
 
 use super::*;
+
+/// Builds `syncs.c` in this folder.
+fn sync_teller(folder: &std::path::Path) -> std::path::PathBuf {
+    let (source, preload) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restore/syncs.c"), folder.join("syncs.so"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
+    preload
+}
 
 #[test]
 fn a_node_syncs_its_whole_home_before_it_reads_any_of_it() {
     let folder = tempfile::tempdir().unwrap();
-    let (home, preload) = (folder.path().canonicalize().unwrap().join("home"), folder.path().join("syncs.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restore/syncs.c");
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
+    let (home, preload) = (folder.path().canonicalize().unwrap().join("home"), sync_teller(folder.path()));
     fs::create_dir_all(home.join("data/files")).unwrap();
     let files = ["identity.key", "data/files/0.heads"].map(|name| home.join(name));
     files.iter().for_each(|file| fs::write(file, "no key, so the node ends").unwrap());
@@ -16,4 +21,24 @@ fn a_node_syncs_its_whole_home_before_it_reads_any_of_it() {
     for path in files[1].ancestors().take(5).chain([&*files[0]]) {
         assert!(ran.err.contains(&format!("synced {}\n", path.display())), "{path:?}: {ran:?}");
     }
+}
+
+#[test]
+fn a_command_syncs_the_folder_in_which_it_last_renames_or_deletes() {
+    let network = Network::start();
+    let preload = sync_teller(&network.path(""));
+    let syncs = |words: &str| {
+        let ran =
+            Ran::from(network.command(&Vec::from_iter(words.split(' '))).env("LD_PRELOAD", &preload).output().unwrap());
+        Vec::from_iter(ran.err.lines().filter(|line| line.starts_with("synced ")).map(str::to_owned))
+    };
+    network.join("ana");
+    network.await_send();
+    network.add_editor("eve");
+    fs::create_dir(network.path("out")).unwrap();
+    assert!(syncs("audit --home eve --story harbour --export out/all.jsonl").iter().any(|it| it.ends_with("/out")));
+    network.run(&["admin", "backup", "backup"]).ok();
+    fs::write(network.path("backup/directory/files/unlisted"), "").unwrap();
+    let of_the_copy = syncs("admin backup backup").into_iter().rfind(|it| it.contains("/backup/directory"));
+    assert!(of_the_copy.unwrap().ends_with("/files"));
 }

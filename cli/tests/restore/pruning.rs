@@ -41,3 +41,16 @@ fn under_a_hold_a_bureau_that_is_down_stops_no_prune_and_a_shard_that_went_back_
     eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
     assert!(network.prunable().is_err(), "a held receipt was saved in that segment");
 }
+
+#[test]
+fn a_backup_that_has_a_hold_which_the_shard_has_lost_is_not_overwritten() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "older"]).ok();
+    std::fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
+    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
+    network.run(&["admin", "backup", "newer"]).ok();
+    network.stop("log");
+    std::fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
+    network.restore(&["older", "--group", "log-0"]);
+    network.run(&["admin", "backup", "newer"]).fails(1, "which the shard has lost");
+}

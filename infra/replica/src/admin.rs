@@ -43,6 +43,15 @@ impl Call for GetStatus {
     type Reply = Status;
 }
 
+/// Asks a replica for the name of a file that is damaged, and that no other replica can repair.
+#[derive(Serialize, Deserialize)]
+pub struct GetDamage;
+
+impl Call for GetDamage {
+    const NAME: &'static str = "replica.damage";
+    type Reply = Option<String>;
+}
+
 /// Saves everything that was confirmed before this call, and says which replica has the files.
 #[derive(Serialize, Deserialize)]
 struct SaveNow;
@@ -228,6 +237,7 @@ impl Member {
     pub fn serve_operator(self: &Arc<Self>) {
         let operator = |member: &Self, key: &PublicKey| *key == member.operator;
         self.serve(operator, async |member, _, GetStatus| member.status());
+        self.serve(operator, async |member, _, GetDamage| blocking(move || Ok(member.files.unmended())).await.ok()?);
         self.serve(operator, async |member, _, bar| member.bar(bar).await);
         self.serve(operator, async |member, _, SaveNow| member.save_now().await);
         self.serve(operator, async |member, _, change| member.change(change).await);

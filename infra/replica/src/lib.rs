@@ -45,7 +45,7 @@ mod way;
 use alibi_base::Peer;
 use serde::{Deserialize, Serialize};
 
-pub use admin::{Admin, AdminError, answer_while_waiting, status};
+pub use admin::{Admin, AdminError, GetDamage, answer_while_waiting, status};
 pub use alibi_records::witness::{Epoch, GroupName};
 pub use alibi_witness::{Witnesses, Writer};
 pub use backup::{Examined, create, examine, is_foreign, replay, restore};

@@ -51,6 +51,11 @@ impl Source {
         self.save.epoch
     }
 
+    /// The machine's blob at the last save. For a backup that is its whole state.
+    pub fn saved(&self) -> Option<&[u8]> {
+        self.save.blob.as_deref()
+    }
+
     /// How far the group came in this copy's epoch.
     pub fn last_value<'a>(&self, register: &'a Held) -> Option<&'a Register> {
         let values = register.before.iter().chain(&register.now);

@@ -28,8 +28,16 @@ impl Bucket {
         format!("{}/{}", self.endpoint.trim_end_matches('/'), self.name)
     }
 
+    pub(crate) fn server(&self) -> String {
+        self.endpoint.split('/').nth(2).unwrap_or_default().to_ascii_lowercase()
+    }
+
     /// Nothing is sent yet.
     pub fn open(&self) -> Result<AmazonS3, BadInput> {
+        self.open_with(ClientOptions::new())
+    }
+
+    pub(crate) fn open_with(&self, options: ClientOptions) -> Result<AmazonS3, BadInput> {
         let endpoint = self.endpoint.trim_end_matches('/');
         if !["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme)) {
             return Err(BadInput(format!("the endpoint {endpoint:?} must start with http:// or https://")));
@@ -43,8 +51,7 @@ impl Bucket {
             return Err(BadInput(format!("a bucket's {field} is empty, or has a space or another odd character")));
         }
         // Naming a proxy that serves no host keeps out the environment's, which could carry items off the site.
-        let options =
-            ClientOptions::new().with_allow_http(true).with_proxy_url(endpoint).with_proxy_excludes("*,0.0.0.0/0,::/0");
+        let options = options.with_allow_http(true).with_proxy_url(endpoint).with_proxy_excludes("*,0.0.0.0/0,::/0");
         AmazonS3Builder::new()
             .with_client_options(options)
             .with_endpoint(endpoint)

@@ -10,6 +10,7 @@ use std::path::Path;
 use alibi_base::{BadInput, files};
 pub use bucket::{Bucket, Caller};
 use serde::de::DeserializeOwned;
+pub use store::Ground;
 pub use store::{Store, version_of};
 
 /// Reads a file that lists stores. The parser's whole message would quote a line, which may hold a secret key.

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -29,12 +30,22 @@ const GRUDGE: Duration = Duration::from_secs(20);
 /// A bucket far away needs many reads under way.
 const READS_AT_ONCE: usize = 128;
 
+/// What a store lies on. One failure takes all that share it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ground {
+    /// As this host numbers it.
+    FileSystem(u64),
+    Server(String),
+}
+
 /// Paths are relative to its root. A write is durable when it returns, and replaces the object whole or not at all.
 pub struct Store {
     pub label: String,
     objects: Box<dyn ObjectStore>,
     root: Path,
     folder: Option<PathBuf>,
+    /// A bucket's host and port.
+    server: String,
     caller: Caller,
     reads: Semaphore,
     /// How the last call failed, if it did.
@@ -50,13 +61,29 @@ impl Store {
     }
 
     pub fn in_bucket(bucket: &Bucket) -> Result<Self, BadInput> {
-        Self::new(bucket.place(), bucket.open()?)
+        let objects = bucket.open_with(ClientOptions::new().with_timeout_disabled())?;
+        Ok(Self { server: bucket.server(), ..Self::new(bucket.place(), objects)? })
     }
 
     fn new(label: String, objects: impl ObjectStore) -> Result<Self, BadInput> {
         let caller = Caller::new().map_err(|why| BadInput(format!("{label}: {why}")))?;
         let (objects, reads) = (Box::new(objects), Semaphore::new(READS_AT_ONCE));
-        Ok(Self { label, objects, root: Path::default(), folder: None, caller, reads, failure: None.into() })
+        Ok(Self {
+            label,
+            objects,
+            root: Path::default(),
+            folder: None,
+            server: String::new(),
+            caller,
+            reads,
+            failure: None.into(),
+        })
+    }
+
+    pub fn ground(&self) -> io::Result<Ground> {
+        let Some(folder) = self.folder.clone() else { return Ok(Ground::Server(self.server.clone())) };
+        let ask = async { timeout(PATIENCE, tokio::task::spawn_blocking(move || folder.metadata())).await };
+        Ok(Ground::FileSystem(self.caller.wait_for(ask).map_err(|_| silent())???.dev()))
     }
 
     /// Whether its last call failed, a moment ago.
@@ -89,12 +116,35 @@ impl Store {
 
     /// As [`Self::read`], with the [version](Self::version) that came in the same answer.
     pub fn read_with_version(&self, path: &str, most: u64) -> io::Result<(Vec<u8>, Hash)> {
-        let (key, options) = (self.key(path)?, GetOptions { range: Some((0..most).into()), ..GetOptions::default() });
-        self.caller.wait_for(self.attempt(most, async {
-            let answer = self.objects.get_opts(&key, options).await?;
-            let version = version_of(&answer.meta);
-            Ok((answer.bytes().await?.into(), version))
-        }))
+        let key = self.key(path)?;
+        self.caller.wait_for(async {
+            match self.fetch(&key, 0..most).await {
+                // An empty object has no range to give.
+                Err(why) if why.kind() == ErrorKind::Other => match timeout(PATIENCE, self.objects.head(&key)).await {
+                    Ok(Ok(object)) if object.size == 0 => Ok((Vec::new(), version_of(&object))),
+                    _ => Err(why),
+                },
+                read => read,
+            }
+        })
+    }
+
+    /// A bucket is waited for as long as its bytes keep coming, however slow its link is.
+    async fn fetch(&self, key: &Path, range: Range<u64>) -> io::Result<(Vec<u8>, Hash)> {
+        let (len, options) =
+            (range.end - range.start, GetOptions { range: Some(range.into()), ..GetOptions::default() });
+        let answer = self.attempt(len, self.objects.get_opts(key, options)).await?;
+        let version = version_of(&answer.meta);
+        if self.folder.is_some() {
+            return Ok((self.attempt(len, answer.bytes()).await?.into(), version));
+        }
+        let (mut parts, mut bytes) = (answer.into_stream(), Vec::new());
+        while (bytes.len() as u64) <= len
+            && let Some(part) = self.attempt(len, parts.try_next()).await?
+        {
+            bytes.extend_from_slice(&part);
+        }
+        Ok((bytes, version))
     }
 
     /// Reads many spans at once, for somebody who is waiting: a store that has just hung is not asked.
@@ -105,6 +155,9 @@ impl Store {
                 return Err(silent());
             }
             let ranges = Vec::from_iter(together.iter().map(|(_, range)| range.clone()));
+            if self.folder.is_none() {
+                return Ok(vec![self.fetch(&key, ranges[0].clone()).await?.0.into()]);
+            }
             self.attempt(ranges.iter().map(|it| it.end - it.start).sum(), self.objects.get_ranges(&key, &ranges)).await
         };
         // A file is opened once for all its spans. A bucket's client would also fetch up to a megabyte between two.
@@ -152,7 +205,11 @@ impl Store {
                 return self.objects.list(Some(&key)).then(delete).try_collect().await;
             };
             // A crash can leave a draft there, which `object_store` neither lists nor deletes.
-            match tokio::task::spawn_blocking(|| std::fs::remove_dir_all(folder)).await? {
+            let remove = move || {
+                std::fs::remove_dir_all(&folder)
+                    .and_then(|()| std::fs::File::open(files::folder_of(&folder))?.sync_all())
+            };
+            match tokio::task::spawn_blocking(remove).await? {
                 Err(why) if why.kind() != ErrorKind::NotFound => {
                     Err(object_store::Error::Generic { store: "folder", source: why.into() })
                 }
@@ -170,4 +227,31 @@ pub fn version_of(object: &ObjectMeta) -> Hash {
 
 fn silent() -> io::Error {
     io::Error::new(ErrorKind::TimedOut, "it does not answer")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use super::*;
+
+    #[test]
+    fn a_bucket_is_read_for_as_long_as_its_bytes_keep_coming() {
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("endpoint = 'http://{}'", server.local_addr().unwrap());
+        let bucket =
+            toml::from_str(&(endpoint + "\nname = 'n'\naccess_key_id = 'a'\nsecret_access_key = 's'")).unwrap();
+        std::thread::spawn(move || {
+            let (mut line, _) = server.accept().unwrap();
+            BufReader::new(&line).lines().find(|header| header.as_ref().unwrap().is_empty());
+            write!(line, "HTTP/1.1 206 Partial Content\r\nContent-Length: 7\r\nContent-Range: bytes 0-6/7\r\n\r\n")
+                .unwrap();
+            for byte in b"receipt" {
+                std::thread::sleep(PATIENCE / 6);
+                line.write_all(&[*byte]).unwrap();
+            }
+        });
+        let read = Store::in_bucket(&bucket).unwrap().read_spans(&[("object".into(), 0..7)]);
+        assert_eq!(read, [Ok(Bytes::from("receipt"))]);
+    }
 }

@@ -36,11 +36,14 @@ pub fn unheld<'a>(
     if holds.is_empty() || candidates.is_empty() {
         return Ok(candidates);
     }
-    let followed = followed(files, segments, holds)?;
+    let (lost, rest): (Vec<_>, Vec<_>) = segments.iter().cloned().partition(|it| files.is_lost(&it.runs_file()));
+    let followed = followed(files, &rest, holds)?;
+    // A lost one may have had any session of a hold that covers its day.
+    let unbounded = Vec::from_iter(widened.iter().filter(|hold| lost.iter().any(|it| hold.takes_day(it.day))));
     let mut unheld = Vec::new();
     // A lost one may be held, and may yet be found. Waiting to read it could stop all pruning for ever.
     for segment in candidates.into_iter().filter(|segment| !files.is_lost(&segment.runs_file())) {
-        let of_the_day = Vec::from_iter(on(segment.day).map(Filter::caseless_matcher));
+        let of_the_day = Vec::from_iter(on(segment.day).chain(unbounded.iter().copied()).map(Filter::caseless_matcher));
         let is_held = |session| of_the_day.iter().any(|hold| hold.takes_session(session));
         let dictionary = Dictionaries::default().get(files, segment)?;
         if !dictionary.sessions().any(|session| is_held(session) || followed.contains(&session.id())) {

@@ -1,11 +1,14 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
+pub(crate) mod taking_back;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use alibi_base::Peer;
+use alibi_base::{Home, Peer, files};
+use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{Epoch, Held};
 use alibi_replica::Machine;
@@ -13,11 +16,13 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use self::taking_back::{TakenBack, take_back};
+use crate::archiving::Settings;
 use crate::calls::Retained;
 use crate::days::Span;
 use crate::keeping::{foreign_to, may_be_held};
 use crate::machine::{Archival, Command, Log};
-use crate::store::{Archive, Limits, Source};
+use crate::store::{Archive, Key, Limits, Source};
 use crate::{Filter, FirstOrders, Head, Hold, Orders, Pruning};
 
 /// A shard was restored, so it may lack receipts that it had saved on these days.
@@ -70,6 +75,8 @@ pub struct Restoring<'a> {
     pub source: &'a Path,
     /// A backup's store of what the shards have dropped.
     pub archive: Option<&'a Path>,
+    /// One replica's home, which says where the shard's own stores are.
+    pub home: &'a Home,
     pub shard: u16,
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
@@ -91,6 +98,8 @@ pub struct Plan {
     pub doubtful_days: BTreeSet<Day>,
     /// The pruned days of which it keeps a segment, since that may have a held receipt which was never pruned.
     pub unpruned_days: BTreeSet<Day>,
+    /// `None` if the shard has no archive.
+    pub taken_back: Option<TakenBack>,
 }
 
 impl Restoring<'_> {
@@ -122,6 +131,7 @@ impl Restoring<'_> {
         let head = last.and_then(|last| Head::decode(&last.head));
         let (spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
         let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
+        let (stores, own_key) = self.own_archive().map_err(io::Error::other)?.unzip();
         let (absent_on, epoch) = (self.absent_on, self.moved.epoch);
         spawn_blocking(move || {
             let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
@@ -129,14 +139,28 @@ impl Restoring<'_> {
             known.learn(&[Retained { holds: copy.holds(), ..Retained::default() }]);
             let lacks_a_hold = known.holds.values().map(|hold| hold.version).sum::<u64>() < hold_changes;
             kept_holds.extend(orders.join(copy.holds(), may_have_forked));
-            let archive = store.map(|store| Archive::new(vec![store]).into());
-            let done = carry_out(&mut copy, archive, &orders, shard, spans)?;
-            let commands = absent_on.map(Command::Date).into_iter().chain(done).collect();
+            let live = stores.as_ref().map_or(0, Vec::len);
+            let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
+            let last_pruned =
+                pruned.clone().map(|gone| gone.day).chain(copy.prunings(shard).iter().map(|it| it.record.day)).max();
+            // Only the spans could show that the stores' segments are of two forks.
+            let key = own_key.map(|own| copy.catalogue().map_or(own, |it| it.key)).filter(|_| !spans.is_empty());
+            let mut taken_back = key.map(|key| take_back(&mut copy, &archive, live, key, last_pruned)).transpose()?;
+            let mut commands = Vec::from_iter(absent_on.map(Command::Date));
+            taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
+            commands.extend(carry_out(&mut copy, Some(archive), &orders, shard, spans)?);
             let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
-            Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days })
+            Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days, taken_back })
         })
         .await?
+    }
+
+    /// The shard's stores, and the key with which its archive would begin today.
+    fn own_archive(&self) -> anyhow::Result<Option<(Vec<Store>, Key)>> {
+        let Some(settings) = Settings::of(self.home)? else { return Ok(None) };
+        let network: Network = files::read_toml(&self.home.network_path())?;
+        Ok(Some((settings.open()?, Key::new(network.log_keys.first(), &self.home.signing_key()?, self.shard))))
     }
 }
 

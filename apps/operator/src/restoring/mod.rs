@@ -298,8 +298,15 @@ impl Folder {
                 clear(&fresh(home))?;
             }
             if let Some(shard) = group.shard {
-                let restoring =
-                    Restoring { source: copy, archive, shard, absent_on: *absent_on, orders: &orders.log, moved };
+                let restoring = Restoring {
+                    source: copy,
+                    archive,
+                    home: &own[0],
+                    shard,
+                    absent_on: *absent_on,
+                    orders: &orders.log,
+                    moved,
+                };
                 let plan = restoring.plan().await?;
                 shard::notes(&plan).for_each(|note| tell(format!("{group} {note}")));
                 for home in &own {

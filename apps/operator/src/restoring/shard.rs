@@ -1,5 +1,6 @@
 //! What the operator is told of a shard's restore.
 
+use alibi_base::plural::counted;
 use alibi_log::Plan;
 
 /// Each follows the shard's name.
@@ -18,5 +19,14 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
              Pruned receipts may be back with it: prune again once the hold is released."
         )
     });
-    plan.lacks_a_hold.then(|| lacking.to_owned()).into_iter().chain(kept).chain(doubtful).chain(unpruned)
+    let archived = plan.taken_back.iter().flat_map(|taken| {
+        let unseen = "has an archive, in which this machine sees nothing. If a store has what came after the copy, put its files \
+                      into the folder `archive` within the copy, and restore again before you start the replicas.";
+        [
+            (taken.receipts > 0).then(|| format!("takes back {} from the archive.", counted(taken.receipts, "receipt"))),
+            (taken.left > 0).then(|| format!("cannot take back {} that the archive has.", counted(taken.left as u64, "later segment"))),
+            (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
+        ]
+    });
+    archived.flatten().chain(plan.lacks_a_hold.then(|| lacking.to_owned())).chain(kept).chain(doubtful).chain(unpruned)
 }

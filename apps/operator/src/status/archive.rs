@@ -58,7 +58,7 @@ impl ArchiveState {
             }
         }
         problems.extend(first_lost.iter().map(|first| {
-            let advice = "copy them into a store from the folder `archive` of a backup";
+            let advice = "copy them into a store from the folder `archive` of a backup, after `alibi admin backup` has run on it once more";
             let segments_are = counted_as(*lost, "segment is", "segments are");
             Cause::ArchiveLost.of(&subject, format!("{segments_are} sound in no store, such as {first}: {advice}"))
         }));

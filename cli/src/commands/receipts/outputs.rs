@@ -58,6 +58,7 @@ impl Output {
         let file = self.file.into_inner()?;
         file.as_file().sync_all()?;
         file.persist(&self.path)?;
+        std::fs::File::open(files::folder_of(&self.path))?.sync_all()?;
         Ok(self.path)
     }
 }

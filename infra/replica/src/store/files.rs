@@ -32,6 +32,8 @@ struct Folder {
     removed: RwLock<Extents>,
     repaired_reads: AtomicU64,
     failed_reads: AtomicU64,
+    /// By file, the last range that no other replica could repair.
+    unmended: RwLock<BTreeMap<String, Range<u64>>>,
 }
 
 struct OpenFile {
@@ -112,8 +114,8 @@ impl Files {
     }
 
     pub(crate) fn new(disk: Arc<Disk>, donor: Donor) -> Self {
-        let (table, removed, repaired_reads, failed_reads) = Default::default();
-        Self(Arc::new(Folder { disk, donor, table, removed, repaired_reads, failed_reads }))
+        let (table, removed, repaired_reads, failed_reads, unmended) = Default::default();
+        Self(Arc::new(Folder { disk, donor, table, removed, repaired_reads, failed_reads, unmended }))
     }
 
     /// Shows the files as they were at a save.
@@ -163,6 +165,7 @@ impl Files {
                 self.0.disk.note_unreadable();
             }
             if piece.is_some() { &self.0.repaired_reads } else { &self.0.failed_reads }.fetch_add(1, Relaxed);
+            self.0.unmended.write().extend(piece.is_none().then(|| (name.into(), blocks.clone())));
         }
         let damaged = || format!("bytes {blocks:?} of the {} in file {name} are damaged", extent.len);
         Ok((blocks.start, piece.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, damaged()))?))
@@ -175,6 +178,18 @@ impl Files {
     /// How many reads met damage that was repaired, and how many met damage that was not.
     pub(crate) fn damaged_reads(&self) -> (u64, u64) {
         (self.0.repaired_reads.load(Relaxed), self.0.failed_reads.load(Relaxed))
+    }
+
+    /// A file whose damage no other replica could repair, and still cannot. It blocks.
+    pub(crate) fn unmended(&self) -> Option<String> {
+        let known = self.0.unmended.read().clone();
+        for (name, range) in known {
+            if self.piece(&name, range.clone(), true).is_err_and(|why| why.kind() == io::ErrorKind::InvalidData) {
+                return Some(name);
+            }
+            self.0.unmended.write().retain(|file, damaged| (file, &*damaged) != (&name, &range));
+        }
+        None
     }
 
     fn check(&self, name: &str, range: Range<u64>) -> io::Result<(Extent, Range<u64>, Option<Piece>)> {

@@ -82,12 +82,14 @@ impl Manifest {
 
     /// Deletes the files that this save does not list.
     pub fn sweep(&self, disk: &Disk) -> io::Result<()> {
+        let mut has_removed = false;
         for file in std::fs::read_dir(disk.files())? {
             let file = file?;
             if !file.file_name().to_str().is_some_and(|name| self.files.contains_key(name)) {
                 std::fs::remove_file(file.path())?;
+                has_removed = true;
             }
         }
-        Ok(())
+        if has_removed { super::disk::sync(&disk.files()) } else { Ok(()) }
     }
 }

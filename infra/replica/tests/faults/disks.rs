@@ -44,7 +44,10 @@ async fn a_block_that_every_replica_has_damaged_is_never_served() {
     (0..3).for_each(flip);
     (0..3).for_each(|host| cluster.signal(host, rustix::process::Signal::CONT));
     assert!(read_file(&cluster, 0, 0).await.unwrap_err().contains("damaged"));
+    let damage = async || cluster.node.call(cluster.peers[0], &alibi_replica::GetDamage, PATIENCE).await.unwrap();
+    assert_eq!(damage().await, Some(file_name(0)));
     flip(2);
+    assert_eq!(damage().await, None);
     history.check(&cluster, 0..3).await;
 }
 

@@ -3,7 +3,7 @@
 //! A backup keeps those objects in a folder that is laid out as a store is, so that it can refill one. They come through
 //! the replicas, so the operator's machine needs no way to the stores.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,9 +21,10 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::sweeping::sweep;
-use crate::machine::Inventory;
+use crate::Hold;
+use crate::machine::{Inventory, Log};
 use crate::reading::{Reading, unavailable};
-use crate::store::{Archive, Catalogue, Object, Packer, Source, unreadable};
+use crate::store::{Archive, Catalogue, Custody, Limits, Object, Packer, Source, unreadable};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 const COMPARED_BYTES: u64 = 4 << 20;
@@ -71,13 +72,31 @@ struct Copier {
     last: Option<(Inventory, Files)>,
 }
 
-/// Brings the copy of a shard in `folder` up to date, and puts what the shard has dropped into the store in `archive`.
+/// Brings the copy of a shard in `folder` up to date, and puts all that the shard has sealed into the store in `archive`.
 pub async fn back_up(node: &Node, replicas: &[Peer], folder: &Path, archive: &Path) -> anyhow::Result<()> {
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
     let it = copier.clone();
-    Admin::new(node, replicas).backup_with(folder, move |saved, held| it.lock().take_over(saved, held)).await?;
-    spawn_blocking(move || copier.lock().finish()).await?
+    // The copying itself refuses a manifest that cannot be read.
+    let earlier = alibi_replica::Source::read(folder).ok();
+    let holds = earlier.as_ref().and_then(|it| it.saved()).map(Log::holds_in).transpose()?.unwrap_or_default();
+    let take_over =
+        move |saved: &[u8], held: &Files| check_holds(&holds, saved).and_then(|()| it.lock().take_over(saved, held));
+    Admin::new(node, replicas).backup_with(folder, take_over).await?;
+    let folder = folder.to_owned();
+    spawn_blocking(move || copier.lock().finish(&folder)).await?
+}
+
+/// Refuses to replace a backup's holds by a saved state that has lost one.
+fn check_holds(backed_up: &BTreeMap<String, Hold>, saved: &[u8]) -> io::Result<()> {
+    let now = Log::holds_in(saved)?;
+    let has_passed = |name, old: &Hold| now.get(name).is_some_and(|new| new.version > old.version || new == old);
+    match backed_up.iter().find(|(name, old)| old.filter.is_some() && old.version > 0 && !has_passed(*name, old)) {
+        Some((name, _)) => Err(io::Error::other(format!(
+            "this backup has the hold {name:?}, which the shard has lost: place it again, and back up into a new folder"
+        ))),
+        None => Ok(()),
+    }
 }
 
 impl Copier {
@@ -123,9 +142,17 @@ impl Copier {
         Ok(covered)
     }
 
-    fn finish(&self) -> anyhow::Result<()> {
+    /// Adds what the replicas will drop next, from the copy of the shard, and takes out what was pruned.
+    fn finish(&self, copy: &Path) -> anyhow::Result<()> {
         let Some((inventory, files)) = &self.last else { return Ok(()) };
         let archive = self.open()?;
+        let (log, key) = (alibi_replica::replay::<Log>(copy, &Limits::FORMAT_1)?, &inventory.catalogue.key);
+        let copied = inventory.catalogue.in_custody(Custody::Copied).map(|object| object.contents.clone());
+        for contents in copied.chain(log.uncopied()) {
+            let packer = Packer::new(log.files(), contents, key)?;
+            let failed = archive.mend(&packer.keyed, &[0], |chunk| packer.chunk(chunk)).failed;
+            failed.into_values().try_for_each(|why| Err(io::Error::other(why)))?;
+        }
         sweep(&archive, 0, archive.stock(0, inventory.catalogue.key.folder)?.keys(), inventory, files)?;
         let missed = inventory.catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
         ensure!(missed == 0, Incomplete(missed));

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
+use alibi_stores::Ground;
 use metrics::gauge;
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
+use super::looking::Mark;
 use crate::reading::Reading;
 use crate::store::{Custody, ObjectId};
 
@@ -21,13 +23,34 @@ pub(super) struct Found {
     pub answers: bool,
     /// Whether copies in it count.
     pub counts: bool,
-    /// Whether a listing has shown what it lacks, since either of those changed.
+    /// How often either of those has changed, or it may have had another disk.
+    pub breaks: u64,
+    /// Whether a listing has shown what it lacks, since the last of those.
     pub is_listed: bool,
+    /// What its echo may be: the last that it had, and one that is being written.
+    pub echoes: [Option<Mark>; 2],
+    pub ground: Option<Ground>,
+    /// An earlier store that the same failure would take.
+    pub counts_with: Option<usize>,
     pub trouble: Option<String>,
     pub unswept: Option<String>,
     /// Each with the reason, once a repair has failed.
     pub lacking: BTreeMap<ObjectId, Option<String>>,
     pub repaired: u64,
+}
+
+impl Found {
+    pub fn note_break(&mut self) {
+        (self.breaks, self.is_listed) = (self.breaks + 1, false);
+    }
+
+    /// The store has this echo, and is about to get the next.
+    pub fn hear(&mut self, echo: Option<Mark>, next: Mark) {
+        if echo.is_none() || !self.echoes.contains(&echo) {
+            self.note_break();
+        }
+        self.echoes = [echo, Some(next)];
+    }
 }
 
 /// From the operator to the leader. The reply is `None` if the shard has no archive.
@@ -94,9 +117,20 @@ impl Keeper {
         let condition = |(found, store): (&Found, &alibi_stores::Store)| {
             let unseen = (!found.counts).then_some("has yet to be seen by a majority of the replicas");
             let unlisted = (!found.is_listed).then_some("has yet to be listed");
+            let twin = found.counts_with.map(|twin| {
+                let twin = &self.archive.stores[twin].label;
+                format!("shares its disk or server with {twin}, so the two count as one: move either elsewhere")
+            });
             StoreCondition {
                 store: store.label.clone(),
-                trouble: found.trouble.as_deref().or(unseen).or(found.unswept.as_deref()).or(unlisted).map(short),
+                trouble: found
+                    .trouble
+                    .as_deref()
+                    .or(unseen)
+                    .or(found.unswept.as_deref())
+                    .or(unlisted)
+                    .or(twin.as_deref())
+                    .map(short),
                 lacking: found.lacking.len() as u64,
                 refusal: found.lacking.values().find_map(|why| why.as_deref()).map(short),
                 repaired: found.repaired,

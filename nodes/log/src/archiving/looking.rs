@@ -2,12 +2,17 @@
 //!
 //! The leader writes a different random *mark* to each, and then every replica reads them. A store counts only if a
 //! majority finds its mark. So a folder on the leader's own disk does not, and two names for one store count once.
+//!
+//! A store that gets an empty or older disk takes a mark as well as ever. So the leader then reads the *echo* of its last
+//! mark there, and only after that writes the new one's. At every moment, one of the two would show the change.
 
 use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_rpc::Call;
+use alibi_stores::Store;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -17,11 +22,14 @@ use super::{Condition, Found, Keeper};
 use crate::store::{Archive, Folder, ObjectId};
 
 const MARK: &str = "mark";
+const ECHO: &str = "echo";
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 const READ_TIME: Duration = Duration::from_secs(3);
+/// The operator waits a little longer than this.
+const ECHO_TIME: Duration = Duration::from_secs(2);
 const CALL_TIME: Duration = Duration::from_secs(4);
 
-type Mark = [u8; 16];
+pub(super) type Mark = [u8; 16];
 
 /// From the leader to another replica.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,13 +78,35 @@ impl Keeper {
         self.found.lock().iter().enumerate().filter(|(_, found)| is_so(found)).map(|(store, _)| store).collect()
     }
 
+    /// Takes any store for unlisted that does not show, just now, that it is the one which the leader last looked at.
+    pub(super) async fn check_echoes(&self) {
+        let Ok(Some(folder)) = self.local(|log| Some(log.catalogue()?.key.folder)) else { return };
+        let check = async |store: usize| {
+            let before = self.found.lock()[store].echoes;
+            let read = self.with_archive(move |archive| read_echo(&archive.stores[store], folder));
+            let echo = timeout(ECHO_TIME, read).await;
+            let found = &mut self.found.lock()[store];
+            found.is_listed &=
+                matches!(echo, Ok(Ok(Ok(echo))) if before.contains(&echo) || found.echoes.contains(&echo));
+        };
+        join_all(self.sound_stores().into_iter().map(check)).await;
+    }
+
     /// The stores that count, by a look that begins after this call does.
     pub(super) async fn look(&self) -> anyhow::Result<Vec<usize>> {
         let (_turn, call) = (self.looking.lock().await, ReadMarks(self.catalogue().await?.key.folder));
+        let found = self.found.clone();
         let write = move |archive: &Arc<Archive>| {
-            archive.at_each(&Vec::from_iter(0..archive.stores.len()), |_, store| {
+            archive.at_each(&Vec::from_iter(0..archive.stores.len()), |number, store| {
                 let mark: Mark = rand::random();
-                store.write(&call.0.path(MARK), mark.into()).map(|()| mark)
+                store.write(&call.0.path(MARK), mark.into())?;
+                let echo = read_echo(store, call.0)?;
+                found.lock()[number].hear(echo, mark);
+                store.write(&call.0.path(ECHO), mark.into())?;
+                let ground = store.ground()?;
+                let found = &mut found.lock()[number];
+                (found.echoes, found.ground) = ([Some(mark); 2], Some(ground));
+                io::Result::Ok(mark)
             })
         };
         let (written, voters) = (self.with_archive(write).await?, self.log.replica.status().voters);
@@ -108,9 +138,20 @@ impl Keeper {
                 tracing::warn!(store = self.archive.stores[store].label, "a store of the archive {trouble}");
             }
             let answers = own.marks[store].is_some();
-            found.is_listed &= (found.answers, found.counts) == (answers, counts);
+            if (found.answers, found.counts) != (answers, counts) {
+                found.note_break();
+            }
             (found.answers, found.counts, found.trouble) = (answers, counts, trouble);
         }
+        self.compare_grounds(&others, voters.len()).await;
         Ok(self.sound_stores())
+    }
+}
+
+/// `None` if it is absent or damaged.
+fn read_echo(store: &Store, folder: Folder) -> io::Result<Option<Mark>> {
+    match store.read(&folder.path(ECHO), size_of::<Mark>() as u64) {
+        Err(why) if why.kind() == ErrorKind::TimedOut => Err(why),
+        read => Ok(read.ok().and_then(|bytes| bytes.try_into().ok())),
     }
 }

@@ -1,7 +1,7 @@
 //! The leader's care of the archive.
 //!
 //! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
-//! seen that those are two, and that a majority of the replicas reach both. The witnesses must hold all of it too,
+//! seen that those are [two](grounds), and that a majority of the replicas reach both. The witnesses must hold all of it too,
 //! and both copies must be [known to be `settle_s` old](settling).
 //!
 //! Saving never waits for any of this, and no command reads the archive.
@@ -10,6 +10,7 @@ mod backup;
 mod condition;
 #[cfg(feature = "fuzzing")]
 pub mod fuzz;
+mod grounds;
 mod looking;
 mod moving;
 mod settings;
@@ -17,12 +18,15 @@ pub(crate) mod settling;
 pub(crate) mod sweeping;
 mod tending;
 
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey};
 use alibi_replica::{Phase, Unavailable};
 use alibi_rpc::Node;
+use alibi_stores::Ground;
 pub use backup::{Incomplete, back_up};
 use condition::Found;
 pub use condition::{Condition, GetCondition, StoreCondition};
@@ -45,12 +49,21 @@ const PIECE_LEVEL: u32 = 22;
 pub(crate) struct Configured {
     settings: Settings,
     pub(crate) archive: Arc<Archive>,
+    own_ground: Ground,
+    ages: PathBuf,
 }
 
 impl Configured {
     pub(crate) fn of(home: &Home) -> anyhow::Result<Option<Self>> {
         let Some(settings) = Settings::of(home)? else { return Ok(None) };
-        Ok(Some(Self { archive: Archive::new(settings.open()?).into(), settings }))
+        // A replica that lost its disk has yet to make that folder.
+        let own_ground = Ground::FileSystem(home.data().metadata().or_else(|_| home.path().metadata())?.dev());
+        Ok(Some(Self {
+            archive: Archive::new(settings.open()?).into(),
+            settings,
+            own_ground,
+            ages: home.data().join("ages"),
+        }))
     }
 }
 
@@ -60,8 +73,12 @@ pub(crate) struct Keeper {
     settings: Settings,
     archive: Arc<Archive>,
     /// By store, since this replica took the lead.
-    found: Mutex<Vec<Found>>,
+    found: Arc<Mutex<Vec<Found>>>,
+    /// What this replica's own data lies on.
+    own_ground: Ground,
     settling: Arc<Settling>,
+    /// The file in which `settling` is kept.
+    ages: PathBuf,
     /// Held while marks are written and read.
     looking: tokio::sync::Mutex<()>,
 }
@@ -73,33 +90,47 @@ pub(crate) fn serve(
     configured: Option<Configured>,
     is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
 ) -> Option<Arc<Keeper>> {
-    let keeper = configured.map(|Configured { settings, archive }| {
-        let found = Mutex::new(archive.stores.iter().map(|_| Found::default()).collect());
-        let settling = Settling::new(settings.settle_time()).into();
+    let keeper = configured.map(|Configured { settings, archive, own_ground, ages }| {
+        let found = Mutex::new(archive.stores.iter().map(|_| Found::default()).collect::<Vec<_>>()).into();
+        let settling = Arc::new(Settling::new(settings.settle_time()));
+        settling.recall(&archive, &ages);
         Arc::new(Keeper {
             log: log.clone(),
             node: node.clone(),
             settings,
             archive,
             found,
+            own_ground,
             settling,
+            ages,
             looking: ().into(),
         })
     });
     let operators = log.network.operator_keys.clone();
     let is_operator = move |key: &PublicKey| operators.contains(key);
     let archive = log.archive.clone();
-    node.serve(is_replica, move |_, call: looking::ReadMarks| call.answer(archive.clone()));
+    let (is_replica, own) = (Arc::new(is_replica), keeper.clone());
+    let gate = is_replica.clone();
+    node.serve(move |key| gate(key), move |_, call: grounds::IsBeside| call.answer(own.clone()));
+    node.serve(move |key| is_replica(key), move |_, call: looking::ReadMarks| call.answer(archive.clone()));
     let it = log.clone();
     node.serve(is_operator.clone(), move |_, call: backup::GetChunk| call.answer(it.clone()));
     let (it, own) = (log.clone(), keeper.clone());
-    node.serve(is_operator, move |_, GetCondition| std::future::ready(Condition::of(&it, own.as_deref())));
+    node.serve(is_operator, move |_, GetCondition| {
+        let (log, keeper) = (it.clone(), own.clone());
+        async move {
+            if let Some(keeper) = &keeper {
+                keeper.check_echoes().await;
+            }
+            Condition::of(&log, keeper.as_deref())
+        }
+    });
     keeper
 }
 
 impl Keeper {
     pub async fn keep(self: Arc<Self>) {
-        tokio::join!(repeat(|| self.date_new_copies()), self.work_as_leader());
+        tokio::join!(repeat(|| self.date_new_copies()), repeat(|| self.keep_ages()), self.work_as_leader());
     }
 
     /// Works whenever this replica leads, even on a full disk, which dropping would relieve.

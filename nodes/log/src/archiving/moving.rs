@@ -16,6 +16,7 @@ const SEGMENTS_A_DISK: u64 = 8;
 const AT_ONCE: usize = 8;
 /// Looking for work holds up saving for a third of a microsecond for each archived object.
 const REST_AN_OBJECT: Duration = Duration::from_micros(100);
+const KEEP_AGES_EVERY: Duration = Duration::from_secs(2);
 
 impl Keeper {
     pub(super) async fn cut_segment(&self) -> anyhow::Result<()> {
@@ -39,8 +40,9 @@ impl Keeper {
         let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
         let mut surplus = self.local(|log| log.surplus(most))?;
         let (sound, now) = (self.sound_stores(), Instant::now());
-        surplus
-            .retain(|object| sound.iter().filter(|&&store| self.settling.is_due(object, store, now)).count() >= COPIES);
+        surplus.retain(|object| {
+            self.apart(sound.iter().copied().filter(|&store| self.settling.is_due(object, store, now))) >= COPIES
+        });
         surplus.truncate(AT_ONCE);
         if !surplus.is_empty() {
             self.drop_from_replicas(surplus).await?;
@@ -74,6 +76,13 @@ impl Keeper {
         Ok(())
     }
 
+    /// So that a replica which restarts need not wait afresh.
+    pub(super) async fn keep_ages(&self) -> anyhow::Result<()> {
+        sleep(KEEP_AGES_EVERY).await;
+        let (settling, path) = (self.settling.clone(), self.ages.clone());
+        Ok(self.with_archive(move |archive| settling.keep(archive, &path)).await??)
+    }
+
     /// The stores that hold an object, each with whether its copy has settled.
     async fn read_back(&self, object: &Object) -> anyhow::Result<Vec<(usize, bool)>> {
         let (keyed, settling, began) = (self.catalogue().await?.keyed(object), self.settling.clone(), Instant::now());
@@ -87,16 +96,19 @@ impl Keeper {
     async fn drop_from_replicas(&self, objects: Vec<Object>) -> anyhow::Result<()> {
         // No head that ends within these can be checked once they are dropped.
         self.log.replica.witnessed().await?;
-        let mut checked = Vec::new();
+        let breaks = || Vec::from_iter(self.found.lock().iter().map(|found| found.breaks));
+        let (before, mut checked) = (breaks(), Vec::new());
         for object in objects {
             checked.push((self.read_back(&object).await?, object));
         }
         // A folder that was unmounted meanwhile has taken its copies onto this host's own disk.
         let (sound, mut kept) = (self.look().await?, 0);
+        let after = breaks();
         for (mut holders, object) in checked {
-            holders.retain(|(store, _)| sound.contains(store));
+            holders.retain(|&(store, _)| sound.contains(&store) && before[store] == after[store]);
             kept += usize::from(holders.len() < COPIES);
-            if holders.iter().filter(|(_, has_settled)| *has_settled).count() >= COPIES {
+            if self.apart(holders.into_iter().filter_map(|(store, has_settled)| has_settled.then_some(store))) >= COPIES
+            {
                 self.order(Archival::Drop(object)).await?;
             }
         }

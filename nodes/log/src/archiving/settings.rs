@@ -78,7 +78,7 @@ impl Settings {
     }
 
     /// The folders, and then the buckets.
-    pub(super) fn open(&self) -> Result<Vec<Store>, BadInput> {
+    pub(crate) fn open(&self) -> Result<Vec<Store>, BadInput> {
         let folders = self.folders.iter().map(|folder| Store::in_folder(folder));
         folders.chain(self.bucket.iter().map(Store::in_bucket)).collect()
     }

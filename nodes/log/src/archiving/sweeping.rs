@@ -10,7 +10,7 @@ use alibi_replica::Files;
 
 use crate::keeping::may_be_held;
 use crate::machine::Inventory;
-use crate::store::{Archive, Catalogue, Contents, Custody, Entry, Object, Source};
+use crate::store::{Archive, Contents, Object, Source};
 
 /// The inventory must be of a moment after the store was found to have these objects.
 pub(crate) fn sweep<'a>(
@@ -42,13 +42,6 @@ fn is_kept(
     Inventory { catalogue, holds, .. }: &Inventory,
     files: &Files,
 ) -> bool {
-    let is_held = || {
-        let first = archive.blocks(&catalogue.keyed(stray), [0].into()).ok()?;
-        let object = Object { contents: Contents::in_block(first.get(&0)?)?, hash: stray.hash };
-        let Contents::Segment(segment) = object.contents.clone() else { return None };
-        let entries = [(object.contents.id(), Entry { object, custody: Custody::Dropped })].into();
-        let catalogue = Some(Catalogue { entries, ..Catalogue::new(catalogue.key, catalogue.cut) }.into());
-        Some(may_be_held(&Source { disk: files.clone(), catalogue, archive: Some(archive.clone()) }, &segment, holds))
-    };
-    !holds.is_empty() && is_held() != Some(false)
+    let is_unheld = |(source, segment)| !may_be_held(&source, &segment, holds);
+    !holds.is_empty() && !Source::of_stray(files, archive, catalogue.key, stray).is_ok_and(is_unheld)
 }

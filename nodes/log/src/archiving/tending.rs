@@ -17,8 +17,9 @@ use crate::machine::{Archival, Log};
 use crate::store::{Archive, Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
 
 const LISTING_GAP: Duration = Duration::from_secs(10);
-/// The pause after a listing is at least this many times as long as that took, since a cloud charges for each call.
-const LISTING_REST: u32 = 200;
+/// The pause after a listing is at least this long for each of its calls, since a cloud charges for those.
+const LISTING_REST: Duration = Duration::from_secs(2);
+const OBJECTS_A_CALL: usize = 1000;
 const LONGEST_LISTING_GAP: Duration = Duration::from_secs(3600);
 /// An object that could not be repaired is tried again after this many times as long as the attempt took.
 const REPAIR_REST: u32 = 10;
@@ -78,12 +79,14 @@ impl Keeper {
         if stores.is_empty() {
             return Ok(());
         }
-        let mut due: BTreeSet<ObjectId> = std::mem::take(&mut self.archive.suspects.lock());
+        self.archive.suspects.lock().retain(|id| catalogue.entries.contains_key(id));
+        let mut due = self.archive.suspects.lock().clone();
         due.extend(catalogue.in_custody(Custody::Lost).map(|object| object.contents.id()));
         stores.iter().for_each(|&store| due.extend(self.found.lock()[store].lacking.keys()));
         let mut failed = 0;
         for entry in Vec::from_iter(due.iter().filter_map(|id| catalogue.entries.get(id))) {
             failed += usize::from(self.mend(&entry.object).await?.len() < stores.len());
+            self.archive.suspects.lock().remove(&entry.object.contents.id());
         }
         if failed > 0 {
             sleep(LONGEST_REPAIR_GAP.min(began.elapsed() * REPAIR_REST)).await;
@@ -97,11 +100,11 @@ impl Keeper {
     /// A store that is too full to take a mark is not left out, since pruning is how it gets room.
     pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
         let pruned = |log: &Log| log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
-        let (known, began) = (self.local(pruned), Instant::now());
+        let (known, mut calls) = (self.local(pruned), 0);
         for store in self.stores_that(|found| found.answers) {
-            self.take_stock_of(store).await?;
+            calls = self.take_stock_of(store).await?.max(calls);
         }
-        let due = Instant::now() + (began.elapsed() * LISTING_REST).clamp(LISTING_GAP, LONGEST_LISTING_GAP);
+        let due = Instant::now() + (LISTING_REST * calls as u32).clamp(LISTING_GAP, LONGEST_LISTING_GAP);
         let has_failed = self.found.lock().iter().any(|found| found.answers && found.unswept.is_some());
         ensure!(!has_failed, "a store cannot be listed, or keeps what was pruned");
         let unlisted = || self.stores_that(|found| found.answers && !found.is_listed);
@@ -111,16 +114,19 @@ impl Keeper {
         Ok(())
     }
 
-    async fn take_stock_of(&self, store: usize) -> anyhow::Result<()> {
-        let before = self.catalogue().await?;
+    /// Returns about how many calls that took.
+    async fn take_stock_of(&self, store: usize) -> anyhow::Result<usize> {
+        let (before, breaks) = (self.catalogue().await?, self.found.lock()[store].breaks);
         let folder = before.key.folder;
         let stock = match self.with_archive(move |archive| archive.stock(store, folder)).await? {
             Ok(stock) => stock,
             Err(why) => {
                 self.found.lock()[store].unswept = Some(format!("cannot be listed: {why}"));
-                return Ok(());
+                return Ok(0);
             }
         };
+        let calls =
+            BTreeSet::from_iter(stock.keys().map(|path| path.split('/').next())).len() + stock.len() / OBJECTS_A_CALL;
         let is_short = |object: &Object| stock.get(&object.path()) < Some(&(object.contents.blocks() * SEALED_BYTES));
         let short = Vec::from_iter(before.entries.iter().filter(|(_, entry)| is_short(&entry.object)));
         let pruned = |log: &Log| {
@@ -132,14 +138,14 @@ impl Keeper {
             let found = &mut self.found.lock()[store];
             short.into_iter().for_each(|(id, _)| _ = found.lacking.entry(*id).or_default());
             found.lacking.retain(|id, _| !pruned.contains(id));
-            found.is_listed = true;
+            found.is_listed = found.breaks == breaks;
         }
         // This state has every segment of this epoch that the listing shows, and no old disks can take back its prunings.
         let (inventory, files) = self.log.replica.read_witnessed(|log| (log.inventory(), log.files().clone())).await?;
-        let Some(inventory) = inventory else { return Ok(()) };
+        let Some(inventory) = inventory else { return Ok(calls) };
         let swept = self.with_archive(move |archive| sweep(archive, store, stock.keys(), &inventory, &files)).await?;
         self.found.lock()[store].unswept = swept.err().map(|why| format!("still has receipts that were pruned: {why}"));
-        Ok(())
+        Ok(calls)
     }
 
     /// Each object has its turn by the calendar, so a new leader goes on where the last one stopped.

@@ -7,19 +7,30 @@ use std::sync::Arc;
 use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::Day;
 
-use super::{Branch, Log, Outcome};
+use super::{Branch, Log, Outcome, State};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::foreign_to;
 use crate::store::{Contents, Dictionaries, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
-impl Log {
-    /// With those that were released.
-    pub fn holds(&self) -> BTreeMap<String, Hold> {
-        let (filters, versions) = (&self.state.holds, &self.state.hold_versions);
+impl State {
+    fn all_holds(&self) -> BTreeMap<String, Hold> {
+        let (filters, versions) = (&self.holds, &self.hold_versions);
         let hold =
             |name| Hold { version: versions.get(name).copied().unwrap_or(0), filter: filters.get(name).cloned() };
         filters.keys().chain(versions.keys()).map(|name| (name.clone(), hold(name))).collect()
+    }
+}
+
+impl Log {
+    /// With those that were released.
+    pub fn holds(&self) -> BTreeMap<String, Hold> {
+        self.state.all_holds()
+    }
+
+    /// The same for a saved state.
+    pub fn holds_in(saved: &[u8]) -> io::Result<BTreeMap<String, Hold>> {
+        Ok(State::decode(saved)?.all_holds())
     }
 
     /// Changes whenever a hold does.

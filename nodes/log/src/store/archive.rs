@@ -18,6 +18,7 @@ const CACHED_BLOCKS: usize = 8192;
 /// One read also takes the blocks between two that are this near.
 const NEAR_BLOCKS: u64 = 3;
 const MOST_SUSPECTS: usize = 64;
+const EIO: i32 = 5;
 
 pub type Block = Arc<Vec<u8>>;
 
@@ -44,7 +45,7 @@ pub struct Mended {
     pub written: BTreeSet<usize>,
     /// By store and chunk, the version that came with the bytes that were last read.
     pub versions: BTreeMap<usize, BTreeMap<u64, Hash>>,
-    /// Whether some of it was sound nowhere.
+    /// Whether each store has shown that it has no sound copy of some of it, and nothing else had one.
     pub is_lost: bool,
 }
 
@@ -77,7 +78,11 @@ impl Archive {
                 found.insert(number, block);
             }
         }
-        if wanted.is_empty() { Ok(found) } else { Err(unreadable(object)) }
+        if !wanted.is_empty() {
+            self.suspect([object.contents.id()]);
+            return Err(unreadable(object));
+        }
+        Ok(found)
     }
 
     fn fetch(&self, store: &Store, keyed: &Keyed, wanted: &[u64]) -> Vec<(u64, Block)> {
@@ -130,6 +135,7 @@ impl Archive {
     /// This is how an object is archived, checked, repaired and backed up. A chunk that no store has comes from `elsewhere`.
     pub fn mend(&self, keyed: &Keyed, stores: &[usize], elsewhere: impl Fn(u64) -> Option<Vec<u8>>) -> Mended {
         let (mut mended, mut stores) = (Mended::default(), stores.to_vec());
+        let (asked, mut is_short) = (stores.len(), false);
         let versions = Mutex::new(&mut mended.versions);
         for chunk in keyed.object.contents.chunks() {
             let path = keyed.chunk_path(chunk);
@@ -145,14 +151,18 @@ impl Archive {
                 Err(why) if why.kind() == ErrorKind::TimedOut => {
                     (mended.failed.insert(store, why.to_string()), false).1
                 }
-                reply => (copies.push(reply.ok()), true).1,
+                reply => (copies.push(reply), true).1,
             });
             let sound = keyed.piece_together(chunk, &Vec::from_iter(copies.iter().flatten().map(Vec::as_slice)));
             let Some(sound) = sound.or_else(|| keyed.piece_together(chunk, &[&elsewhere(chunk)?])) else {
-                mended.is_lost = true;
+                let errors =
+                    stores.iter().zip(&copies).filter_map(|(store, copy)| Some((*store, copy.as_ref().err()?)));
+                let unknown = Vec::from_iter(errors.filter(|(_, why)| !shows_a_loss(why)));
+                (is_short, mended.is_lost) = (true, mended.is_lost || unknown.is_empty() && stores.len() == asked);
+                mended.failed.extend(unknown.into_iter().map(|(store, why)| (store, why.to_string())));
                 continue;
             };
-            let lacking = stores.iter().zip(copies).filter(|(_, copy)| copy.as_ref() != Some(&sound));
+            let lacking = stores.iter().zip(copies).filter(|(_, copy)| copy.as_ref().ok() != Some(&sound));
             let lacking = Vec::from_iter(lacking.map(|(store, _)| *store).filter(|it| !mended.failed.contains_key(it)));
             let give = |number, store: &Store| {
                 store.write(&path, sound.clone())?;
@@ -165,7 +175,7 @@ impl Archive {
                 mended.failed.extend(given.err().map(|why| (store, why.to_string())));
             }
         }
-        for &store in stores.iter().filter(|_| mended.is_lost) {
+        for &store in stores.iter().filter(|_| is_short) {
             mended.failed.entry(store).or_insert_with(|| "no store that answers has a sound copy".into());
         }
         mended
@@ -184,6 +194,13 @@ impl Archive {
         }
         Ok(stock)
     }
+}
+
+/// Whether a read has failed because the copy is absent or on a bad sector. A store that refuses may well have it.
+fn shows_a_loss(error: &io::Error) -> bool {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    error.kind() == ErrorKind::NotFound
+        || causes.any(|cause| cause.downcast_ref().and_then(io::Error::raw_os_error) == Some(EIO))
 }
 
 pub fn unreadable(object: &Object) -> io::Error {

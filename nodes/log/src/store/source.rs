@@ -9,7 +9,7 @@ use alibi_replica::Files;
 
 use super::archive::unreadable;
 use super::object::BLOCK_BYTES;
-use super::{Archive, Catalogue, Custody, Cut, Keyed, invalid};
+use super::{Archive, Catalogue, Contents, Custody, Cut, Entry, Key, Keyed, Object, Segment, invalid};
 
 /// Clones share it.
 #[derive(Clone)]
@@ -34,6 +34,16 @@ impl From<&Self> for Source {
 }
 
 impl Source {
+    /// A segment that no catalogue lists, and its files. `named` is what its path in a store says.
+    pub fn of_stray(disk: &Files, archive: &Arc<Archive>, key: Key, named: &Object) -> io::Result<(Self, Segment)> {
+        let first = archive.blocks(&Keyed::new(named.clone(), &key), [0].into())?;
+        let Some(Contents::Segment(segment)) = Contents::in_block(&first[&0]) else { return Err(unreadable(named)) };
+        let object = Object { contents: Contents::Segment(segment.clone()), hash: named.hash };
+        let entries = [(object.contents.id(), Entry { object, custody: Custody::Dropped })].into();
+        let catalogue = Some(Catalogue { entries, ..Catalogue::new(key, Cut::NEVER) }.into());
+        Ok((Self { disk: disk.clone(), catalogue, archive: Some(archive.clone()) }, segment))
+    }
+
     pub fn cut(&self) -> Cut {
         self.catalogue.as_ref().map_or(Cut::NEVER, |catalogue| catalogue.cut)
     }

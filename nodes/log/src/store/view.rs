@@ -197,7 +197,7 @@ impl View {
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.
-    fn records(
+    pub fn records(
         &self,
         segment: &Segment,
         filter: &Filter,

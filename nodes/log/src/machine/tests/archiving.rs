@@ -243,6 +243,23 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
 }
 
 #[tokio::test]
+async fn a_restore_takes_back_what_the_archive_has_and_fails_only_the_days_after_that() {
+    let days = [(1, 1), (2, 1), (3, 2), (1, 3), (4, 4), (9, 9)];
+    for (had, pruned, left) in [(0, None, 5), (1, None, 5), (2, None, 5), (3, Some(Day(1)), 5), (1, Some(Day(1)), 1)] {
+        let mut copy = log_of_days(&days[..had]).await;
+        with_archived_days(&days, move |log, stores, _| {
+            let key = log.catalogue().unwrap().key;
+            crate::restoring::taking_back::take_back(&mut copy, &stores.open(), 2, key, pruned).unwrap();
+            carry_out(&mut copy, None, &Orders::default(), 0, log.spans()).unwrap();
+            let saved = read_in(stores.view(&log), &Filter::default(), log.tree());
+            assert!(read(&copy, &Filter::default(), copy.tree()) == saved[..left], "{had}");
+            assert_eq!(copy.losses().map(|loss| loss.from).min(), Some(Some(Day(days[left - 1].1))));
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn the_rest_of_a_held_session_stays_in_the_stores_after_a_restore_has_lost_it() {
     let mut restored = log_of_days(&[(3, 5), (9, 9)]).await;
     with_archived_days(&[(1, 2), (1, 3), (2, 4), (9, 9)], move |_, stores, _| {
@@ -284,6 +301,52 @@ async fn a_lost_segment_stays_while_a_hold_stands_and_holds_up_the_pruning_of_no
         assert!(stores.swept(&log).is_empty());
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_lost_segment_of_a_holds_dates_keeps_only_that_holds_stories_from_being_pruned() {
+    with_archived_days(&[(1, 1), (1, 3), (2, 4), (9, 9)], |mut log, stores, dropped| {
+        BOTH.iter().for_each(|&store| fs::write(stores.chunk(store, &log, &dropped[0]), "rot").unwrap());
+        log.apply(Command::Archive(Archival::Checked(dropped[0].contents.id(), false))).unwrap();
+        hold(&mut log, "case", 1, Some(Filter { to: Some(Day(1)), ..story(1) }));
+        stores.prune(&mut log, Day(5));
+        assert_eq!(stores.swept(&log), [1, 3]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_gives_an_error_is_not_taken_to_have_lost_its_copy() {
+    with_archived_days(&[(1, 1), (9, 9)], |log, stores, dropped| {
+        let [first, second] = BOTH.map(|store| stores.chunk(store, &log, &dropped[0]));
+        let mend = || stores.open().mend(&log.catalogue().unwrap().keyed(&dropped[0]), &BOTH, |_| None);
+        fs::write(first, "").and_then(|()| fs::remove_file(&second)).unwrap();
+        assert!(mend().is_lost);
+        std::os::unix::fs::symlink(&second, &second).unwrap();
+        assert!(!mend().is_lost && mend().failed.len() == 2);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_copy_settles_although_no_replica_runs_for_a_whole_wait() {
+    const WAIT: Duration = Duration::from_secs(120);
+    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
+    let stores = Stores::given_to(&mut log);
+    add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
+    aside(|| stores.copy(&log)).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    let (archive, catalogue, ages) = (stores.open(), log.catalogue().unwrap(), stores.0.path().join("ages"));
+    let keyed = catalogue.keyed(catalogue.in_custody(Custody::Copied).next().unwrap());
+    tokio::time::pause();
+    for has_settled in [false, false, true] {
+        let settling = Settling::new(WAIT);
+        settling.recall(&archive, &ages);
+        aside(|| settling.ask_about_new(&archive, catalogue));
+        advance(WAIT / 3).await;
+        assert_eq!(aside(|| settling.counts(&archive, &keyed, 0, Instant::now())), has_settled);
+        settling.keep(&archive, &ages).unwrap();
+        advance(WAIT).await;
+    }
 }
 
 #[tokio::test]

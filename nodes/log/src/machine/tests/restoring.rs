@@ -20,7 +20,15 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (L
     let head = new_log(SMALL).await.head();
     let last = Register { epoch, voters: replicas.into(), next: Vec::new(), committed: Some(witnessed), head };
     let moved = &Held { epoch: Epoch::after(epoch), before: vec![last], ..Held::default() };
-    let restoring = Restoring { source: &source, archive: None, shard: 0, absent_on: None, orders, moved };
+    let restoring = Restoring {
+        source: &source,
+        archive: None,
+        home: &alibi_base::Home::new(folder.path()),
+        shard: 0,
+        absent_on: None,
+        orders,
+        moved,
+    };
     let plan = restoring.plan().await.unwrap();
     plan.fill(&data, &replicas, 2 * START).await.unwrap();
     (alibi_replica::replay(&data, &Limits::FORMAT_1).unwrap(), plan)
