@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_protocol::advice::{Cause, Forecast};
+use alibi_protocol::advice::{Cause, Chance, Forecast};
 
 use crate::{Client, Profile, Refusal, Reporter, Status};
 
@@ -11,11 +11,17 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 impl Client {
     /// The profile's purpose must be a forecast.
     pub async fn forecast(reporter: &Reporter, profile: Profile) -> anyhow::Result<Forecast> {
+        let names = crate::bureau_names(&profile.contacts.bureaus);
         let client = Self::start(reporter, profile)?;
         let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
         client.close(CLOSE_PATIENCE).await.ok();
         match status {
             Status::Forecast(forecast) => Ok(forecast),
+            // She knows that without asking, if she forbids every relay that she knows too.
+            Status::Blocked(Refusal::Plan(ref refusal)) if let Cause::EndpointInside(countries) = &refusal.cause => {
+                let bureaus = names.into_iter().map(|bureau| Chance { bureau, spare_us: Err(refusal.cause.clone()) });
+                Ok(Forecast { bureaus: bureaus.collect(), in_the_way: countries.clone() })
+            }
             Status::Blocked(cause) => Err(cause.into()),
             _ => Err(Refusal::Closed.into()),
         }

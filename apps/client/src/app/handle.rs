@@ -173,6 +173,7 @@ impl Client {
         rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
+        driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));
         let (orders, inbox) = mpsc::channel();
         let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
         set_up(&mut driver, id);

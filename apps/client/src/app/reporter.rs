@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use alibi_base::{BadInput, Home, Identity, files};
+use alibi_base::{BadInput, Hash, Home, Identity, files};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts, Operators};
 use alibi_records::Network;
@@ -72,12 +72,15 @@ struct StoredContacts {
     kinds_known: bool,
     #[serde(default)]
     operators: Operators,
+    /// The hashes of the stored lists that these replace. A program that was running may write its own again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced: Vec<Hash>,
     #[serde(flatten)]
     contacts: Contacts,
 }
 
 impl From<StoredContacts> for Contacts {
-    fn from(StoredContacts { kinds_known, operators, mut contacts }: StoredContacts) -> Self {
+    fn from(StoredContacts { kinds_known, operators, mut contacts, .. }: StoredContacts) -> Self {
         contacts.operators = operators;
         if !kinds_known && contacts.volunteers.len() == 1 {
             contacts.landmarks.append(&mut contacts.volunteers);
@@ -155,13 +158,17 @@ impl Reporter {
     }
 
     pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
-        write_contacts(&contacts_path(&self.home), &self.contacts)
+        write_contacts(&contacts_path(&self.home), &self.contacts, Vec::new())
     }
 
     /// What the latest command that connected was told, and then whatever else her invitation names.
     pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
-        Ok(cached.and_then(|bytes| Contacts::from_bytes(&bytes)).unwrap_or_default().before(&self.first_contacts()))
+        Ok(cached
+            .filter(|list| !self.has_replaced(list))
+            .and_then(|bytes| Contacts::from_bytes(&bytes))
+            .unwrap_or_default()
+            .before(&self.first_contacts()))
     }
 
     /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
@@ -170,10 +177,17 @@ impl Reporter {
             .map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
     }
 
+    /// Whether a later invitation or a landmark has given her hosts in place of this stored list.
+    pub(crate) fn has_replaced(&self, list: &[u8]) -> bool {
+        read::<StoredContacts>(&found_path(&self.home))
+            .is_ok_and(|found| found.replaced.contains(&Hash::of_parts(&[list])))
+    }
+
     /// Makes these the contacts that her next command starts from.
     pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
-        // A program that is running may put its older ones back into the store.
-        write_contacts(&found_path(&self.home), contacts)?;
+        let stored = store::peek_all(&self.home.data())?;
+        let lists = stored.iter().filter_map(|values| values.get(&(self.identity.public(), Slot::Contacts)));
+        write_contacts(&found_path(&self.home), contacts, lists.map(|list| Hash::of_parts(&[list])).collect())?;
         let (mut store, _) = Store::open(&self.home.data(), || {})?;
         store.write(self.identity.public(), Slot::Contacts, Some(contacts.to_bytes()), true);
         store.close().context(Refusal::Storage)
@@ -238,10 +252,15 @@ fn found_path(home: &Home) -> PathBuf {
     home.path().join("found.toml")
 }
 
-fn write_contacts(path: &Path, contacts: &Contacts) -> anyhow::Result<()> {
+fn write_contacts(path: &Path, contacts: &Contacts, replaced: Vec<Hash>) -> anyhow::Result<()> {
     write(
         path,
-        &StoredContacts { kinds_known: true, operators: contacts.operators.clone(), contacts: contacts.clone() },
+        &StoredContacts {
+            kinds_known: true,
+            replaced,
+            operators: contacts.operators.clone(),
+            contacts: contacts.clone(),
+        },
     )
 }
 
@@ -278,7 +297,7 @@ mod tests {
         let contacts = Contacts { volunteers: vec![relay], ..Contacts::default() };
         write(&path, &contacts).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), Contacts { landmarks: vec![relay], ..Contacts::default() });
-        write_contacts(&path, &contacts).unwrap();
+        write_contacts(&path, &contacts, Vec::new()).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), contacts);
     }
 }

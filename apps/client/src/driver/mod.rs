@@ -168,6 +168,11 @@ impl Driver {
         id
     }
 
+    /// Has a client that is yet to be added do without its stored contacts, if they are outdated.
+    pub(crate) fn drop_contacts_if(&mut self, key: alibi_base::PublicKey, are_outdated: impl Fn(&[u8]) -> bool) {
+        self.kept.entry(key).or_default().retain(|slot, value| *slot != Slot::Contacts || !are_outdated(value));
+    }
+
     /// Starts a command's client. It sends the counts that killed ones left, and [`Self::kept_claims`] names its claims.
     pub(crate) fn add_at(&mut self, home: &Home, profile: Profile) -> io::Result<ClientId> {
         let (key, (counts, inherited)) = (profile.identity.public(), StandingCounts::inherit(&profile.identity, home)?);
