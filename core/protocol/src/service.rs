@@ -24,6 +24,8 @@ pub enum Request {
     /// Asks whether an anchor that timed her item has been disowned. The reply is [`Reply::Done`] unless one has, and then
     /// its body is the item's [`Attempts`](alibi_records::receipts::Attempts).
     Disowned { item: ItemTag },
+    /// Asks which bureaus the roster has, whether or not they are running. The reply's body is the set of their names.
+    Bureaus,
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -130,7 +132,7 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } | Self::Masthead { .. } | Self::Disowned { .. } => &[],
+            Self::Stream { .. } | Self::Masthead { .. } | Self::Disowned { .. } | Self::Bureaus => &[],
         }
     }
 }
@@ -210,7 +212,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } | Request::Disowned { .. } => true,
+            Request::Stream { .. } | Request::Disowned { .. } | Request::Bureaus => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

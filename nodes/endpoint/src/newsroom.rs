@@ -1,6 +1,6 @@
 //! Telling a reporter who edits a story, and passing editors' asks on to the inbox.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use alibi_inbox::Name;
 use alibi_protocol::mail::{self, Answer, Ask};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply};
 use alibi_records::receipts::check_story;
+use alibi_records::roster::Role;
 use alibi_rpc::Node;
 
 use crate::backend::Backend;
@@ -27,6 +28,16 @@ pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {
         Some(_) => Reply::Failed(Failure::ReplyTooLarge),
         None => Reply::Failed(Failure::NoDirectory),
     }
+}
+
+/// By a confirmed read that begins after the request came.
+pub async fn bureaus(directory: Follower) -> Reply {
+    if directory.refresh().await.is_err() {
+        return Reply::Failed(Failure::NoDirectory);
+    }
+    let view = directory.view();
+    let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
+    Reply::Body(codec::encode(&BTreeSet::from_iter(instances.map(|node| &node.name))))
 }
 
 /// Answers the directory's replicas, each of which has checked that its caller may ask that.

@@ -261,6 +261,10 @@ impl Worker {
             let taken = framed.call(asker, body, now);
             return taken.unwrap_or_else(|failure| self.circuits.reply(asker, &Reply::Failed(failure)));
         }
+        if request == Request::Bureaus {
+            let told = crate::newsroom::bureaus(self.backend.directory.clone());
+            return self.errands.start(async move { Done::Reply(asker, told.await) });
+        }
         if let Request::Masthead { story, nonce } = request {
             let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
             return self.errands.start(async move { Done::Reply(asker, told.await) });

@@ -103,7 +103,9 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } | Request::Disowned { .. } => Reply::Failed(Failure::NoDirectory),
+            Request::Masthead { .. } | Request::Disowned { .. } | Request::Bureaus => {
+                Reply::Failed(Failure::NoDirectory)
+            }
         })
     }
 
