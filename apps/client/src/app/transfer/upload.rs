@@ -133,7 +133,17 @@ impl Upload {
     }
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
-    pub async fn send(&self, line: &Line, mut tell: impl FnMut(Progress)) -> anyhow::Result<String> {
+    pub async fn send(&self, line: &Line, tell: impl FnMut(Progress)) -> anyhow::Result<String> {
+        self.send_while(line, || async { Ok(()) }, tell).await
+    }
+
+    /// The same, but after a break it goes on only if `may_resume` passes.
+    pub(crate) async fn send_while<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        line: &Line,
+        may_resume: impl Fn() -> F,
+        mut tell: impl FnMut(Progress),
+    ) -> anyhow::Result<String> {
         self.record
             .lock()
             .kept()
@@ -142,7 +152,8 @@ impl Upload {
             .into_iter()
             .for_each(|it| line.client().keep_to(it.clone()));
         let (told, mut progress) = watch::channel(Progress::Held(0));
-        let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &told)));
+        let (mut status, mut sending) =
+            (line.client().status(), std::pin::pin!(self.keep_trying(line, may_resume, &told)));
         let mut headway = Headway::new(Instant::now());
         loop {
             let news = tokio::select! {
@@ -183,10 +194,17 @@ impl Upload {
         (account, recorded.context("cannot record what was sent"))
     }
 
-    async fn keep_trying(&self, line: &Line, told: &watch::Sender<Progress>) -> anyhow::Result<String> {
+    async fn keep_trying<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        line: &Line,
+        may_resume: impl Fn() -> F,
+        told: &watch::Sender<Progress>,
+    ) -> anyhow::Result<String> {
         let mut wait = FIRST_WAIT;
         loop {
-            let why = match self.try_once(line, told).await {
+            let has_waited = matches!(*told.borrow(), Progress::Waiting(_));
+            let may_go = async { if has_waited { may_resume().await } else { Ok(()) } };
+            let why = match self.try_once(line, may_go, told).await {
                 Ok(path) => {
                     // Nothing is left to resume there. If this is not recorded, the file only goes to the same bureau again.
                     self.record.lock().change(|kept| _ = kept.bureaus.remove(&self.choice)).ok();
@@ -203,7 +221,12 @@ impl Upload {
     }
 
     /// Goes as far as one stream lasts.
-    async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+    async fn try_once(
+        &self,
+        line: &Line,
+        may_go: impl Future<Output = anyhow::Result<()>>,
+        told: &watch::Sender<Progress>,
+    ) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let opened = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await;
         if let Some((bureau, session)) = line.client().last_sent() {
@@ -215,11 +238,15 @@ impl Upload {
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
         let stream = opened?;
+        let converse = async {
+            may_go.await.map_err(Setback::Final)?;
+            self.converse(ours, told).await
+        };
         let outcome = tokio::select! {
             // A stream that fails closes the pipe, and knows better why.
             biased;
             Err(why) = stream.carry_keyed(MARK, theirs, &nudge) => Err(why.into()),
-            outcome = self.converse(ours, told) => outcome,
+            outcome = converse => outcome,
             never = news.pass_on(stream.id(), &nudge) => never,
         };
         timeout(CLOSE_PATIENCE, stream.close(false)).await.ok();
