@@ -210,6 +210,7 @@ impl Host for Office {
                     Progress::Waiting(why) => (sending.held_bytes, Some(why)),
                 };
             }),
+            News::MayHaveArrived => {}
             News::Fetched => {
                 self.show(|view| {
                     let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);

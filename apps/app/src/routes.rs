@@ -176,12 +176,13 @@ async fn find_hosts(door: State) -> Answer<()> {
 
 /// The file goes from its seal to the browser, and touches no disk on the way.
 async fn reply_file(door: State, Path((id, number)): Path<(ItemId, usize)>) -> Answer<Response> {
-    let mut parcel = Mailbox::of(&door.office()?.reporter()?).parcel(id)?;
+    let reporter = door.office()?.reporter()?;
+    let parcel = Mailbox::of(&reporter).parcel(id)?;
     let file = parcel.cover().contents.files().get(number).context("the reply has no such file")?.clone();
     let (sealed, opened) = tokio::io::duplex(1 << 16);
     // By its length, the browser can tell a file that was cut short.
     let answer = ([(CONTENT_LENGTH, file.size)], download(file.path.rsplit('/').next().unwrap_or_default(), opened));
     let mut out = SyncIoBridge::new(sealed);
-    spawn_blocking(move || parcel.write_file(&file.path, &mut out));
+    spawn_blocking(move || Mailbox::of(&reporter).write_file(id, &file.path, &mut out));
     Ok(answer.into_response())
 }

@@ -8,7 +8,7 @@ import { showWatch } from "./watch.js";
  * @typedef {import("./item.js").Item} Item
  * @typedef {{id: string, story: string, sender: string | null, bureau: string, day: string, absence: string}} Absent
  * @typedef {{items: Item[], absent: Absent[], unfetched: [string, string][], for_others: number, troubles: string[],
- *   is_fetching: boolean, checked_ms: number | null}} List
+ *   stranded: Record<string, string>, is_fetching: boolean, checked_ms: number | null}} List
  */
 
 const PAGE_ROWS = 200;
@@ -23,7 +23,8 @@ function show({ is_fetching, checked_ms, troubles, ...content }) {
   byId("troubles", HTMLElement).textContent = troubles.slice(0, 5).map((why) => `You may not have every item: ${why}`).join("\n");
   // Drawing the same list again would take the focus from her.
   if (view.drawn === (view.drawn = JSON.stringify(content))) return;
-  const { items, absent, unfetched, for_others } = content;
+  const { items, absent, unfetched, for_others, stranded } = content;
+  items.forEach((item) => (item.stranded = stranded[item.id]));
   view.items = items.sort((one, other) => other.written_ms - one.written_ms);
   const stories = [...new Set(items.map((item) => item.story))].sort();
   story.replaceChildren(new Option("All stories", ""), ...stories.map((label) => new Option(label, label, false, label === story.value)));

@@ -5,9 +5,10 @@ import { byId, call, count, el, size, when } from "../../web/page/web.js";
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
- *   facts: {content: "proved" | "not_known" | "not_proved", attempts: Attempts} | null, flaw: string | null}} Item
+ *   facts: {content: "proved" | "not_known" | "not_proved", attempts: Attempts} | null, flaw: string | null, stranded?: string}} Item
  * @typedef {{path: string, size: number}} Listed
- * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, policy?: string | null, replied_ms: number[]}} Opened
+ * @typedef {{message: string, files: Listed[], certificate: {Ok?: string, Err?: string}, policy?: string | null,
+ *   replies: {written_ms: number, was_stored: boolean}[]}} Opened
  */
 
 const PAGE_FILES = 500;
@@ -72,14 +73,19 @@ export async function open(item) {
 export async function refresh(item) {
   part("facts").replaceChildren(...factsOf(item));
   /** @type {Opened} */
-  const opened = await call(`items/${item.id}`).catch((why) => ({ message: "", files: [], certificate: { Err: why.message }, replied_ms: [] }));
+  const opened = await call(`items/${item.id}`).catch((why) => ({ message: "", files: [], certificate: { Err: why.message }, replies: [] }));
   if (shown !== item.id) return null;
   // No fact stands without its certificate.
   if (opened.certificate.Err) ["facts", "verified"].forEach((id) => part(id).replaceChildren());
   part("policy").textContent = opened.policy ? `The sender’s policy: ${opened.policy}` : "";
   part("uncertified").textContent = opened.certificate.Err ?? "";
   part("certificate").textContent = opened.certificate.Ok ?? "";
-  part("replied").textContent = opened.replied_ms.length ? `You replied on ${opened.replied_ms.map(when).join("; ")}.` : "";
+  const [stored, unsure] = [true, false].map((is) => opened.replies.filter((it) => it.was_stored === is).map((it) => when(it.written_ms)).join("; "));
+  part("replied").textContent = [
+    stored && `You replied on ${stored}.`,
+    unsure && `No bureau has confirmed your reply of ${unsure}. It may have arrived, and if you send the same again she gets it once.`,
+    item.stranded && `If she has not fetched your reply, she never will: ${item.stranded}.`,
+  ].filter(Boolean).join(" ");
   return opened;
 }
 

@@ -1,6 +1,7 @@
 //! Asking a bureau's inbox, by way of any replica of the directory and any of the bureau's instances.
 
 use std::fs::File;
+use std::io::Seek;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +66,7 @@ impl Bureau {
 
     /// Returns once the parcel is in a majority of the stores, and on the endpoint's roll. With no file it is empty.
     pub async fn put(&self, story: &str, label: Label, parcel: Option<&File>) -> anyhow::Result<()> {
+        parcel.map(|mut parcel| parcel.rewind()).transpose()?;
         let (size, sha256) = parcel.map_or_else(|| measure(std::io::empty()), measure)?;
         let (mut offset, mut setbacks) = (0, 0);
         loop {

@@ -23,9 +23,10 @@ const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Desk {
+    pub(crate) home: Home,
     pub(crate) identity: Identity,
     pub(crate) network: Arc<Network>,
-    /// All that is here can be fetched again, but for the list of what she has dismissed.
+    /// All that is here can be fetched again, but for her replies and the list of what she has dismissed.
     pub(crate) data: PathBuf,
     /// The newest list of disowned anchors that she has seen.
     disowned: PathBuf,
@@ -66,11 +67,17 @@ impl Desk {
     /// It uses no network.
     pub fn open(home: &Home) -> Result<Self, BadInput> {
         Ok(Self {
+            home: home.clone(),
             identity: home.identity()?,
             network: Network::of(home)?.into(),
             data: home.data().join("desk"),
             disowned: Disowned::path_beside(&home.network_path()),
         })
+    }
+
+    /// With her network.toml as it is now, which a desk that runs for long must follow.
+    pub(crate) fn reopened(&self) -> Result<Self, BadInput> {
+        Ok(Self { network: Network::of(&self.home)?.into(), ..self.clone() })
     }
 
     /// Every item that she has fetched, the oldest first.
@@ -94,7 +101,8 @@ impl Desk {
     }
 
     pub(crate) fn disowned(&self) -> anyhow::Result<Option<Disowned>> {
-        let list: Option<Disowned> = self.disowned.exists().then(|| files::read_toml(&self.disowned)).transpose()?;
+        let list: Option<Disowned> =
+            self.disowned.try_exists()?.then(|| files::read_toml(&self.disowned)).transpose()?;
         let is_genuine = list.as_ref().is_none_or(|list| list.is_of(&self.network));
         anyhow::ensure!(is_genuine, files::blame(&self.disowned, "it was changed, or is not this network's"));
         Ok(list)
@@ -112,9 +120,10 @@ impl Desk {
         Ok(files::take_turn(&self.data.join("lock"))?)
     }
 
-    pub(crate) async fn connect(&self) -> anyhow::Result<Connection> {
+    /// Its newsroom says which of these `reporters` are enrolled.
+    pub(crate) async fn connect(&self, reporters: Vec<PublicKey>) -> anyhow::Result<Connection> {
         let shards = Shards::find(&self.network, &self.identity).await?;
-        let (newsroom, replicas) = (newsroom(&shards, Vec::new()).await?, shards.directory.members());
+        let (newsroom, replicas) = (newsroom(&shards, reporters).await?, shards.directory.members());
         let node = Node::caller(&self.identity, replicas.first().context("the directory has no replica")?.address)?;
         let bureau =
             |(name, instances): (&String, &Vec<_>)| Bureau::new(name.clone(), instances, &replicas, node.clone());

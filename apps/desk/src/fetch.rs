@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::files;
+use alibi_log::deliveries::Delivery;
 use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Label, Search, Shelf};
 use alibi_records::roster::Role;
 use alibi_verify::Certificate;
@@ -22,11 +23,13 @@ use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::Memory;
 use crate::take::{Copies, Taken, Taker};
-use crate::{Absence, Absent, Desk, Facts, Item, Unreached};
+use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
 const ITEMS_AT_ONCE: usize = 8;
 /// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
 const LOG_TIME: Duration = Duration::from_secs(20);
+const RESEALED: &str = "it was delivered again, perhaps sealed to you, but the stores have it only as sealed to others. If \
+                        yours is lost, it comes again when its sender's outbox next runs";
 
 #[derive(Debug, Default)]
 pub struct Report {
@@ -36,6 +39,7 @@ pub struct Report {
     pub absent: Vec<Absent>,
     /// How many items were sealed when she did not edit their story.
     pub for_others: usize,
+    pub stranded: Stranded,
     /// Why there may be more to know or do, such as a bureau that did not answer.
     pub troubles: Vec<anyhow::Error>,
 }
@@ -94,15 +98,16 @@ impl Desk {
         let desk = self.clone();
         let _turn = spawn_blocking(move || desk.take_turn()).await??;
         let (mut memory, mut report) = (Memory::of(self)?, Report::default());
-        let Connection { shards, newsroom: known, bureaus } = self.connect().await?;
+        let connection = self.connect(Vec::new()).await?;
+        let Connection { shards, newsroom: known, bureaus } = &connection;
         let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
         if known.editor.is_unsigned_editor() {
             report
                 .troubles
                 .push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
         }
-        let read = timeout(LOG_TIME, memory.read_on(&shards, stories.as_deref()));
-        let (read, learned) = tokio::join!(read, self.learn_disowned(&shards));
+        let read = timeout(LOG_TIME, memory.read_on(shards, stories.as_deref()));
+        let (read, learned) = tokio::join!(read, self.learn_disowned(shards));
         report.troubles.extend(learned.context("cannot learn which anchors are disowned").err());
         let read = read.unwrap_or_else(|_| Err(anyhow!("it was not read to its end within {} s", LOG_TIME.as_secs())));
         report.troubles.extend(read.context("the log has not shown whether items are missing").err());
@@ -122,7 +127,7 @@ impl Desk {
         wanted.extend(only_here.filter(|id| self.record(*id).is_some()).map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
-        let certifier = &Certifier::new(&shards, &self.network, &memory);
+        let certifier = &Certifier::new(shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let (taken, folder) = (taker.take(id, &copies).await, Folder::new(self, out, id));
             let before = folder.certificate();
@@ -149,7 +154,11 @@ impl Desk {
                 }
                 Ok(Taken::Others(files)) => {
                     others.extend(files);
-                    report.for_others += 1;
+                    if stock.may_lack_a_parcel(id, &memory) {
+                        report.unfetched.push(Unfetched { id, why: anyhow!(RESEALED) });
+                    } else {
+                        report.for_others += 1;
+                    }
                 }
                 Err(_) if memory.dismissed.contains(&id) => {}
                 Err(why) => report.unfetched.push(Unfetched { id, why }),
@@ -161,15 +170,14 @@ impl Desk {
 
         report.absent = stock.absent(&memory, taker);
         memory.troubled = report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)).collect();
+        memory.absent = report.absent.iter().map(|it| (it.id, it.absence)).collect();
         report.troubles.extend(memory.save(self).err());
-        for bureau in bureaus.iter().filter(|bureau| !stock.silent.contains(&bureau.name)) {
-            let renewed = self.renew_replies(bureau).await;
-            report.troubles.extend(renewed.with_context(|| format!("{} may lack replies of yours", bureau.name)).err());
-        }
+        let renewed = self.renew_replies(&connection, &stock.silent, &mut report).await;
+        report.troubles.extend(renewed.context("the bureaus may lack replies of yours").err());
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
             let names =
-                newsroom(&shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
+                newsroom(shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
             report.absent.iter_mut().for_each(|it| it.sender = names.get(&it.sender_key).cloned());
         }
         Ok(report)
@@ -212,22 +220,27 @@ impl Stock {
         Ok(())
     }
 
+    /// A parcel does not show whom it is sealed to, so only their number can show that one is gone.
+    fn may_lack_a_parcel(&self, id: ItemId, memory: &Memory) -> bool {
+        memory.times_delivered(id) > self.copies.get(&id).map_or(0, Vec::len)
+            && !memory.dismissed.contains(&id)
+            && self.fetched.iter().all(|(_, label)| label.id != id)
+    }
+
+    /// A silent bureau's items stay as it last showed them.
     fn absent(&self, memory: &Memory, taker: &Taker) -> Vec<Absent> {
         let fetched = BTreeSet::from_iter(self.fetched.iter().map(|(_, label)| label.id));
         let is_known = |id| self.copies.contains_key(id) || memory.dismissed.contains(id) || taker.has(*id);
-        let absent = memory.delivered.iter().filter(|(id, it)| !is_known(id) && !self.silent.contains(&it.bureau));
-        let absent = absent.map(|(id, delivery)| Absent {
-            id: *id,
-            story: delivery.story.clone(),
-            sender: None,
-            sender_key: delivery.sender,
-            bureau: delivery.bureau.clone(),
-            day: delivery.day,
-            absence: if fetched.contains(id) || taker.desk.record(*id).is_some() {
+        let absent = memory.delivered.iter().filter(|(id, _)| !is_known(id)).filter_map(|(id, delivery)| {
+            let absence = if self.silent.contains(&delivery.bureau) {
+                *memory.absent.get(id)?
+            } else if fetched.contains(id) || taker.desk.record(*id).is_some() {
                 Absence::FetchedBefore
             } else {
                 Absence::Missing
-            },
+            };
+            let Delivery { sender: sender_key, story, bureau, day, .. } = delivery.clone();
+            Some(Absent { id: *id, story, sender: None, sender_key, bureau, day, absence })
         });
         absent.collect()
     }

@@ -6,13 +6,13 @@ use alibi_log::deliveries::{Delivery, ReadDeliveries};
 use alibi_log::{Filter, Shards};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
-use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId};
+use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId, story_key};
 use alibi_records::word::Word;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::Desk;
 use crate::desk::{read_json, write_json};
+use crate::{Absence, Desk};
 
 const FILE: &str = "memory.json";
 
@@ -26,12 +26,18 @@ pub struct Memory {
     /// Each item's sessions, with the day of the latest opening.
     #[serde(default)]
     attempts: BTreeMap<ItemMark, BTreeMap<SessionId, Day>>,
-    /// The latest delivery of each item.
+    /// Those that ended in a delivery.
+    #[serde(default)]
+    delivering: BTreeMap<ItemMark, BTreeSet<SessionId>>,
+    /// The latest delivery of each item of her stories.
     pub delivered: BTreeMap<ItemId, Delivery>,
     /// Sound parcels that are sealed only to others.
     pub others: BTreeSet<UploadId>,
     /// The items that the last fetch failed for.
     pub troubled: BTreeSet<ItemId>,
+    /// As their bureaus last showed them.
+    #[serde(default)]
+    pub absent: BTreeMap<ItemId, Absence>,
     pub dismissed: BTreeSet<ItemId>,
 }
 
@@ -48,6 +54,11 @@ impl Memory {
         self.attempts.get(&item).into_iter().flat_map(BTreeMap::keys).copied().take(MOST_ATTEMPTS).collect()
     }
 
+    pub fn times_delivered(&self, id: ItemId) -> usize {
+        let mark = self.delivered.get(&id).map(|it| ItemMark::new(&it.sender, it.item));
+        mark.and_then(|mark| self.delivering.get(&mark)).map_or(0, BTreeSet::len)
+    }
+
     /// Whether the log has shown an attempt that this word does not count.
     pub fn outdates(&self, word: &Word) -> bool {
         self.attempts.get(&ItemMark::new(&word.sender, word.item)).is_some_and(|known| {
@@ -61,6 +72,8 @@ impl Memory {
         if self.stories.as_deref() != stories {
             (self.stories, self.read) = (stories.map(Vec::from), BTreeMap::new());
         }
+        let is_hers = |story: &str| stories.is_none_or(|all| all.iter().any(|it| story_key(it) == story_key(story)));
+        self.delivered.retain(|_, delivery| is_hers(&delivery.story));
         for shard in shards.numbers() {
             // A restored shard has other records at the same places.
             let epoch = shards.register(shard).map(|held| held.epoch.to_string()).unwrap_or_default();
@@ -68,15 +81,18 @@ impl Memory {
             self.read.insert(shard, kept.unwrap_or((epoch, 0)));
         }
         let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
-        let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.attempts));
+        let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.attempts, &mut self.delivering));
         let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from))| async move {
             loop {
                 let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone(), from: *from }).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
-                let (delivered, attempts) = &mut *learned.lock().expect("nothing panics");
+                let (delivered, attempts, delivering) = &mut *learned.lock().expect("nothing panics");
                 delivered.extend(by_id);
                 for ((item, session), day) in found.attempts {
                     attempts.entry(item).or_default().insert(session, day);
+                }
+                for (item, session) in found.delivering {
+                    delivering.entry(item).or_default().insert(session);
                 }
                 *from = found.next;
                 if found.is_last {

@@ -6,7 +6,7 @@
 use alibi_base::PublicKey;
 use alibi_protocol::mail::ItemId;
 use alibi_records::receipts::Day;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Absent {
@@ -20,7 +20,7 @@ pub struct Absent {
     pub absence: Absence,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Absence {
     /// Nothing shows that any editor has it.

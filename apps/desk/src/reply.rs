@@ -1,35 +1,26 @@
-//! Answering an item's sender, and storing the answer again if its bureau loses it.
+//! Answering an item's sender, and keeping the answer where she asks for it.
+//!
+//! That is at her item's bureau. Once that has left the network, nothing says which others she can reach, so it is at all.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{Seek, Write};
-use std::time::{Duration, SystemTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::SystemTime;
 
-use alibi_base::BadInput;
-use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, ids_in, pack};
-use alibi_protocol::mail::{ItemId, Kind, Label};
-use anyhow::Context;
-use serde::{Deserialize, Serialize};
+use alibi_base::{BadInput, Hash};
+use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, pack};
+use alibi_protocol::mail::{Failure, ItemId, Kind, Label};
+use alibi_records::receipts::Day;
+use anyhow::{Context, anyhow, ensure};
+use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use crate::bureau::Bureau;
-use crate::desk::{Connection, Record, read_json, write_json};
-use crate::{Desk, Item};
-
-/// Has a folder for each recent reply, which she cannot open herself.
-const REPLIES: &str = "replies";
-const PARCEL: &str = "reply.sealed";
-const ADDRESS: &str = "address.json";
-/// Nothing tells an editor when a reporter has her reply.
-const KEPT_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
-
-#[derive(Serialize, Deserialize)]
-struct Address {
-    bureau: String,
-    label: Label,
-    /// The item that it answers.
-    item: Option<ItemId>,
-}
+use crate::desk::{Connection, Record, newsroom};
+use crate::kept::{Kept, PARCEL, REPLIES};
+use crate::watch::unix_ms;
+use crate::{Desk, Item, Report};
 
 /// A reply that is in a majority of a bureau's stores.
 #[derive(Debug, Clone, Serialize)]
@@ -40,76 +31,138 @@ pub struct Replied {
     pub item: Item,
 }
 
+#[derive(Serialize)]
+pub(crate) struct Written {
+    written_ms: u64,
+    /// Otherwise it may have arrived.
+    was_stored: bool,
+}
+
 impl Desk {
     /// Seals a reply to the sender of the fetched item whose id starts so. It waits at that item's bureau, or at the one named.
+    ///
+    /// After a failure the same words and files go as the same reply, so she gets them once.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
         let Record { item, mailbox, .. } =
             self.record(id).context("its record is damaged; `alibi desk fetch` makes it again")?;
-        let Connection { newsroom, bureaus, .. } = self.connect().await?;
-        anyhow::ensure!(newsroom.editor.edits(&item.story), "this key no longer has the story {:?}", item.story);
+        let Connection { newsroom, bureaus, .. } = self.connect(vec![item.sender_key]).await?;
+        ensure!(newsroom.editor.edits(&item.story), "this key no longer has the story {:?}", item.story);
+        ensure!(
+            newsroom.reporters.contains_key(&item.sender_key),
+            "the key that sent this item has been revoked, and can fetch no reply; if she has joined again, answer an item \
+             that she has sent since"
+        );
         let editor =
             newsroom.editor.card(&item.story).context("the operator must first run `alibi admin sign-editors`")?;
-        let name = bureau.unwrap_or(&item.bureau);
-        let known = || Vec::from_iter(newsroom.bureaus.keys().cloned()).join(", ");
-        let bureau = bureaus.iter().find(|bureau| bureau.name == name);
-        let bureau =
-            bureau.ok_or_else(|| BadInput(format!("there is no bureau {name:?}; --bureau takes: {}", known())))?;
+        if let Some(name) = bureau.filter(|name| !newsroom.bureaus.contains_key(*name)) {
+            let known = Vec::from_iter(newsroom.bureaus.into_keys()).join(", ");
+            return Err(BadInput(format!("there is no bureau {name:?}; --bureau takes: {known}")).into());
+        }
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
         let seal = move || {
             let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
             let mut parcel = File::create_new(draft.path().join(PARCEL))?;
             let contents = pack(sources, &story, &desk.identity, &parcel)?;
+            let words = Hash::of("alibi reply's words 1", &(desk.identity.seed(), id, &contents.listed));
+            let label = Label { kind: Kind::Reply, id: contents.id(), shelf: mailbox };
             let cover = Cover { contents, recipients, heading: Heading::Reply(ReplyHeading { item: id, editor }) };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
-            parcel.rewind()?;
-            anyhow::Ok((cover.contents.id(), parcel, draft))
+            let kept = Kept::keep(&desk, draft, label, id, words)?;
+            kept.parcel().map(|parcel| (kept, parcel))
         };
-        let (id, parcel, draft) = spawn_blocking(seal).await??;
-        let label = Label { kind: Kind::Reply, id, shelf: mailbox };
-        write_json(&draft.path().join(ADDRESS), &Address { bureau: bureau.name.clone(), label, item: Some(item.id) })?;
-        let put = bureau.put(&item.story, label, Some(&parcel)).await;
-        put.with_context(|| format!("the bureau {} has not said that it has the reply", bureau.name))?;
-        spawn_blocking(move || draft.finish(&id.to_string()))
-            .await?
-            .context("the reply is stored, but no copy is kept")?;
-        Ok(Replied { id, bureau: bureau.name.clone(), item })
+        let ((kept, parcel), mut failure) = (spawn_blocking(seal).await??, anyhow!("the network has no bureau"));
+        for bureau in at_or_else_all(bureau.unwrap_or(&item.bureau), &bureaus) {
+            let Err(why) = bureau.put(&item.story, kept.label(), Some(&parcel)).await else {
+                kept.note_confirmed().context("the reply is stored, but your folder cannot note that")?;
+                return Ok(Replied { id: kept.label().id, bureau: bureau.name.clone(), item });
+            };
+            failure = why.context(format!(
+                "the reply may have arrived, and if you send the same again she gets it once. The bureau {} has not said \
+                 that it has the reply",
+                bureau.name
+            ));
+        }
+        Err(failure)
     }
 
-    /// When she made each of her recent replies to an item.
-    pub(crate) fn replies_to(&self, item: ItemId) -> anyhow::Result<Vec<SystemTime>> {
-        let (all, mut times) = (self.data.join(REPLIES), Vec::new());
-        for path in ids_in(&all, "")?.into_iter().map(|id| all.join(id.to_string()).join(ADDRESS)) {
-            if read_json::<Address>(&path)?.is_some_and(|address| address.item == Some(item)) {
-                times.push(path.metadata()?.modified()?);
-            }
+    /// Her recent replies to an item, the oldest first.
+    pub(crate) fn replies_to(&self, item: ItemId) -> anyhow::Result<Vec<Written>> {
+        let mut all = Vec::new();
+        for kept in Kept::all(self)?.into_iter().flatten().filter(|kept| kept.item() == Some(item)) {
+            all.push(Written { written_ms: unix_ms(kept.written()?), was_stored: kept.was_stored() });
         }
-        times.sort();
-        Ok(times)
+        all.sort_by_key(|it| it.written_ms);
+        Ok(all)
     }
 
-    /// Gives a bureau those of her recent replies that it has lost, and drops her copies of older ones.
-    pub(crate) async fn renew_replies(&self, bureau: &Bureau) -> anyhow::Result<()> {
-        let (all, mut kept) = (self.data.join(REPLIES), BTreeMap::new());
-        for id in ids_in(&all, "")? {
-            let folder = all.join(id.to_string());
-            if folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_FOR) {
-                fs::remove_dir_all(folder)?;
-            } else if let Some(address) =
-                read_json::<Address>(&folder.join(ADDRESS))?.filter(|it| it.bureau == bureau.name)
-            {
-                kept.insert(id, (address, folder.join(PARCEL)));
+    /// Accounts for each recent reply: it is where its reader asks, or is stored there again, or the report says why not.
+    pub(crate) async fn renew_replies(
+        &self,
+        connection: &Connection,
+        silent: &BTreeSet<String>,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let mut replies = self.recent_replies(&mut report.troubles)?;
+        if replies.is_empty() {
+            return Ok(());
+        }
+        let readers = BTreeSet::from_iter(replies.iter().map(|(_, item)| item.sender_key));
+        let known = newsroom(&connection.shards, readers.into_iter().collect()).await?;
+        for (_, item) in replies.extract_if(.., |(_, item)| !known.reporters.contains_key(&item.sender_key)) {
+            report.stranded.insert(item.id, "its sender's key has been revoked");
+        }
+        for bureau in connection.bureaus.iter().filter(|bureau| !silent.contains(&bureau.name)) {
+            let ids = Vec::from_iter(replies.iter().map(|(kept, _)| kept.label().id));
+            let may_lack = || format!("{} may lack replies of yours", bureau.name);
+            let held = match bureau.list_items(&ids).await {
+                Ok(held) => BTreeSet::from_iter(held.iter().map(|held| held.label)),
+                Err(why) => {
+                    report.troubles.extend((why != Failure::NoInbox.into()).then(|| anyhow!(why).context(may_lack())));
+                    continue;
+                }
+            };
+            for (kept, item) in &replies {
+                let is_due = at_or_else_all(&item.bureau, &connection.bureaus).iter().any(|it| it.name == bureau.name);
+                let renewed = if held.contains(&kept.label()) {
+                    kept.note_stored()
+                } else if !is_due || !kept.was_stored() {
+                    Ok(())
+                } else if known.editor.edits(&item.story) {
+                    async { bureau.put(&item.story, kept.label(), Some(&kept.parcel()?)).await }.await
+                } else {
+                    report.stranded.insert(item.id, "its bureau lacks the reply, and you no longer have the story");
+                    Ok(())
+                };
+                report.troubles.extend(renewed.with_context(may_lack).err());
             }
-        }
-        for held in bureau.list_items(&Vec::from_iter(kept.keys().copied())).await? {
-            kept.remove(&held.label.id);
-        }
-        for (Address { label, item, .. }, parcel) in kept.values() {
-            let answered = item.and_then(|id| self.record(id)).context("the record of an answered item is damaged")?;
-            let parcel = File::open(parcel).with_context(|| parcel.display().to_string())?;
-            bureau.put(&answered.item.story, *label, Some(&parcel)).await?;
         }
         Ok(())
     }
+
+    /// Each with the item that it answers. Her copies of older ones are dropped.
+    fn recent_replies(&self, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Vec<(Kept, Item)>> {
+        let told = self.disowned().ok().flatten().and_then(|list| list.as_of.parse().ok());
+        let recent = |kept: anyhow::Result<Kept>| {
+            let kept = match told {
+                Some(by_directory) => kept?.unless_old([by_directory, Day::of(SystemTime::now())])?,
+                None => Some(kept?),
+            };
+            let Some(kept) = kept else { return Ok(None) };
+            let record = kept.item().and_then(|id| self.record(id));
+            Ok(Some((kept, record.context("the record of an answered item is damaged")?.item)))
+        };
+        Ok(Kept::all(self)?
+            .into_iter()
+            .filter_map(|kept| recent(kept).map_err(|why| troubles.push(why)).ok()?)
+            .collect())
+    }
+}
+
+/// For each item, why its sender cannot fetch a recent reply to it, if she has not yet.
+pub type Stranded = BTreeMap<ItemId, &'static str>;
+
+fn at_or_else_all<'a>(name: &str, bureaus: &'a [Arc<Bureau>]) -> &'a [Arc<Bureau>] {
+    bureaus.iter().find(|bureau| bureau.name == name).map_or(bureaus, std::slice::from_ref)
 }

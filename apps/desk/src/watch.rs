@@ -116,7 +116,7 @@ impl Watch {
 
     async fn find(&self) -> Shards {
         loop {
-            let found = Shards::find(&self.desk.network, &self.desk.identity).await;
+            let found = async { Shards::find(&self.desk.reopened()?.network, &self.desk.identity).await }.await;
             if let Some(shards) = self.note(Part::Finding, found.context("The log cannot be found")) {
                 return shards;
             }

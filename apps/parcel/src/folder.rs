@@ -63,8 +63,19 @@ impl Draft {
         })?;
         let place = self.path().with_file_name(name);
         fs::rename(self.path(), &place)?;
-        sync(files::folder_of(&place)).map(|()| place)
+        // What is reported as failed must not stay.
+        sync(files::folder_of(&place)).inspect_err(|_| _ = fs::rename(&place, self.path()))?;
+        Ok(place)
     }
+}
+
+/// Removes a folder whole and for good, even across a power cut. It needs no room on the disk.
+pub fn discard(folder: &Path) -> io::Result<()> {
+    let draft = folder.with_file_name(format!("{PREFIX}{:08x}", rand::random::<u32>()));
+    fs::rename(folder, &draft)?;
+    // Whatever stays goes when the next draft begins.
+    fs::remove_dir_all(draft).ok();
+    sync(files::folder_of(folder))
 }
 
 /// Makes a private folder, and any above it, so that it survives a power cut.

@@ -57,6 +57,11 @@ impl<R: Read + Seek> Parcel<R> {
         Ok(Self { cover: Cover::check(&opened, &recipient.public())?, source, body_bytes })
     }
 
+    /// This cover on the body that another source starts with, as its sender has them.
+    pub fn on_body<B>(self, source: B, body_bytes: u64) -> Parcel<B> {
+        Parcel { cover: self.cover, source, body_bytes }
+    }
+
     pub fn cover(&self) -> &Cover {
         &self.cover
     }

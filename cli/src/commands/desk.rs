@@ -156,6 +156,9 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
         changed.for_each(|fetched| println!("{}", in_words(fetched)));
         report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
         report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
+        for (id, why) in &report.stranded {
+            println!("{id}  If she has not fetched your reply, she never will: {why}");
+        }
     }
     let new = report.items.iter().filter(|fetched| fetched.is_new).count();
     eprintln!("Items in {}: {new} new, and {} from before.", out.display(), report.items.len() - new);
@@ -199,6 +202,7 @@ fn in_json(report: &Report) -> serde_json::Value {
         "absent": report.absent,
         "unfetched": Vec::from_iter(unfetched),
         "for_others": report.for_others,
+        "stranded_replies": report.stranded,
         "troubles": Vec::from_iter(report.troubles.iter().map(|why| format!("{why:#}"))),
         "not_shown": PROOF_ENDS,
     })

@@ -2,13 +2,13 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::{BUREAU, Network, PLACE, eventually, own_ip};
-use crate::{Newsroom, STORY, ids, noise};
+use crate::{Newsroom, STORY, files_under, ids, noise};
 
-fn damage(path: &Path) {
+pub fn damage(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     bytes[1000] ^= 1;
     fs::write(path, bytes).unwrap();
@@ -32,6 +32,10 @@ fn an_item_that_its_bureau_has_lost_is_shown_as_missing_until_the_outbox_has_sen
     assert!(told["absent"][0]["absence"] == "missing" && told["absent"][0]["sender"] == "ana", "{told}");
     room.tend_outbox();
     assert_eq!(ids(&room.fetch("edna")["absent"]), [&*given_up]);
+    room.network.kill("inbox");
+    let while_silent = room.until("desk fetch --home edna --out edna-items", |told| told["absent"].is_array());
+    assert_eq!(ids(&while_silent["absent"]), [&*given_up]);
+    room.start_inbox();
     room.run(&format!("desk dismiss --home edna {given_up}")).ok();
     assert_eq!(room.fetch_all("edna"), [&*kept]);
     assert_eq!(room.tend_outbox(), [""; 0]);
@@ -94,50 +98,19 @@ fn an_item_goes_again_if_its_bureau_has_only_the_copy_for_a_revoked_editor() {
     fs::remove_dir_all(room.path("site")).unwrap();
     fs::rename(room.path("backup"), room.path("site")).unwrap();
     room.start_inbox();
+    // A stall can leave her word of the delivery to her next command.
+    room.succeed("send note --home ana");
+    assert_eq!(ids(&room.fetch("nina")["unfetched"]), [&*item]);
     room.tend_outbox();
     assert_eq!(room.fetch_all("nina"), [&*item]);
 }
 
-fn add_endpoint(network: &mut Network, name: &str, service: &str) {
+pub fn add_endpoint(network: &mut Network, name: &str, service: &str) {
     let site = format!("steady = true\nname = {name:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7401));
     fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\n{service}")).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
     network.await_status("2 endpoints");
-}
-
-#[test]
-fn a_home_that_was_put_back_finds_replies_if_every_bureau_that_it_knows_has_left() {
-    find_a_reply_from_an_old_home(&Newsroom::start());
-}
-
-#[test]
-#[should_panic(expected = "the reply was not looked for")]
-fn known_issue_a_home_that_was_put_back_finds_replies_at_a_bureau_that_she_has_used_since() {
-    let (mut room, inbox) = (Newsroom::start(), format!("{}:7801", own_ip()));
-    room.network.spawn("former", &["inbox", "--folder", "former", "--listen", &inbox]);
-    add_endpoint(&mut room.network, "former", &format!("services.inbox.address = {inbox:?}"));
-    // If she had not heard of it, she would take it to have left, and find the reply.
-    room.succeed("send note --home ana --bureau former");
-    find_a_reply_from_an_old_home(&room);
-}
-
-fn find_a_reply_from_an_old_home(room: &Newsroom) {
-    let item = room.seal(&format!("--message news --bureau {BUREAU}"));
-    let told = room.succeed("outbox --home ana");
-    room.fetch_all("edna");
-    room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| ran.code == Some(0));
-
-    // When the copy was made, she had posted only to another bureau.
-    let (list, bureau) = (room.path("ana/mailbox/bureaus.toml"), told["items"][0]["state"]["bureau"].as_str().unwrap());
-    let mut posted: toml::Table = fs::read_to_string(&list).unwrap().parse().unwrap();
-    let bureaus = posted["bureaus"].as_table_mut().unwrap();
-    let policy = bureaus.remove(bureau).unwrap();
-    bureaus.insert("former".into(), policy);
-    fs::write(list, posted.to_string()).unwrap();
-    let told = room.succeed("replies --home ana");
-    assert_eq!(told["bureaus_asked"][0], "former");
-    assert_eq!(told["replies"][0]["reply"]["message"], "thanks", "the reply was not looked for");
 }
 
 #[test]
@@ -154,4 +127,44 @@ fn a_reporter_leaves_an_instance_whose_own_inbox_is_down() {
         assert!(!ran.err.contains("could not connect to the service"), "she stays with the dead inbox");
         network.kill("inbox");
     }
+}
+
+#[test]
+fn a_reply_that_is_damaged_in_her_home_is_fetched_again_or_is_said_to_be_lost() {
+    let (mut room, map) = (Newsroom::start(), noise(1, 20_000));
+    fs::write(room.path("map"), &map).unwrap();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "thanks map");
+    let id = room.succeed("replies --home ana")["replies"][0]["reply"]["id"].as_str().unwrap().to_owned();
+    let kept = room.path(&format!("ana/mailbox/{id}.sealed"));
+    damage(&kept);
+    room.succeed("replies --home ana --out answers");
+    assert!(fs::read(room.path(&format!("answers/{id}/files/map"))).unwrap() == map);
+
+    fs::write(kept, "").unwrap();
+    room.network.kill("inbox");
+    fs::remove_dir_all(room.path("site")).unwrap();
+    room.start_inbox();
+    for _ in 0..2 {
+        room.run("replies --home ana").fails(1, "is damaged in your home");
+    }
+}
+
+#[test]
+fn a_download_of_a_reply_outlives_its_instance() {
+    let mut room = Newsroom::start();
+    fs::write(room.path("film"), noise(1, 20_000_000)).unwrap();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "thanks film");
+    room.network.spawn("replies", &["replies", "--home", "ana"]);
+    let has_begun = |path: &PathBuf| path.extension().is_some_and(|it| it == "partial" || it == "sealed");
+    eventually("the download begins", || files_under(&room.path("ana/mailbox")).into_iter().find(has_begun).ok_or(()));
+    room.network.kill("endpoint-7400");
+    room.network.start_node("endpoint-7400");
+    room.network.await_log("replies", "New replies: ");
+    assert!(room.network.log_of("replies").contains("New replies: 1"), "{}", room.network.log_of("replies"));
 }

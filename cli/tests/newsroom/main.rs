@@ -2,6 +2,7 @@
 
 #[path = "../browser/mod.rs"]
 mod browser;
+mod bureaus;
 mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,6 +12,7 @@ mod link;
 mod loans;
 mod locking;
 mod losses;
+mod outbox;
 mod pages;
 mod round;
 
@@ -108,6 +110,18 @@ impl Newsroom {
     #[track_caller]
     fn fetch_all(&self, editor: &str) -> Vec<String> {
         ids(&self.succeed(&format!("desk fetch --home {editor} --out {editor}-items"))["items"])
+    }
+
+    #[track_caller]
+    fn reply(&self, item: &str, words: &str) {
+        self.run_until(&format!("desk reply --home edna {item} {words}"), |ran| ran.code == Some(0));
+    }
+
+    /// The messages of all of ana's replies.
+    #[track_caller]
+    fn replies(&self) -> Vec<String> {
+        let told = self.until("replies --home ana", |told| told["ok"] == true && told["passed_over"][0].is_null());
+        told["replies"].as_array().unwrap().iter().map(|it| it["reply"]["message"].as_str().unwrap().into()).collect()
     }
 
     /// Whether the path or the bytes of any file under a folder have these bytes in them.

@@ -40,6 +40,8 @@ pub struct Deliveries {
     pub deliveries: Vec<Delivery>,
     /// Each with the day of an opening. One that was cut off, or is under way, has no delivery.
     pub attempts: Vec<(Attempt, Day)>,
+    /// Those of them that ended in a delivery.
+    pub delivering: Vec<Attempt>,
     pub next: u64,
     /// Whether that was all that had been saved before the call.
     pub is_last: bool,
@@ -64,7 +66,7 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
     let (size, tile_of) = (log.replica.read(Log::tree).await?.size, |leaf| leaf - leaf % TILE_LEAVES);
     let search = move |view: &mut View| {
         let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
-        let mut attempts = Vec::new();
+        let (mut attempts, mut delivering) = (Vec::new(), Vec::new());
         while leaf < size && began.elapsed() < READING_TIME {
             leaf = view.find(
                 |_, body| matches!(body, Body::Open { .. }),
@@ -73,12 +75,13 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
                 |context, day, stored| {
                     attempts.extend(context.session.attempt().map(|attempt| (attempt, day)));
                     if stored.body == Body::DELIVERY {
+                        delivering.extend(context.session.attempt());
                         deliveries.extend(Delivery::of(context.clone(), day));
                     }
                 },
             )?;
         }
-        Ok(Deliveries { deliveries, attempts, next: tile_of(leaf.min(size)), is_last: leaf >= size })
+        Ok(Deliveries { deliveries, attempts, delivering, next: tile_of(leaf.min(size)), is_last: leaf >= size })
     };
     log.with_view(size, search).await
 }

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::folder::Folder;
 use crate::watch::unix_ms;
-use crate::{Absent, Desk, Fetched, Report};
+use crate::{Absent, Desk, Fetched, Report, Stranded};
 
 /// A sender who was cut off tells the log of no delivery, and a store that loses an item tells nobody.
 const FETCH_EVERY: Duration = Duration::from_secs(30);
@@ -29,6 +29,9 @@ pub struct List {
     absent: Vec<Absent>,
     unfetched: Vec<(ItemId, String)>,
     for_others: usize,
+    stranded: Stranded,
+    /// Each has the page look at her replies again.
+    pub replies_ended: u64,
     troubles: Vec<String>,
     is_fetching: bool,
     /// When every bureau and the log last answered.
@@ -50,7 +53,8 @@ impl Inbox {
     pub async fn keep_fetching(&self, wanted: &Notify) {
         loop {
             self.list.send_modify(|list| list.is_fetching = true);
-            let report = self.desk.fetch(&self.out, |new| self.list.send_modify(|list| list.add(new))).await;
+            let tell = |new: &Fetched| self.list.send_modify(|list| list.add(new));
+            let report = async { self.desk.reopened()?.fetch(&self.out, tell).await }.await;
             let is_answered = report.as_ref().is_ok_and(|report| report.troubles.is_empty());
             self.list.send_modify(|list| list.take(report));
             timeout(if is_answered { FETCH_EVERY } else { RETRY_AFTER }, wanted.notified()).await.ok();
@@ -66,11 +70,11 @@ impl List {
 
     fn take(&mut self, report: anyhow::Result<Report>) {
         self.is_fetching = false;
-        let Report { items, unfetched, absent, for_others, troubles } = match report {
+        let Report { items, unfetched, absent, for_others, stranded, troubles } = match report {
             Ok(report) => report,
             Err(why) => return self.troubles = vec![format!("{why:#}")],
         };
-        (self.items, self.absent, self.for_others) = (items, absent, for_others);
+        (self.items, self.absent, self.for_others, self.stranded) = (items, absent, for_others, stranded);
         self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
         self.troubles = troubles.iter().map(|why| format!("{why:#}")).collect();
         self.checked_ms = troubles.is_empty().then(|| unix_ms(SystemTime::now())).or(self.checked_ms);

@@ -16,7 +16,6 @@ use crate::watch::Watch;
 use crate::{Alert, Desk};
 
 pub struct App {
-    home: Home,
     desk: Desk,
     inbox: Inbox,
     watch: Watch,
@@ -33,7 +32,7 @@ impl App {
         let path = desk.data.join("app.lock");
         let lock = File::create(&path).map_err(|why| files::blame(&path, why))?;
         lock.try_lock().or(Err(BadInput::new("this editor's page is being served already; stop that one first")))?;
-        Ok(Self { inbox: Inbox::open(&desk, out)?, watch: Watch::open(&desk)?, home, desk, _lock: lock })
+        Ok(Self { inbox: Inbox::open(&desk, out)?, watch: Watch::open(&desk)?, desk, _lock: lock })
     }
 
     /// Serves the page, fetches items and watches the log, until it is dropped.

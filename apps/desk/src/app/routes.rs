@@ -24,7 +24,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use super::{App, upload};
 use crate::Replied;
 use crate::folder::{Folder, inside};
-use crate::watch::unix_ms;
+use crate::reply::Written;
 
 type Shared = State<Arc<App>>;
 
@@ -37,7 +37,7 @@ struct Opened {
     certificate: Result<String, String>,
     /// What its facts are about, in words.
     policy: Option<String>,
-    replied_ms: Vec<u64>,
+    replies: Vec<Written>,
 }
 
 pub fn all(app: Arc<App>) -> Router {
@@ -64,8 +64,8 @@ pub fn all(app: Arc<App>) -> Router {
 }
 
 impl App {
-    fn folder(&self, id: ItemId) -> Folder {
-        Folder::new(&self.desk, &self.inbox.out, id)
+    fn folder(&self, id: ItemId) -> anyhow::Result<Folder> {
+        Ok(Folder::new(&self.desk.reopened()?, &self.inbox.out, id))
     }
 }
 
@@ -76,31 +76,30 @@ fn reader(body: Body) -> impl BufRead + Send {
 
 async fn open(State(app): Shared, Path(id): Path<ItemId>) -> Answer<Json<Opened>> {
     let open = move || {
-        let folder = app.folder(id);
+        let folder = app.folder(id)?;
         let message = std::fs::read_to_string(folder.path.join(MESSAGE)).context(MESSAGE)?;
         let files = Listing::read(&folder.path)?.files.into_iter().filter(|file| file.path != MESSAGE).collect();
         let certified = folder.certified(|it, _| (it.to_string(), alibi_places::describe(&it.word.policy)));
         let policy = certified.as_ref().ok().map(|(_, policy)| policy.clone());
         let certificate = certified.map(|(text, _)| text).map_err(|why| format!("{why:#}"));
-        let replied_ms = app.desk.replies_to(id)?.into_iter().map(unix_ms).collect();
-        anyhow::Ok(Opened { message, files, certificate, policy, replied_ms })
+        anyhow::Ok(Opened { message, files, certificate, policy, replies: app.desk.replies_to(id)? })
     };
     Ok(Json(spawn_blocking(open).await??))
 }
 
 async fn give_file(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Response> {
-    let file = tokio::fs::File::open(inside(&app.folder(id).path, &path)?).await?;
+    let file = tokio::fs::File::open(inside(&app.folder(id)?.path, &path)?).await?;
     Ok(download(path.rsplit('/').next().unwrap_or_default(), file))
 }
 
 async fn verify_own(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Json<String>> {
-    let folder = app.folder(id);
+    let folder = app.folder(id)?;
     Ok(Json(spawn_blocking(move || folder.verify(&path, File::open(inside(&folder.path, &path)?)?)).await??))
 }
 
 async fn verify_copy(State(app): Shared, Path((id, name)): Path<(ItemId, String)>, body: Body) -> Answer<Json<String>> {
     let file = reader(body);
-    Ok(Json(spawn_blocking(move || app.folder(id).verify(&name, file)).await??))
+    Ok(Json(spawn_blocking(move || app.folder(id)?.verify(&name, file)).await??))
 }
 
 async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer<Json<Replied>> {
@@ -108,10 +107,16 @@ async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer
     let gather = move || {
         let draft = Draft::begin_in(&shared.desk.data.join("uploads"))?;
         let (message, paths) = upload::receive(body, draft.path())?;
-        anyhow::Ok((Sources::gather(message.into_bytes(), &paths, &shared.home)?, draft))
+        anyhow::Ok((Sources::gather(message.into_bytes(), &paths, &shared.desk.home)?, draft))
     };
-    let (sources, _draft) = spawn_blocking(gather).await??;
-    Ok(Json(app.desk.reply(&id.to_string(), sources, None).await?))
+    // It goes on if the page is closed or reloaded.
+    let sending = tokio::spawn(async move {
+        let (sources, _draft) = spawn_blocking(gather).await??;
+        let replied = app.desk.reopened()?.reply(&id.to_string(), sources, None).await;
+        app.inbox.list.send_modify(|list| list.replies_ended += 1);
+        replied
+    });
+    Ok(Json(sending.await??))
 }
 
 async fn dismiss(State(app): Shared, Path(id): Path<ItemId>) -> Answer<()> {

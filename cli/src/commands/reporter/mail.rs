@@ -8,7 +8,7 @@ use alibi_client::mail::{Facts, Host, Item, Mailbox, News, Outbox, Reply, State}
 use alibi_client::transfer::Line;
 use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
 use alibi_records::receipts::Content;
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -41,13 +41,13 @@ pub struct Post {
 #[derive(clap::Args)]
 pub struct Tend {
     /// Only list it; nothing is sent
-    #[arg(long, conflicts_with = "watch")]
+    #[arg(long, conflicts_with_all = ["watch", "remove", "bureau", "resume"])]
     list: bool,
     /// Keep going until editors have every item
     #[arg(long)]
     watch: bool,
     /// Destroy your copy of this item, and send nothing; a bureau keeps what it has
-    #[arg(long, value_name = "ITEM", conflicts_with = "watch")]
+    #[arg(long, value_name = "ITEM", conflicts_with_all = ["watch", "bureau", "resume"])]
     remove: Option<String>,
     /// Have every item go to this bureau instead; or several between commas, or `any`
     #[arg(long, value_name = "NAME")]
@@ -95,8 +95,11 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let terminal = Terminal::new(&asked.session.way_in)?;
-    let facts =
-        outbox.deliver(item.id, &terminal).await.context("the item is not delivered yet, and waits in your outbox")?;
+    // Whatever fails from here on is not bad input, which would mean that nothing was sealed.
+    let facts = outbox.deliver(item.id, &terminal).await.map_err(|why| match terminal.may_have_arrived.get() {
+        true => anyhow!("the item may have arrived, and waits in your outbox, which finds out: {why:#}"),
+        false => anyhow!("the item is not delivered yet, and waits in your outbox: {why:#}"),
+    })?;
     let facts = facts.context("another command has taken the item out of your outbox")?;
     json.note(json!({ "facts": facts }));
     if !terminal.has_stored.get() {
@@ -118,7 +121,9 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         eprintln!("Removed {}.", outbox.remove(typed)?);
     }
     if let Some(typed) = &asked.bureau {
-        outbox.redirect(&Bureaus::parse(typed, &reporter.bureaus())?)?;
+        let bureaus = Bureaus::parse(typed, &reporter.bureaus())?;
+        outbox.check_names(&bureaus, &Terminal::new(&asked.way_in)?).await.context("no item was redirected")?;
+        outbox.redirect(&bureaus)?;
     }
     if asked.resume {
         outbox.resume()?;
@@ -138,7 +143,9 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
             "A proof falls if the operator later disowns a machine that timed it. Your outbox asks after that until an editor has the item."
         );
     }
-    listing.damaged.iter().for_each(|why| eprintln!("alibi: {why}"));
+    for why in &listing.damaged {
+        eprintln!("alibi: {why}; `alibi outbox --remove {:.8}` gives it up", why.id);
+    }
     anyhow::ensure!(listing.damaged.is_empty(), "some items' entries cannot be read");
     if listing.items.is_empty() {
         eprintln!("The outbox is empty.");
@@ -153,7 +160,8 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
 pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let reporter = asked.session.home.reporter()?;
     let (mailbox, terminal) = (Mailbox::of(&reporter), Terminal::new(&asked.session.way_in)?);
-    let chosen = asked.session.settings.given(&reporter.settings)?;
+    let chosen = asked.session.settings.given(mailbox.settings().as_ref().unwrap_or(&reporter.settings))?;
+    asked.out.iter().try_for_each(|out| mailbox.inspect_for(out))?;
     let mut collected = mailbox.collect(chosen, asked.session.story.clone(), &terminal).await?;
     let mut shown = Vec::new();
     for reply in mailbox.replies()?.iter().filter(|reply| !asked.new || collected.new.contains(&reply.id)) {
@@ -169,12 +177,15 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     }
     asked.json.note(json!({ "replies": shown, "unproved_trips": collected.tallies.iter().map(|it| it.unproved.trips).sum::<u64>() }));
     collected.tallies.iter().for_each(|tally| eprintln!("{}", running::in_words(tally)));
-    asked.json.note(json!({ "bureaus_asked": collected.asked }));
+    let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
+    asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
+    passed_over.iter().for_each(|why| eprintln!("Passed over, since your home knows of no item there: {why}"));
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
     let Some(last) = collected.troubles.pop() else {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
         let is_all_proved = collected.tallies.iter().all(|tally| tally.unproved.trips == 0);
+        anyhow::ensure!(!collected.may_be_exposed, "an Unproved round trip may have exposed some of it");
         anyhow::ensure!(
             asked.accept.passes(is_all_proved, true),
             "all of it came by Proved round trips, but others were Unproved"
@@ -233,6 +244,7 @@ struct Terminal<'a> {
     meter: RefCell<Option<Meter>>,
     last_delay: RefCell<String>,
     has_stored: Cell<bool>,
+    may_have_arrived: Cell<bool>,
 }
 
 impl<'a> Terminal<'a> {
@@ -242,6 +254,7 @@ impl<'a> Terminal<'a> {
             meter: RefCell::default(),
             last_delay: RefCell::default(),
             has_stored: Cell::default(),
+            may_have_arrived: Cell::default(),
         })
     }
 
@@ -293,6 +306,7 @@ impl Host for Terminal<'_> {
                 sent.account.gap.iter().for_each(|gap| eprintln!("{gap}, so more may have gone Unproved."));
                 eprintln!("Stored {id:.8} at the bureau {}: {}.", sent.bureau, facts_in_words(&sent.facts()));
             }
+            News::MayHaveArrived => self.may_have_arrived.set(true),
             News::Delayed(why) => {
                 let said = format!("Waiting with {id:.8}: {why:#}");
                 if self.last_delay.replace(said.clone()) != said {

@@ -3,14 +3,17 @@
 //! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
 //! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use alibi_base::{BadInput, PublicKey, files};
-use alibi_parcel::{Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, pack, syncing_behind};
+use alibi_base::{BadInput, PublicKey};
+use alibi_parcel::{
+    Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, pack, syncing_behind,
+};
 use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::UploadId;
@@ -19,7 +22,7 @@ use alibi_records::receipts::{Attempts, Content, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::Mailbox;
+use super::{Mailbox, Stuck};
 use crate::app::reporter::{read, write};
 use crate::{Bureaus, Profile, Reporter, Settings};
 
@@ -115,6 +118,11 @@ impl Item {
 
     pub fn policy(&self) -> Option<&Policy> {
         self.terms.policy.as_ref()
+    }
+
+    /// Whether a bureau may have any of it.
+    pub fn has_left(&self) -> bool {
+        !self.sealed_to.is_empty() || self.stored_as.is_some()
     }
 
     pub(super) fn label(&self) -> Label {
@@ -228,7 +236,7 @@ impl Entry {
         Ok(())
     }
 
-    /// Seals it to these editors, unless it is sealed to some of them and nobody else. A new cover makes a new upload.
+    /// Seals it to these editors, unless it has a sound cover for just those. A new cover makes a new upload.
     pub fn address(
         &mut self,
         reporter: &Reporter,
@@ -236,7 +244,9 @@ impl Entry {
         editors: Vec<PublicKey>,
         mailbox: Shelf,
     ) -> anyhow::Result<()> {
-        if !self.item.sealed_to.is_empty() && self.item.sealed_to.iter().all(|key| editors.contains(key)) {
+        let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
+        let is_sound = matches!(opened, Ok(Err(Unopened::NotYours)));
+        if is_sound && BTreeSet::from_iter(&self.item.sealed_to) == BTreeSet::from_iter(&editors) {
             return Ok(());
         }
         let contents = contents(&self.folder, reporter)?;
@@ -257,15 +267,33 @@ impl Entry {
         self.change(|item| item.sealed_to = editors)
     }
 
+    /// Returns what reads its files through, against her own seal. That blocks.
+    pub fn checker(&self, reporter: Reporter) -> impl FnOnce() -> anyhow::Result<()> + use<> {
+        let (folder, parcel, body_bytes) = (self.folder.clone(), self.parcel(), self.item.body_bytes);
+        move || {
+            let own = own_cover(&folder, &reporter)?;
+            read_sealed(&parcel, |body| own.on_body(body, body_bytes).check())
+        }
+    }
+
     pub fn remove(self) -> io::Result<()> {
         discard(&self.folder)
     }
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {
-    let own = folder.join(OWN_COVER);
-    let opened = File::open(&own).map_err(Into::into).and_then(|file| Parcel::open(file, &reporter.identity));
-    Ok(opened.with_context(|| own.display().to_string())?.into_cover().contents)
+    Ok(own_cover(folder, reporter)?.into_cover().contents)
+}
+
+fn own_cover(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {
+    read_sealed(&folder.join(OWN_COVER), |file| Parcel::open(file, &reporter.identity))
+}
+
+fn read_sealed<T>(path: &Path, read: impl FnOnce(File) -> Result<T, Unopened>) -> anyhow::Result<T> {
+    match File::open(path).map_err(Into::into).and_then(read) {
+        Err(Unopened::Damaged) => Err(Stuck::Damaged.into()),
+        read => read.with_context(|| path.display().to_string()),
+    }
 }
 
 /// Has whoever is sending the item let go, and blocks until then. `None` if the folder is gone.
@@ -295,10 +323,6 @@ fn lock(folder: &Path) -> io::Result<Option<File>> {
         Err(why) if matches!(why.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => Ok(None),
         locked => Ok(Some(locked?).filter(|_| folder.exists())),
     }
-}
-
-pub fn discard(folder: &Path) -> io::Result<()> {
-    fs::rename(folder, Draft::begin_in(files::folder_of(folder))?.path().join("discarded"))
 }
 
 fn create(path: &Path) -> io::Result<File> {

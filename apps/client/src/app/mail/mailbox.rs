@@ -1,40 +1,31 @@
-//! The mailbox: editors' replies, which she fetches from the bureaus that she has posted to. They stay sealed in her home.
+//! The mailbox: editors' replies, which stay sealed in her home.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use alibi_base::{BadInput, files};
 use alibi_parcel::{Draft, Parcel, Unopened, ids_in, make_folder};
 use alibi_proof::Policy;
-use alibi_protocol::mail::{Answer, Ask, Held, ItemId, SPAN_BYTES, Search, ShelfKey};
-use alibi_protocol::service::Failure;
+use alibi_protocol::mail::{ItemId, ShelfKey};
 use alibi_records::item::Listed;
-use alibi_stream::StreamError;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 
-use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
-use super::proved::Unbrought;
-use super::{Host, Outbox, is_gone, pause, unless_stopped};
+use super::Outbox;
 use crate::app::reporter::{read, write};
-use crate::transfer::Tally;
-use crate::{Bureaus, Profile, Reporter, Settings};
+use crate::{Reporter, Settings};
 
 const SEALED: &str = ".sealed";
+/// Marks a reply that is to be fetched again. What can still be read of it stays until then.
+const DAMAGED: &str = ".damaged";
 const BUREAUS: &str = "bureaus.toml";
 const LATEST: &str = "latest-policy.toml";
-/// Spans that are asked for before the one in hand has come.
-const SPANS_AHEAD: usize = 3;
-const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
 
 pub struct Mailbox<'a> {
-    reporter: &'a Reporter,
-    folder: PathBuf,
+    pub(super) reporter: &'a Reporter,
+    pub(super) folder: PathBuf,
 }
 
 /// Its editor signed it, and the operator signed that she edits its story. Its words are hers, and are only text.
@@ -49,17 +40,6 @@ pub struct Reply {
     pub written_ms: u64,
     pub message: String,
     pub files: Vec<Listed>,
-}
-
-#[derive(Debug, Default)]
-pub struct Collected {
-    pub new: Vec<ItemId>,
-    /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
-    pub tallies: Vec<Tally>,
-    /// The bureaus that were asked. A home that was put back may not know of others.
-    pub asked: Vec<String>,
-    /// Why there may be more.
-    pub troubles: Vec<anyhow::Error>,
 }
 
 /// The bureaus that she has posted to, each with the policy of her latest item there.
@@ -82,7 +62,8 @@ impl<'a> Mailbox<'a> {
     pub(super) fn expect_replies_at(&self, bureau: &str, policy: &Policy) -> anyhow::Result<()> {
         make_folder(&self.folder)?;
         let _alone = files::take_turn(&self.folder.join("bureaus.lock"))?;
-        let mut posted = self.posted()?;
+        // Every bureau is asked for replies, so a damaged list may start afresh.
+        let mut posted = self.posted().unwrap_or_default();
         if posted.bureaus.insert(bureau.into(), policy.clone()).as_ref() == Some(policy) {
             return Ok(());
         }
@@ -112,68 +93,14 @@ impl<'a> Mailbox<'a> {
         }
     }
 
-    /// Fetches the replies that she lacks, from the bureaus that she has posted to unless she has `chosen` another.
-    ///
-    /// The policy is the chosen one, or else her saved one, or else that of her latest item, wherever that went.
-    pub async fn collect(
-        &self,
-        chosen: Settings,
-        story: Option<String>,
-        host: &impl Host,
-    ) -> anyhow::Result<Collected> {
-        let posted = if chosen.bureau.is_some() { Posted::default() } else { self.posted()? };
-        let mut chosen = chosen.over(&self.reporter.settings);
-        if chosen.policy.is_none() {
-            chosen.policy = self.latest_policy()?;
-        }
-        let profile_for = |bureau: &String| {
-            let anywhere = Settings { bureau: Some("any".into()), ..chosen.clone() };
-            Ok(Profile { bureaus: Bureaus::one(bureau), ..self.reporter.profile(anywhere, story.clone())? })
-        };
-        let mut profiles = posted.bureaus.keys().map(profile_for).collect::<Result<Vec<_>, BadInput>>()?;
-        if profiles.is_empty() {
-            let profile = self.reporter.profile(chosen.clone(), story.clone())?;
-            let names = match &profile.bureaus {
-                Bureaus::Any => crate::bureau_names(&self.reporter.all_contacts()?.bureaus),
-                Bureaus::Named(names) => names.iter().cloned().collect(),
-            };
-            profiles.extend(names.iter().map(|name| Profile { bureaus: Bureaus::one(name), ..profile.clone() }));
-        }
-        make_folder(&self.folder)?;
-        let lock = self.folder.join("collecting.lock");
-        let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
-        let any_remains = self.ask_each(profiles, &posted, &mut collected, host).await;
-        // Whatever she has posted since went elsewhere, and a home that was put back does not know where.
-        if !posted.bureaus.is_empty() && !any_remains {
-            let names = crate::bureau_names(&self.reporter.all_contacts()?.bureaus);
-            let others = names.iter().filter(|name| !posted.bureaus.contains_key(*name));
-            let profiles = others.map(profile_for).collect::<Result<_, BadInput>>()?;
-            self.ask_each(profiles, &posted, &mut collected, host).await;
-        }
-        Ok(collected)
+    /// Her saved ones. If those have no policy, it is that of her latest item, wherever that went.
+    pub fn settings(&self) -> anyhow::Result<Settings> {
+        let saved = self.reporter.settings.clone();
+        Ok(if saved.policy.is_some() { saved } else { Settings { policy: self.latest_policy()?, ..saved } })
     }
 
-    /// Returns whether any is still in the network.
-    async fn ask_each(
-        &self,
-        profiles: Vec<Profile>,
-        posted: &Posted,
-        collected: &mut Collected,
-        host: &impl Host,
-    ) -> bool {
-        let mut any_remains = false;
-        for profile in profiles {
-            let bureau = profile.bureaus.to_string();
-            collected.asked.push(bureau.clone());
-            match self.keep_collecting(profile, collected, host).await {
-                Err(why) if is_gone(&why) && !posted.bureaus.is_empty() => {}
-                outcome => {
-                    any_remains = true;
-                    collected.troubles.extend(outcome.with_context(|| format!("cannot ask the bureau {bureau}")).err())
-                }
-            }
-        }
-        any_remains
+    pub(super) fn posted_to(&self) -> Vec<String> {
+        self.posted().unwrap_or_default().bureaus.into_keys().collect()
     }
 
     /// Whether an item of hers has ever left.
@@ -181,7 +108,7 @@ impl<'a> Mailbox<'a> {
         self.folder.join(BUREAUS).exists()
     }
 
-    pub fn ids(&self) -> std::io::Result<Vec<ItemId>> {
+    pub fn ids(&self) -> io::Result<Vec<ItemId>> {
         ids_in(&self.folder, SEALED)
     }
 
@@ -189,13 +116,29 @@ impl<'a> Mailbox<'a> {
         Ok(open(&self.path_of(id), id, self.reporter)?.0)
     }
 
-    /// Those in her home, the oldest first. One that no longer opens is dropped, and so is fetched again.
+    /// Writes one of a reply's files to `out`. It blocks.
+    pub fn write_file(&self, id: ItemId, path: &str, out: &mut impl Write) -> Result<(), Unopened> {
+        self.read(id, |parcel| parcel.write_file(path, out))
+    }
+
+    /// Reads each reply through that `out` lacks, so that a damaged one is fetched again before she wants it. It blocks.
+    pub fn inspect_for(&self, out: &Path) -> io::Result<()> {
+        let wanted = self.ids()?.into_iter().filter(|id| !out.join(id.to_string()).exists());
+        wanted.for_each(|id| _ = self.read(id, Parcel::check));
+        Ok(())
+    }
+
+    pub(super) fn note_damaged_covers(&self) -> io::Result<()> {
+        self.ids().map(|ids| ids.into_iter().for_each(|id| _ = self.read(id, |_| Ok(()))))
+    }
+
+    /// Those in her home, the oldest first. One that no longer opens is left out, and is fetched again.
     pub fn replies(&self) -> anyhow::Result<Vec<Reply>> {
         let mut replies = Vec::new();
         for id in self.ids()? {
             match open(&self.path_of(id), id, self.reporter) {
                 Ok((_, reply)) => replies.push(reply),
-                Err(Unopened::Damaged) => fs::remove_file(self.path_of(id))?,
+                Err(Unopened::Damaged) => fs::rename(self.path_of(id), self.damage_mark(id))?,
                 Err(why) => return Err(why).with_context(|| self.path_of(id).display().to_string()),
             }
         }
@@ -208,104 +151,44 @@ impl<'a> Mailbox<'a> {
         let folder = out.join(id.to_string());
         if !folder.exists() {
             let draft = Draft::begin_in(out).with_context(|| out.display().to_string())?;
-            self.parcel(id)?.unpack(&draft).with_context(|| format!("the reply {id}"))?;
+            self.read(id, |parcel| parcel.unpack(&draft)).with_context(|| format!("the reply {id}"))?;
             draft.finish(&id.to_string())?;
         }
         Ok(folder)
     }
 
-    /// An instance learns that its inbox is down from a request that fails. It then sends a new session on to another.
-    async fn keep_collecting(
-        &self,
-        profile: Profile,
-        collected: &mut Collected,
-        host: &impl Host,
-    ) -> anyhow::Result<()> {
-        for wait_ms in INBOX_WAITS_MS {
-            match self.collect_by(profile.clone(), collected, host).await {
-                Err(why)
-                    if matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unreachable))) =>
-                {
-                    pause(host, Duration::from_millis(wait_ms)).await?
-                }
-                outcome => return outcome,
-            }
+    /// Whatever finds a reply damaged has it fetched again.
+    fn read(&self, id: ItemId, read: impl FnOnce(&mut Parcel<File>) -> Result<(), Unopened>) -> Result<(), Unopened> {
+        let outcome = self.parcel(id).and_then(|mut parcel| read(&mut parcel));
+        if matches!(outcome, Err(Unopened::Damaged)) {
+            File::create(self.damage_mark(id))?;
         }
-        self.collect_by(profile, collected, host).await
+        outcome
     }
 
-    async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {
-        let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
-        let talk = async |counter: &mut Counter| {
-            let mut all = counter.list(Search::Mailbox(self.key())).await?;
-            all.sort_by_key(|held| held.size);
-            for held in all.iter().filter(|held| !self.path_of(held.label.id).exists()) {
-                let mut opened = self.download(counter, held).await?;
-                if matches!(opened, Err(Unopened::Damaged)) {
-                    counter.ask(&Ask::Inspect(held.file)).await?;
-                    counter.answer(READ_PATIENCE).await?;
-                    if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
-                        opened = self.download(counter, held).await?;
-                    }
-                }
-                match opened.with_context(|| format!("the reply {} does not open", held.label.id)) {
-                    Ok(()) => collected.new.push(held.label.id),
-                    Err(why) => collected.troubles.push(why),
-                }
-            }
-            Ok(())
-        };
-        let outcome = unless_stopped(host, Counter::visit(&line, talk)).await;
-        line.client().hush();
-        let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-        collected.tallies.push(tally);
-        outcome.and(closed.map_err(Into::into))
+    pub(super) fn lacks(&self, id: ItemId) -> bool {
+        !self.path_of(id).exists() || self.damage_mark(id).exists()
     }
 
-    /// Goes on from what an earlier command fetched, and keeps the reply only if all of it opens.
-    async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
-        let (path, id) = (self.folder.join(format!("{}.partial", held.file)), held.label.id);
-        let mut partial = File::options().append(true).create(true).mode(0o600).open(&path)?;
-        let offsets = (partial.metadata()?.len()..held.size).step_by(SPAN_BYTES as usize);
-        let mut asks = offsets.clone().map(|offset| Ask::Read { file: held.file, offset });
-        for (number, offset) in offsets.enumerate() {
-            for ask in asks.by_ref().take(if number == 0 { SPANS_AHEAD } else { 1 }) {
-                counter.ask(&ask).await?;
-            }
-            match counter.answer(READ_PATIENCE).await? {
-                Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => {
-                    partial.write_all(&bytes)?
-                }
-                other => return Err(other.into_failure().into()),
-            }
-        }
-        let (reporter, kept, held) = (self.reporter.clone(), self.path_of(id), *held);
-        let keep = move || {
-            let (_, sha256) = alibi_protocol::upload::measure(File::open(&path)?)?;
-            let opened = open(&path, id, &reporter).and_then(|(mut parcel, reply)| {
-                parcel.check()?;
-                held.is_from_editor_of(&reply.story, sha256).then_some(()).ok_or(Unopened::Forged)
-            });
-            match opened {
-                Ok(()) => partial.sync_all().and_then(|()| fs::rename(path, kept)),
-                Err(_) => fs::remove_file(path),
-            }
-            .map(|()| opened)
-        };
-        Ok(spawn_blocking(keep).await??)
+    pub(super) fn damaged(&self) -> io::Result<Vec<ItemId>> {
+        ids_in(&self.folder, DAMAGED)
+    }
+
+    pub(super) fn damage_mark(&self, id: ItemId) -> PathBuf {
+        self.folder.join(format!("{id}{DAMAGED}"))
     }
 
     fn posted(&self) -> Result<Posted, BadInput> {
         let path = self.folder.join(BUREAUS);
-        if path.exists() { read(&path) } else { Ok(Posted::default()) }
+        if path.try_exists().map_err(|why| files::blame(&path, why))? { read(&path) } else { Ok(Posted::default()) }
     }
 
-    fn path_of(&self, id: ItemId) -> PathBuf {
+    pub(super) fn path_of(&self, id: ItemId) -> PathBuf {
         self.folder.join(format!("{id}{SEALED}"))
     }
 }
 
-fn open(path: &Path, id: ItemId, reporter: &Reporter) -> Result<(Parcel<File>, Reply), Unopened> {
+pub(super) fn open(path: &Path, id: ItemId, reporter: &Reporter) -> Result<(Parcel<File>, Reply), Unopened> {
     let parcel = Parcel::open(File::open(path)?, &reporter.identity)?;
     let (heading, contents) = (parcel.cover().as_reply(id, &reporter.network)?, &parcel.cover().contents);
     let reply = Reply {

@@ -1,24 +1,27 @@
 //! A reporter's sealed items and her editors' replies: the [`Outbox`] and the [`Mailbox`].
 
 mod asking;
+mod collecting;
 mod entry;
 mod mailbox;
 mod outbox;
 mod proved;
+mod roster;
 mod sending;
 
 use std::time::Duration;
 
 use alibi_records::masthead::Masthead;
 
+pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
-pub use mailbox::{Collected, Mailbox, Reply};
+pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use sending::{Sent, Stuck};
 
 use crate::transfer::Line;
 use crate::transfer::upload::Progress;
-use crate::{Profile, Refusal, Reporter};
+use crate::{Profile, Reporter};
 
 /// The program on whose behalf they work: a command, or a page.
 pub trait Host {
@@ -41,9 +44,11 @@ pub enum News<'a> {
     Leaving(&'a Masthead, u64),
     Progress(Progress, &'a Line),
     Stored(&'a Sent),
+    /// The attempt has broken off with all of it handed over, and no answer.
+    MayHaveArrived,
     /// It did not go, or its bureau could not be asked about it. It stays in the outbox.
     Delayed(&'a anyhow::Error),
-    /// Its bureau no longer has it, so it goes again.
+    /// Its bureau no longer has it, or has left the network, so it goes again.
     Lost,
     /// Nobody to whom it was sealed still edits its story, so it goes again.
     Orphaned,
@@ -67,9 +72,4 @@ async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::
 
 async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
     tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
-}
-
-/// Whether the network no longer has the bureau.
-fn is_gone(why: &anyhow::Error) -> bool {
-    matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. }))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_parcel::{Packable, ids_in};
+use alibi_parcel::{Packable, discard, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
 use alibi_protocol::upload::UploadId;
 use alibi_records::receipts::Attempts;
@@ -15,9 +15,9 @@ use foldhash::HashMap;
 use super::asking::{CLOSE_PATIENCE, Counter, disowned, masthead};
 use super::entry::{self, Entry, TURN_POLL};
 use super::sending::{Attempt, Wanted};
-use super::{Facts, Host, Interrupted, Item, News, State, Stuck, is_gone, pause, unless_stopped};
+use super::{Facts, Host, Interrupted, Item, News, State, Stuck, pause, roster, unless_stopped};
 use crate::transfer::Line;
-use crate::{Bureaus, Profile, Reporter, Settings};
+use crate::{Bureaus, Profile, Refusal, Reporter, Settings};
 
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -34,8 +34,15 @@ pub struct Outbox<'a> {
 pub struct Listing {
     /// The oldest first.
     pub items: Vec<Item>,
-    /// What is wrong with each entry that cannot be read. It holds up no other.
-    pub damaged: Vec<BadInput>,
+    /// One holds up no other.
+    pub damaged: Vec<Unreadable>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the entry of the item {id:.8} is damaged, or is of a later release, so it cannot go: {why}")]
+pub struct Unreadable {
+    pub id: ItemId,
+    why: BadInput,
 }
 
 /// What a bureau has said about some items.
@@ -64,10 +71,11 @@ impl<'a> Outbox<'a> {
 
     pub fn list(&self) -> anyhow::Result<Listing> {
         let mut listing = Listing::default();
-        for folder in self.ids()?.iter().map(|id| self.folder.join(id.to_string())) {
+        for id in self.ids()? {
+            let folder = self.folder.join(id.to_string());
             match Item::read(&folder) {
                 Ok(item) => listing.items.push(item),
-                Err(why) => listing.damaged.extend(folder.exists().then_some(why)),
+                Err(why) => listing.damaged.extend(folder.exists().then_some(Unreadable { id, why })),
             }
         }
         listing.items.sort_by_key(|item| (item.posted_ms, item.id));
@@ -86,7 +94,7 @@ impl<'a> Outbox<'a> {
         let id = ItemId::pick(typed, self.ids()?, "in the outbox")?;
         let folder = self.folder.join(id.to_string());
         let _lock = entry::seize(&folder)?.context("that item has just left the outbox")?;
-        Ok(entry::discard(&folder).map(|()| id)?)
+        Ok(discard(&folder).map(|()| id)?)
     }
 
     /// Lets the items go on that stopped at her `--stop-after`.
@@ -96,6 +104,20 @@ impl<'a> Outbox<'a> {
                 item.state = State::Waiting { trouble: None };
             }
         })
+    }
+
+    /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
+    pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
+        let mut known = roster::heard_of(self.reporter)?;
+        if !bureaus.are_among(&known)
+            && let Some(latest) = self.list()?.items.last()
+        {
+            let profile = latest.profile(self.reporter, None)?;
+            let unknown = format!("you know of no bureau {bureaus}, and the network cannot be asked");
+            known = roster::learn(self.reporter, profile, host).await.context(unknown)?;
+        }
+        anyhow::ensure!(bureaus.are_among(&known), BadInput::new(Refusal::UnknownBureau { known }));
+        Ok(())
     }
 
     /// Has every item go to these bureaus, also one that is stored at another.
@@ -125,9 +147,8 @@ impl<'a> Outbox<'a> {
             };
             match sent.await {
                 Ok(sent) => return Ok(Some(sent.facts())),
-                Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() || is_gone(&why) => {
-                    return Err(why);
-                }
+                Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() => return Err(why),
+                Err(why) if matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => return Err(why),
                 Err(why) => host.tell(entry.item(), News::Delayed(&why)),
             }
             drop(entry);
@@ -195,10 +216,14 @@ impl<'a> Outbox<'a> {
         let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
         let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
         for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
-            let Some(mut entry) = self.take(item.id, self.takes_turns, host).await?.filter(|it| is_waiting(it.item()))
-            else {
+            let Some(mut entry) = self.take(item.id, self.takes_turns, host).await? else {
+                // The program that has it may end at any time.
+                is_well &= !self.folder.join(item.id.to_string()).exists();
                 continue;
             };
+            if !is_waiting(entry.item()) {
+                continue;
+            }
             let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
             // What kept one item from connecting would keep each of the others as long.
             if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
@@ -215,20 +240,23 @@ impl<'a> Outbox<'a> {
                 Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
             }
         }
-        Ok(is_well && refused.is_empty())
+        Ok(is_well && refused.iter().all(|(_, why)| why.is::<Stuck>()))
     }
 
     /// The items must have been stored before this call, under one policy.
     async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
-        let connect = host.connect(self.reporter, items[0].profile(self.reporter, Some(bureau))?);
-        let standing = match unless_stopped(host, connect).await {
+        let profile = items[0].profile(self.reporter, Some(bureau))?;
+        let standing = match unless_stopped(host, host.connect(self.reporter, profile.clone())).await {
             Ok(line) => {
                 let standing = unless_stopped(host, self.standing(&line, items)).await;
                 line.client().hush();
                 line.close(CLOSE_PATIENCE).await.1.ok();
                 standing?
             }
-            Err(why) if is_gone(&why) => Standing::default(),
+            Err(why) if roster::may_have_left(&why) => match roster::learn(self.reporter, profile, host).await {
+                Ok(known) if !known.iter().any(|name| name == bureau) => Standing::default(),
+                _ => return Err(why),
+            },
             Err(why) => return Err(why),
         };
         for item in items {

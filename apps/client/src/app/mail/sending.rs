@@ -7,10 +7,10 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{CLOSE_PATIENCE, masthead};
 use super::entry::Entry;
-use super::{Facts, Host, Interrupted, Mailbox, News, State, unless_stopped};
+use super::{Facts, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
 use crate::transfer::upload::Upload;
 use crate::transfer::{Account, Line, Tally};
-use crate::{Bureaus, Profile, Reporter, Unfinished};
+use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
 /// An attempt that ended with the item in a majority of its bureau's stores.
 pub struct Sent {
@@ -31,6 +31,10 @@ pub enum Stuck {
     Unsigned,
     #[error("its session has stopped at your --stop-after, so it goes on only with `alibi outbox --resume`")]
     Stopped,
+    #[error("its copy in your outbox is damaged, so no editor could open it; post it again, and remove this one")]
+    Damaged,
+    #[error("the network has no bureau {chosen}; `alibi outbox --bureau` sends it to another of: {}", known.join(", "))]
+    NoBureau { chosen: String, known: Vec<String> },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,8 +62,36 @@ pub struct Attempt<'a, H> {
 }
 
 impl<H: Host> Attempt<'_, H> {
-    /// To the bureau at which the item began, or else to any that she chose.
+    /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
+        let connected = match self.connect_as_chosen().await {
+            Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
+            connected => connected,
+        };
+        connected.inspect_err(|why| self.note(why))
+    }
+
+    async fn connect_elsewhere(&mut self, why: anyhow::Error) -> anyhow::Result<(Line, Profile)> {
+        let profile = self.entry.item().profile(self.reporter, None)?;
+        let Bureaus::Named(chosen) = profile.bureaus.clone() else { return Err(why) };
+        let known = match unless_wanted(self.entry.wanted(), roster::learn(self.reporter, profile, self.host)).await {
+            Ok(known) if !chosen.iter().any(|name| known.contains(name)) => known,
+            Err(stop) if stop.is::<Interrupted>() || stop.is::<Wanted>() => return Err(stop),
+            _ => return Err(why),
+        };
+        let saved = Bureaus::parse(self.reporter.settings.bureau.as_deref().unwrap_or("any"), &known)?;
+        // A name that was never a bureau's is a slip, and says nothing of where she would have it go.
+        let is_slip =
+            !self.entry.item().has_left() && matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. }));
+        if is_slip || !known.iter().any(|name| saved.allows(name)) {
+            return Err(Stuck::NoBureau { chosen: Bureaus::Named(chosen).to_string(), known }.into());
+        }
+        self.entry.change(|item| (item.terms.bureau, item.begun_at) = (Some(saved.to_string()), None))?;
+        self.connect_as_chosen().await
+    }
+
+    /// To the bureau at which the item began, or else to any that she chose.
+    async fn connect_as_chosen(&self) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         let connect = async |profile| {
             let profile = Profile { story: Some(item.story.clone()), item: Some(item.tag), ..profile };
@@ -68,17 +100,16 @@ impl<H: Host> Attempt<'_, H> {
         };
         let chosen = item.profile(self.reporter, None)?;
         let begun_at = item.begun_at.as_deref().filter(|_| !chosen.bureaus.is_one());
-        let connected = match connect(item.profile(self.reporter, begun_at)?).await {
+        match connect(item.profile(self.reporter, begun_at)?).await {
             Err(why) if begun_at.is_some() && !why.is::<Wanted>() => connect(chosen).await,
             connected => connected,
-        };
-        connected.inspect_err(|why| self.note(why))
+        }
     }
 
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
     pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
         let (host, stop_after) = (self.host, profile.stop_after);
-        let stored = unless_stopped(host, unless_wanted(self.entry.wanted(), self.upload(&line, profile))).await;
+        let stored = unless_wanted(self.entry.wanted(), self.upload(&line, profile)).await;
         let mut earlier = None;
         if let Ok((upload, _)) = &stored {
             line.client().note_delivery();
@@ -101,9 +132,10 @@ impl<H: Host> Attempt<'_, H> {
         Ok(sent)
     }
 
-    /// Every attempt asks who the editors are, so nothing leaves that a revoked one could open.
+    /// Every attempt asks who the editors are, and again after each break, so nothing leaves that a revoked one could open.
     async fn upload(&mut self, line: &Line, mut profile: Profile) -> anyhow::Result<(Upload, String)> {
-        let (signed, masthead) = masthead(line, self.reporter, &self.entry.item().story).await?;
+        let (signed, masthead) =
+            unless_stopped(self.host, masthead(line, self.reporter, &self.entry.item().story)).await?;
         if masthead.editors.is_empty() {
             return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
         }
@@ -115,12 +147,27 @@ impl<H: Host> Attempt<'_, H> {
         self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
-        let upload =
-            spawn_blocking(move || Upload::prepare(&[parcel], &reporter, &mut profile, mail::SERVICE.into())).await??;
+        let check = self.entry.checker(reporter.clone());
+        // Damage from before the hashing fails the check, and any since then fails the inbox's.
+        let prepare = move || {
+            let upload = Upload::prepare(&[parcel], &reporter, &mut profile, mail::SERVICE.into())?;
+            check().map(|()| upload)
+        };
+        let upload = unless_stopped(self.host, async { spawn_blocking(prepare).await? }).await?;
         let item = self.entry.item();
         self.host.tell(item, News::Leaving(&masthead, upload.manifest().size));
-        upload.send(line, |progress| self.host.tell(item, News::Progress(progress, line))).await?;
-        Ok((upload, bureau))
+        let are_editors_still = || async {
+            let editors = super::asking::masthead(line, self.reporter, &item.story).await?.1.keys();
+            let remain = item.sealed_to.iter().all(|key| editors.contains(key));
+            anyhow::ensure!(remain, "an editor has left its story, so it is sealed afresh");
+            Ok(())
+        };
+        let tell = |progress| self.host.tell(item, News::Progress(progress, line));
+        let sent = unless_stopped(self.host, upload.send_while(line, are_editors_still, tell)).await;
+        if sent.is_err() && upload.may_have_arrived() {
+            self.host.tell(item, News::MayHaveArrived);
+        }
+        sent.map(|_| (upload, bureau))
     }
 
     /// The note is only for her to read, so a home that cannot be written may lose it.

@@ -1,0 +1,234 @@
+//! Fetching replies from every bureau of the network.
+//!
+//! Her home cannot know which have some: it may have been put back from a copy, and an editor's desk moves a reply whose
+//! bureau has left. What it knows only decides whose silence is a failure.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::Duration;
+
+use alibi_base::files;
+use alibi_parcel::{Unopened, make_folder};
+use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
+use alibi_protocol::service::Failure;
+use alibi_stream::StreamError;
+use anyhow::{Context, anyhow};
+use tokio::task::spawn_blocking;
+
+use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
+use super::mailbox::open;
+use super::proved::Unbrought;
+use super::{Host, Interrupted, Mailbox, pause, roster, unless_stopped};
+use crate::transfer::Tally;
+use crate::{Bureaus, Profile, Refusal, Settings};
+
+/// Spans that are asked for before the one in hand has come.
+const SPANS_AHEAD: usize = 3;
+const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
+
+#[derive(Debug, Default)]
+pub struct Collected {
+    pub new: Vec<ItemId>,
+    /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
+    pub tallies: Vec<Tally>,
+    /// Whether that dropping may not have kept an Unproved round trip from exposing something.
+    pub may_be_exposed: bool,
+    pub asked: Vec<String>,
+    /// Why there may be more.
+    pub troubles: Vec<anyhow::Error>,
+    /// Why each other bureau did not answer, at which she has no reason to expect a reply.
+    pub passed_over: Vec<anyhow::Error>,
+    roster: Option<Vec<String>>,
+}
+
+impl Mailbox<'_> {
+    /// Fetches the replies that she lacks, from every bureau unless she has `chosen` some.
+    ///
+    /// The policy is the chosen one, or else [her usual one](Self::settings).
+    pub async fn collect(
+        &self,
+        chosen: Settings,
+        story: Option<String>,
+        host: &impl Host,
+    ) -> anyhow::Result<Collected> {
+        let has_chosen = chosen.bureau.is_some();
+        let chosen = if chosen.policy.is_some() { chosen } else { chosen.over(&self.settings()?) };
+        let profile = self.reporter.profile(chosen, story)?;
+        let (mut expected, asks_all) = (self.posted_to(), !has_chosen || profile.bureaus == Bureaus::Any);
+        if let Bureaus::Named(names) = &profile.bureaus
+            && (has_chosen || expected.is_empty())
+        {
+            expected = names.iter().cloned().collect();
+        }
+        make_folder(&self.folder)?;
+        let lock = self.folder.join("collecting.lock");
+        let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
+        self.note_damaged_covers()?;
+
+        let (mut due, mut failed) = (VecDeque::from(expected.clone()), Vec::new());
+        let mut has_rest = asks_all;
+        loop {
+            while let Some(name) = due.pop_front() {
+                let profile = Profile { bureaus: Bureaus::one(&name), ..profile.clone() };
+                collected.asked.push(name.clone());
+                failed.extend(self.keep_collecting(profile, &mut collected, host).await.err().map(|why| (name, why)));
+            }
+            // What keeps her from each of her own bureaus, such as being offline, would keep her from the rest.
+            let is_cut_off = !failed.is_empty() && failed.len() == expected.len();
+            if !std::mem::take(&mut has_rest) || is_cut_off && failed.iter().all(|(_, why)| is_her_own(why)) {
+                break;
+            }
+            if collected.roster.is_none() {
+                let learned = roster::learn(self.reporter, profile.clone(), host).await;
+                collected.roster = learned.map_err(|why| collected.troubles.push(why)).ok();
+            }
+            due.extend(collected.roster.iter().flatten().filter(|name| !expected.contains(name)).cloned());
+        }
+        for (name, why) in failed {
+            let has_left = asks_all && collected.roster.as_ref().is_some_and(|roster| !roster.contains(&name));
+            let is_expected = expected.contains(&name) || (has_chosen || expected.is_empty()) && could_post_there(&why);
+            let why = why.context(format!("cannot ask the bureau {name}"));
+            match is_expected || why.is::<Interrupted>() {
+                _ if has_left => collected.asked.retain(|it| *it != name),
+                true => collected.troubles.push(why),
+                false => {
+                    collected.asked.retain(|it| *it != name);
+                    collected.passed_over.push(why);
+                }
+            }
+        }
+        for id in self.damaged()? {
+            let mark = self.damage_mark(id);
+            let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
+            collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
+        }
+        Ok(collected)
+    }
+
+    /// An instance may die, or learn that its inbox is down from a request that fails. A new session then goes to another.
+    async fn keep_collecting(
+        &self,
+        profile: Profile,
+        collected: &mut Collected,
+        host: &impl Host,
+    ) -> anyhow::Result<()> {
+        for wait_ms in INBOX_WAITS_MS {
+            match self.collect_by(profile.clone(), collected, host).await {
+                Err(why) if is_broken_off(&why) => pause(host, Duration::from_millis(wait_ms)).await?,
+                outcome => return outcome,
+            }
+        }
+        self.collect_by(profile, collected, host).await
+    }
+
+    async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {
+        let (never_twice, lacks_roster) = (profile.policy.never_twice, collected.roster.is_none());
+        let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
+        let talk = async |counter: &mut Counter| {
+            let mut all = counter.list(Search::Mailbox(self.key())).await?;
+            all.sort_by_key(|held| held.size);
+            for held in all.iter().filter(|held| self.lacks(held.label.id)) {
+                let mut opened = self.download(counter, held).await?;
+                if matches!(opened, Err(Unopened::Damaged)) {
+                    counter.ask(&Ask::Inspect(held.file)).await?;
+                    counter.answer(READ_PATIENCE).await?;
+                    if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
+                        opened = self.download(counter, held).await?;
+                    }
+                }
+                match opened.with_context(|| format!("the reply {} does not open", held.label.id)) {
+                    Ok(()) => collected.new.push(held.label.id),
+                    Err(why) => collected.troubles.push(why),
+                }
+            }
+            Ok(())
+        };
+        let learn = async {
+            if lacks_roster {
+                collected.roster = roster::ask(&line).await.ok();
+            }
+            Ok(())
+        };
+        let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(&line, talk)) }).await;
+        line.client().hush();
+        let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+        collected.may_be_exposed |= may_expose(&tally, never_twice);
+        collected.tallies.push(tally);
+        outcome.and(closed.map_err(Into::into))
+    }
+
+    /// Goes on from what an earlier command fetched, and keeps the reply only if all of it opens.
+    async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
+        let (path, id) = (self.folder.join(format!("{}.partial", held.file)), held.label.id);
+        let mut partial = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let offsets = (partial.metadata()?.len()..held.size).step_by(SPAN_BYTES as usize);
+        let mut asks = offsets.clone().map(|offset| Ask::Read { file: held.file, offset });
+        for (number, offset) in offsets.enumerate() {
+            for ask in asks.by_ref().take(if number == 0 { SPANS_AHEAD } else { 1 }) {
+                counter.ask(&ask).await?;
+            }
+            match counter.answer(READ_PATIENCE).await? {
+                Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => {
+                    // Nothing can leave a home whose disk is full.
+                    let written = partial.write_all(&bytes).inspect_err(|_| _ = fs::remove_file(&path));
+                    written.with_context(|| format!("cannot write the reply {id}, of {} bytes", held.size))?
+                }
+                other => return Err(other.into_failure().into()),
+            }
+        }
+        let (reporter, kept, mark, held) = (self.reporter.clone(), self.path_of(id), self.damage_mark(id), *held);
+        let keep = move || {
+            let (_, sha256) = alibi_protocol::upload::measure(File::open(&path)?)?;
+            let opened = open(&path, id, &reporter).and_then(|(mut parcel, reply)| {
+                parcel.check()?;
+                held.is_from_editor_of(&reply.story, sha256).then_some(()).ok_or(Unopened::Forged)
+            });
+            // A second sync would not report what the first has lost.
+            let opened = opened.and_then(|()| Ok(partial.sync_all()?));
+            match opened {
+                Ok(()) => fs::rename(path, kept).map(|()| _ = fs::remove_file(mark)),
+                Err(_) => fs::remove_file(path),
+            }
+            .map(|()| opened)
+        };
+        Ok(spawn_blocking(keep).await??)
+    }
+}
+
+/// She may have taken the bytes of a round trip that the log overruled. Under never-twice it is being seen that counts.
+fn may_expose(tally: &Tally, never_twice: bool) -> bool {
+    tally.is_overruled || never_twice && tally.unproved.trips > 0
+}
+
+fn is_her_own(why: &anyhow::Error) -> bool {
+    why.is::<Interrupted>() || why.downcast_ref().is_some_and(Refusal::is_silence) && !roster::may_have_left(why)
+}
+
+/// False of a bureau that her policy rules out, or that has no inbox.
+fn could_post_there(why: &anyhow::Error) -> bool {
+    !matches!(why.downcast_ref(), Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof())
+        && !matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unlisted { .. })))
+}
+
+fn is_broken_off(why: &anyhow::Error) -> bool {
+    use StreamError::{Endpoint, ServiceReset};
+    let of_stream = why.downcast_ref::<StreamError<Unbrought>>();
+    matches!(of_stream, Some(Endpoint(Failure::Unreachable | Failure::StreamGone) | ServiceReset))
+        || matches!(why.downcast_ref(), Some(mail::Failure::Garbled))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropping_what_came_unproved_does_not_answer_for_an_overruled_verdict_or_for_never_twice() {
+        let mut tally = Tally::default();
+        assert!(!may_expose(&tally, true));
+        tally.unproved.trips = 1;
+        assert!(!may_expose(&tally, false) && may_expose(&tally, true));
+        assert!(may_expose(&Tally { is_overruled: true, ..tally }, false));
+    }
+}

@@ -1,0 +1,163 @@
+//! An editor's copies of her recent replies, which she cannot open herself.
+//!
+//! Each is a folder that appears whole. A reply and a fetch may run side by side, so no file in it is ever rewritten.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Seek};
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use alibi_base::Hash;
+use alibi_parcel::{Draft, discard, ids_in};
+use alibi_protocol::mail::{ItemId, Label};
+use alibi_protocol::upload::measure;
+use alibi_records::receipts::Day;
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::Desk;
+use crate::desk::{read_json, write_json};
+
+pub const REPLIES: &str = "replies";
+pub const PARCEL: &str = "reply.sealed";
+const ADDRESS: &str = "address.json";
+/// It is there until some bureau is known to have stored the reply.
+const UNSTORED: &str = "unstored";
+/// A keyed hash of what she wrote. It is there until she is told that the reply is stored.
+const UNCONFIRMED: &str = "unconfirmed.json";
+/// The day of the first fetch that found it.
+const SINCE: &str = "since.json";
+/// Nothing tells an editor when a reporter has her reply.
+const KEPT_DAYS: u16 = 90;
+
+#[derive(Serialize, Deserialize)]
+struct Address {
+    label: Label,
+    item: Option<ItemId>,
+    /// Release 0.7.0 stored none.
+    sha256: Option<Hash>,
+}
+
+pub struct Kept {
+    folder: PathBuf,
+    address: Address,
+}
+
+impl Kept {
+    /// One that cannot be read holds up no other.
+    pub fn all(desk: &Desk) -> anyhow::Result<Vec<anyhow::Result<Self>>> {
+        let all = desk.data.join(REPLIES);
+        let read = |id: ItemId| {
+            let folder = all.join(id.to_string());
+            let address = read_json(&folder.join(ADDRESS)).ok().flatten().with_context(|| damaged(&folder))?;
+            Ok(Self { folder, address })
+        };
+        Ok(ids_in(&all, "")?.into_iter().map(read).collect())
+    }
+
+    /// Keeps the draft's parcel, unless an earlier try at the same `words` was never confirmed. It blocks.
+    pub fn keep(desk: &Desk, draft: Draft, label: Label, item: ItemId, words: Hash) -> anyhow::Result<Self> {
+        let is_same = |kept: &Self| read_json(&kept.folder.join(UNCONFIRMED)).is_ok_and(|it| it == Some(words));
+        if let Some(earlier) = Self::all(desk)?.into_iter().flatten().find(|it| is_same(it) && it.parcel().is_ok()) {
+            return Ok(earlier);
+        }
+        let (_, sha256) = measure(File::open(draft.path().join(PARCEL))?)?;
+        let address = Address { label, item: Some(item), sha256: Some(sha256) };
+        write_json(&draft.path().join(ADDRESS), &address)?;
+        write_json(&draft.path().join(UNCONFIRMED), &words)?;
+        File::create_new(draft.path().join(UNSTORED))?;
+        Ok(Self { folder: draft.finish(&label.id.to_string())?, address })
+    }
+
+    pub fn label(&self) -> Label {
+        self.address.label
+    }
+
+    /// The item that it answers.
+    pub fn item(&self) -> Option<ItemId> {
+        self.address.item
+    }
+
+    pub fn written(&self) -> std::io::Result<SystemTime> {
+        self.folder.join(ADDRESS).metadata()?.modified()
+    }
+
+    /// Fails unless it is as it was sealed.
+    pub fn parcel(&self) -> anyhow::Result<File> {
+        let mut parcel = File::open(self.folder.join(PARCEL)).with_context(|| damaged(&self.folder))?;
+        let (_, found) = measure(&parcel)?;
+        ensure!(self.address.sha256.is_none_or(|sealed| sealed == found), damaged(&self.folder));
+        parcel.rewind()?;
+        Ok(parcel)
+    }
+
+    pub fn was_stored(&self) -> bool {
+        !self.folder.join(UNSTORED).exists()
+    }
+
+    pub fn note_stored(&self) -> anyhow::Result<()> {
+        self.unmark(UNSTORED)
+    }
+
+    /// From now on the same words make another reply.
+    pub fn note_confirmed(&self) -> anyhow::Result<()> {
+        self.note_stored().and_then(|()| self.unmark(UNCONFIRMED))
+    }
+
+    /// Drops the copy if it is old by all of these `dates`, any one of which may be wrong.
+    pub fn unless_old(self, dates: [Day; 2]) -> anyhow::Result<Option<Self>> {
+        let [one, other] = dates;
+        match read_json::<Day>(&self.folder.join(SINCE)).ok().flatten() {
+            Some(since) if one.min(other).0.saturating_sub(since.0) > KEPT_DAYS => {
+                return Ok(discard(&self.folder).map(|()| None)?);
+            }
+            Some(_) => {}
+            // If this fails, it is only kept longer.
+            None => _ = write_json(&self.folder.join(SINCE), &one.max(other)),
+        }
+        Ok(Some(self))
+    }
+
+    fn unmark(&self, name: &str) -> anyhow::Result<()> {
+        match fs::remove_file(self.folder.join(name)) {
+            Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| File::open(&self.folder)?.sync_all()),
+        }
+        .with_context(|| self.folder.display().to_string())
+    }
+}
+
+fn damaged(folder: &std::path::Path) -> String {
+    format!("your copy of a reply is damaged; write the reply again, and remove {}", folder.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_protocol::mail::{Kind, Shelf};
+
+    use super::*;
+
+    fn kept(scratch: &tempfile::TempDir) -> Kept {
+        let (folder, label) =
+            (scratch.path().join("reply"), Label { kind: Kind::Reply, id: ItemId([1; 16]), shelf: Shelf([2; 16]) });
+        fs::create_dir_all(&folder).unwrap();
+        Kept { folder, address: Address { label, item: None, sha256: Some(Hash::of_parts(&[b"sealed"])) } }
+    }
+
+    #[test]
+    fn one_wrong_date_drops_no_copy() {
+        let scratch = tempfile::tempdir().unwrap();
+        let stays = |dates: [u16; 2]| kept(&scratch).unless_old(dates.map(Day)).unwrap().is_some();
+        let fetches = [[0, 1000], [1365, 1000], [1000, 1365], [1090, 1090], [1091, 1091]];
+        assert_eq!(fetches.map(stays), [true, true, true, true, false]);
+        assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_damaged_copy_is_given_to_no_bureau() {
+        let scratch = tempfile::tempdir().unwrap();
+        let kept = kept(&scratch);
+        let is_given = |bytes| fs::write(kept.folder.join(PARCEL), bytes).map(|()| kept.parcel().is_ok()).unwrap();
+        assert_eq!(["sealed", "sealer"].map(is_given), [true, false]);
+    }
+}

@@ -1,0 +1,77 @@
+//! An outbox whose files are damaged, whose options are mistyped, or whose readers change while it sends.
+
+use std::fs::{self, File};
+
+use alibi_base::Home;
+use alibi_parcel::Parcel;
+
+use crate::common::gate::Gate;
+use crate::common::own_ip;
+use crate::losses::damage;
+use crate::{Newsroom, STORY, files_under, ids, noise};
+
+#[test]
+fn no_slip_changes_an_item_and_no_damaged_item_is_delivered() {
+    let room = Newsroom::start();
+    let sound = room.seal("--message news");
+    fs::write(room.path("ana/mailbox/bureaus.toml"), [0; 100]).unwrap();
+    let before = room.succeed("outbox --home ana");
+    room.run("outbox --home ana --list --bureau any").fails(2, "cannot be used with");
+    room.run_until("outbox --home ana --bureau Paris", |ran| ran.err.contains("no bureau of that name")).fails(2, "");
+    assert_eq!(room.succeed("outbox --home ana --list"), before);
+
+    fs::write(room.path("film"), noise(1, 100_000)).unwrap();
+    let ruined = room.seal("film");
+    let copies = files_under(&room.path("ana/outbox").join(ruined));
+    damage(copies.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap());
+    let told = room.until("outbox --home ana", |told| told["ok"] == true || told.to_string().contains("is damaged"));
+    assert_eq!(told["ok"], false);
+    assert_eq!(room.fetch_all("edna"), [sound]);
+}
+
+#[test]
+fn an_item_is_sealed_afresh_when_its_editors_change_during_a_break() {
+    let mut room = Newsroom::start();
+    room.network.kill("inbox");
+    let listed = std::mem::replace(&mut room.inbox, format!("{}:7802", own_ip()));
+    room.start_inbox();
+    let gate = Gate::start(&listed, room.inbox.clone());
+    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+    let item = room.seal("film");
+    room.network.spawn("first", &["outbox", "--home", "ana", "--watch"]);
+    room.network.await_log("first", "sealed to: edna");
+    room.network.kill("first");
+
+    room.add_editor("nina", STORY);
+    room.network.spawn("second", &["outbox", "--home", "ana", "--watch"]);
+    room.network.await_log("second", "sealed to: ");
+    gate.pass(1);
+    assert!(room.network.log_of("second").contains("nina"), "the new editor is left out");
+
+    room.run("admin revoke edna").ok();
+    gate.cut();
+    gate.open();
+    let [parcel, ..] = room.copies(&format!("item-{item}"));
+    let opens =
+        |editor| Parcel::open(File::open(&parcel).unwrap(), &Home::new(room.path(editor)).identity().unwrap()).is_ok();
+    assert_eq!(["nina", "edna"].map(opens), [true, false]);
+}
+
+#[test]
+fn a_desk_follows_who_has_left_a_story_or_the_network() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.tend_outbox();
+    room.add_editor("bob", STORY);
+    assert_eq!(room.fetch("bob")["for_others"], 1);
+    room.run("admin stories bob --story mine").ok();
+    assert_eq!(ids(&room.fetch("bob")["absent"]), [""; 0]);
+
+    room.fetch_all("edna");
+    room.reply(&item, "thanks");
+    room.run("admin revoke ana").ok();
+    let is_answered = |ran: &crate::Ran| ran.code == Some(0) || ran.err.contains("has been revoked");
+    room.run_until(&format!("desk reply --home edna {item} again"), is_answered).fails(1, "");
+    assert!(room.fetch("edna")["stranded_replies"][&item].is_string());
+}
