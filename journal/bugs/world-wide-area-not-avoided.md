@@ -11,6 +11,8 @@ Case: `anchors/world-wide-area-not-avoided`.
 **Fix.** A reading is taken only if the ring would run into itself under the other. A cap is widened to hold both readings, and any other ring is refused, with the way to redraw it.
 That also covers the opposite mistake, in which two halves that were joined across the antimeridian were read as a band.
 
+The first fix widened caps that were holes too, which opened forbidden land. The test of that fix found it. Only a polygon's sole ring is widened.
+
 **Test.** `a_ring_with_two_readings_is_refused_or_covers_both`.
 
 **Cost.** A shape that is tallest just where it jumps the antimeridian is refused, since it is also a sound band.

@@ -31,7 +31,8 @@ pub fn wrap(lon: f64) -> f64 {
 
 /// The rings must not be empty.
 pub fn polygon(rings: Vec<Vec<Position>>, effort: &Effort) -> Result<Polygon, BadInput> {
-    let mut polygon: Polygon = rings.into_iter().map(flatten).collect::<Result<_, _>>()?;
+    let is_alone = rings.len() == 1;
+    let mut polygon: Polygon = rings.into_iter().map(|ring| flatten(ring, is_alone)).collect::<Result<_, _>>()?;
     let west = wrap(extent(&polygon[0], 0)[0]);
     // Each ring goes to the first turn of the map that is east of the outer ring's western end.
     for ring in &mut polygon {
@@ -86,8 +87,9 @@ pub fn first_outside(points: &[Position], polygons: &[Polygon], effort: &Effort)
 /// The ring without jumps from one side of the map to the other. One that circles a pole is closed through it.
 ///
 /// An edge of 360° has two readings: a line around the Earth, or a jump of no length. One is taken only if the ring would
-/// run into itself under the other. Otherwise a cap is widened to hold both, and any other ring is refused.
-fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
+/// run into itself under the other. Otherwise a cap is widened to hold both, and any other ring is refused. So is a cap
+/// unless it `is_alone` in its polygon, since a wider hole, or room for one, would open forbidden land.
+fn flatten(mut ring: Vec<Position>, is_alone: bool) -> Result<Vec<Position>, BadInput> {
     match &mut ring[..] {
         [first, _, _, .., last] if (0..2).all(|axis| (first[axis] - last[axis]).abs() < NOISE) => *last = *first,
         _ => return Err(BadInput::new("has a ring that does not have three corners and end where it starts")),
@@ -113,7 +115,7 @@ fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
     if spanning.iter().all(|index| is_no_jump(index) && !is_no_line(index)) {
         return Ok(ring);
     }
-    if spanning.len() > 1 && !spanning.iter().all(|index| is_no_line(index) && !is_no_jump(index)) {
+    if (spanning.len() > 1 || !is_alone) && !spanning.iter().all(|index| is_no_line(index) && !is_no_jump(index)) {
         return Err(BadInput::new(
             "has an edge of 360° that may go around the Earth or across the antimeridian; add corners along it, or cut \
              the polygon at the antimeridian",
@@ -130,7 +132,7 @@ fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
         };
         let further = if pole > 0.0 { f64::min } else { f64::max };
         let rim = spanning.iter().flat_map(|&index| edges[index]).map(|[_, lat]| lat).fold(pole, further);
-        flat.iter_mut().for_each(|[_, lat]| *lat = further(*lat, rim));
+        flat.iter_mut().filter(|_| is_alone).for_each(|[_, lat]| *lat = further(*lat, rim));
         flat.extend([[flat[0][0] + shift, pole], [flat[0][0], pole], flat[0]]);
     }
     Ok(flat)

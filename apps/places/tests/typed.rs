@@ -434,6 +434,11 @@ fn a_ring_with_two_readings_is_refused_or_covers_both() {
     ] {
         assert!(read(ring).is_err_and(|why| why.0.contains("or across the antimeridian")), "{ring}");
     }
+    let with_hole = |hole| area(&polygon(&format!("[[[-180,20],[180,20],[180,90],[-180,90],[-180,20]],[{hole}]]")));
+    let dipping = with_hole("[-180,30],[-170,70],[-60,70],[60,70],[170,70],[180,30],[-180,30]");
+    assert!(dipping.is_err_and(|why| why.0.contains("or across the antimeridian")));
+    let crossing = with_hole("[-180,30],[-175,25],[-170,70],[-60,70],[60,70],[170,70],[180,30],[-180,30]").unwrap();
+    assert!(forbids(&crossing, 55.0, 2.0));
     // Read as straight, its long edges would cut through its others.
     let island = read("[170,-2],[180,0],[-180,0],[-170,2],[-180,5],[180,5],[170,7],[170,-2]").unwrap();
     assert!(forbids(&island, 2.0, -175.0) && !forbids(&island, 2.0, 0.0));
