@@ -15,6 +15,7 @@ use alibi_base::{BadInput, stderr};
 use anyhow::Context;
 use clap::Parser;
 use commands::{desk, explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const WHERE_TO_START: &str = "\
 Where to start:
@@ -93,6 +94,10 @@ fn main() -> ExitCode {
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     if let Some(address) = cli.metrics {
         scrapes::serve(address).with_context(|| format!("cannot serve metrics at {address}"))?;
+    }
+    if matches!(cli.command, Command::Nodes(_) | Command::Inbox(_)) {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
     }
     match cli.command {
         Command::Reporter(command) => reporter::run(command),

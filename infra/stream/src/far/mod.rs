@@ -13,12 +13,17 @@ use alibi_protocol::service::{Exchange, Failure, Slice, Token};
 use foldhash::{HashMap, HashSet};
 use link::Link;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use share::Share;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
 const MAX_STREAMS: usize = 8192;
 const MAX_STREAMS_OF_A_CLIENT: usize = 512;
+/// A stream to an inbox takes this many files. Streams leave a quarter of all files for messages and the rest.
+const FILES_OF_A_STREAM: u64 = 3;
+/// It takes at least this many clients to use up all streams.
+const FEWEST_TO_FILL: usize = 4;
 const CLOSED_REMEMBERED: usize = 1 << 16;
 
 /// Tells the client, without payload, that a stream has news. It may go unheard.
@@ -101,13 +106,20 @@ impl Streams {
     }
 }
 
+/// Whether a client may open another stream, in a process that may have so many files open.
+fn has_room(files: u64, all: usize, hers: usize) -> bool {
+    let most = ((files - files / 4) / FILES_OF_A_STREAM).min(MAX_STREAMS as u64) as usize;
+    all < most && hers < MAX_STREAMS_OF_A_CLIENT.min(most / FEWEST_TO_FILL)
+}
+
 impl Table {
     fn find(&self, client: &PublicKey, id: u64) -> Result<Arc<Link>, Failure> {
         self.links.get(client).and_then(|links| links.get(&id)).cloned().ok_or(Failure::StreamGone)
     }
 
     fn insert(&mut self, client: PublicKey, id: u64, link: Arc<Link>) -> Result<(), Failure> {
-        if self.count >= MAX_STREAMS || self.links.get(&client).map_or(0, HashMap::len) >= MAX_STREAMS_OF_A_CLIENT {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        if !has_room(files, self.count, self.links.get(&client).map_or(0, HashMap::len)) {
             return Err(Failure::Busy);
         }
         self.links.entry(client).or_default().insert(id, link);
@@ -132,5 +144,20 @@ impl Table {
             self.shares.remove(client);
         }
         self.count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_clients_leave_a_third_both_streams_and_files_under_any_limit() {
+        for files in [256, 1024, 4096, 65_536, u64::MAX] {
+            let greed = |before| (0..).take_while(|hers| has_room(files, before + hers, *hers)).count();
+            let taken = greed(0) + greed(greed(0));
+            assert!(has_room(files, taken, 0) && taken as u64 * FILES_OF_A_STREAM < files / 2, "{files}");
+            assert_eq!(greed(0) == MAX_STREAMS_OF_A_CLIENT, files > 4096);
+        }
     }
 }
