@@ -71,11 +71,8 @@ impl Core {
         if is_allowed && self.prospects.len() == 1 {
             return;
         }
-        let is_listed = |key: &_| !matches!(self.leases.listing(key), Listing::Absent);
-        if let Some(refuge) = self.prospects.refuge(errand!(self, turn.now), is_listed)
-            && !self.offers.waiting.is_empty()
-        {
-            self.turn_to(refuge, turn);
+        let has_business = !self.offers.waiting.is_empty() || self.questions.service.is_some();
+        if has_business && self.take_refuge_from(current, turn) {
             return;
         }
         let is_between_tries = matches!(self.progress.activity, Activity::Free | Activity::Until(_))
@@ -86,6 +83,30 @@ impl Core {
                 _ => {}
             }
         }
+    }
+
+    /// Leaves an instance that is ailing, and returns whether there was another to go to.
+    fn take_refuge_from(&mut self, ailing: PublicKey, turn: &mut Turn) -> bool {
+        let is_listed = |key: &_| !matches!(self.leases.listing(key), Listing::Absent);
+        let errand = Errand { current: Some(ailing), ..errand!(self, turn.now) };
+        let Some(refuge) = self.prospects.refuge(errand, is_listed) else { return false };
+        self.turn_to(refuge, turn);
+        // Her requests for plans and her receipts would go on taking these.
+        self.circuits.iter_mut().filter(|it| it.endpoint == ailing && !it.has_flights()).for_each(Circuit::close);
+        self.progress.ask_at = Stamp::default();
+        true
+    }
+
+    /// Takes word that no planner has answered. The instance that asked may be cut off from them.
+    fn seeks_planner_elsewhere(&mut self, turn: &mut Turn) -> bool {
+        let standpoint = self.standpoint();
+        let has_routes = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.has_routes(standpoint));
+        let is_needed = standpoint.holds.is_none() && (!has_routes || self.forecast_step().is_some());
+        let Some(asker) = self.control().filter(|_| is_needed).map(|id| self.circuits[id].endpoint) else {
+            return false;
+        };
+        self.prospects.ails(asker, true, turn.now);
+        self.take_refuge_from(asker, turn)
     }
 
     /// Gives the instance that has her programs' connections one more try, once she has a circuit to another. Its
@@ -115,6 +136,9 @@ impl Core {
 
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
     pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
+        if answer.is_none() && self.seeks_planner_elsewhere(turn) {
+            return;
+        }
         // An unlisted instance is passed over as usual.
         let is_unlisted = matches!(&answer, Some(Answer::Refused(refusal)) if refusal.cause == Cause::UnknownEndpoint);
         if self.forecast_step().is_some() && !is_unlisted {

@@ -161,6 +161,11 @@ impl Chooser {
         std::mem::replace(&mut self.memory.destination, destination.map(Box::new)) != self.memory.destination
     }
 
+    /// Whether it could build a circuit with no new plan.
+    pub fn has_routes(&self, standpoint: Standpoint) -> bool {
+        !self.usable(standpoint).is_empty()
+    }
+
     pub fn is_refusing(&self) -> bool {
         matches!(self.pending, Some(Step::Refuse { .. }))
     }
