@@ -18,7 +18,7 @@ pub struct Examine {
 }
 
 impl Call for Examine {
-    const NAME: &'static str = "directory.checkup";
+    const NAME: &'static str = "directory.checkup.2";
     type Reply = Result<Option<Checkup>, Unavailable>;
 }
 
@@ -31,11 +31,16 @@ pub struct Checkup {
     pub reads_directory: bool,
     /// For each shard, whether a write went all the way to a majority's disks.
     pub shards: Vec<Result<(), NotSaved>>,
-    /// The planners, and the replicas of the directory and the log, that it cannot reach directly.
+    /// The planners, the witnesses, and the replicas of the directory and the log, that it cannot reach directly.
     pub unreached: Vec<SocketAddr>,
     /// Whether it lists an inbox that would store no message.
     pub inbox_down: bool,
-    pub stores: StoresFound,
+    /// Why it cannot write its roll, without which it confirms no item.
+    pub roll_fault: Option<String>,
+    /// `None` while it is still looking. It tells what it finds when it is asked again with the same nonce.
+    pub stores: Option<StoresFound>,
+    /// Whether it loses packets on its way to several hosts.
+    pub is_lossy: bool,
     /// How many set-ups a second come to no circuit, if they make a flood.
     pub flood_per_s: Option<u64>,
 }
@@ -49,21 +54,6 @@ pub struct StoresFound {
     pub may_be_more: bool,
     /// A sentence for each store that is not known to be whole.
     pub faults: Vec<String>,
-}
-
-impl StoresFound {
-    /// Starts the fault of an endpoint whose own disk fails it.
-    pub const NO_ROLL: &str = "it cannot write its roll in its home, so it confirms no message or file";
-    const PENDING: &str = "it cannot tell whether its inbox's stores are whole: it is still looking";
-
-    /// The endpoint goes on looking, and tells what it finds when it is asked again with the same nonce.
-    pub fn pending() -> Self {
-        Self { missing: 0, may_be_more: false, faults: vec![Self::PENDING.into()] }
-    }
-
-    pub fn is_pending(&self) -> bool {
-        self.faults == [Self::PENDING]
-    }
 }
 
 impl Examine {

@@ -15,11 +15,11 @@ use alibi_protocol::service::{Failure, Reply};
 use alibi_records::DirectoryReplica;
 use alibi_rpc::{GetRelease, Node, Packets};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::backend::Backend;
 
-const TRY_INBOX_EVERY: Duration = Duration::from_secs(1);
+const TRY_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// What each look keeps of the counts, which so cover about five seconds.
 const KEPT: f32 = 0.95;
@@ -31,20 +31,43 @@ const DOUBTFUL: (f32, f32) = (0.01, 0.5);
 pub struct Ailments {
     inbox_down: AtomicBool,
     lossy: AtomicBool,
+    cut_off: AtomicBool,
     service_failed: Notify,
+    call_is_slow: Notify,
 }
 
 impl Ailments {
     /// Begins to watch, inside a tokio runtime.
-    pub fn start(node: &Node, backend: &Arc<Backend>) -> Arc<Self> {
-        let ailments = Arc::<Self>::default();
+    pub fn start(backend: &Arc<Backend>) -> Arc<Self> {
+        let ailments = backend.ailments.clone();
+        tokio::spawn(ailments.clone().watch_reach(backend.clone()));
         tokio::spawn(ailments.clone().watch_inboxes(backend.clone()));
-        tokio::spawn(ailments.clone().watch_link(node.clone(), backend.clone()));
+        tokio::spawn(ailments.clone().watch_link(backend.node.clone(), backend.clone()));
         ailments
     }
 
     pub fn any(&self) -> bool {
-        self.inbox_down.load(Relaxed) || self.lossy.load(Relaxed)
+        self.inbox_down.load(Relaxed) || self.is_lossy() || self.cut_off.load(Relaxed)
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.lossy.load(Relaxed)
+    }
+
+    pub fn doubt_inboxes(&self) {
+        self.service_failed.notify_one();
+    }
+
+    /// Awaits a call to the log or the witnesses, and takes a slow one for a sign of trouble.
+    pub async fn watching<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = std::pin::pin!(call);
+        match timeout(alibi_log::SHARD_SILENCE, &mut call).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                self.call_is_slow.notify_one();
+                call.await
+            }
+        }
     }
 
     /// Takes the reply to a reporter's request.
@@ -52,7 +75,19 @@ impl Ailments {
         if let Reply::Failed(Failure::Unreachable | Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox) =
             reply
         {
-            self.service_failed.notify_one();
+            self.doubt_inboxes();
+        }
+    }
+
+    async fn watch_reach(self: Arc<Self>, backend: Arc<Backend>) {
+        loop {
+            if !self.cut_off.load(Relaxed) {
+                self.call_is_slow.notified().await;
+            }
+            let is_cut_off =
+                has_others(&backend) && tokio::join!(backend.lacks_log(), backend.lacks_witnesses()) != (false, false);
+            note(&self.cut_off, is_cut_off, "it cannot reach the log or the witnesses");
+            sleep(TRY_EVERY).await;
         }
     }
 
@@ -63,7 +98,7 @@ impl Ailments {
             }
             let is_down = has_others(&backend) && backend.inboxes.any_inbox_is_down().await;
             note(&self.inbox_down, is_down, "its inbox is down");
-            sleep(TRY_INBOX_EVERY).await;
+            sleep(TRY_EVERY).await;
         }
     }
 
@@ -73,7 +108,7 @@ impl Ailments {
             alibi_rpc::next_beat(LOOK_EVERY).await;
             losses.look(node.packets());
             note(&self.lossy, losses.exceed(LOSSY), "it loses packets");
-            for (cause, has) in [("inbox_down", &self.inbox_down), ("lossy", &self.lossy)] {
+            for (cause, has) in [("inbox_down", &self.inbox_down), ("lossy", &self.lossy), ("cut_off", &self.cut_off)] {
                 metrics::gauge!("alibi_endpoint_ailing", "cause" => cause).set(u8::from(has.load(Relaxed)));
             }
             if losses.exceed(DOUBTFUL) && has_others(&backend) {

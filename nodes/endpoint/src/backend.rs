@@ -5,17 +5,20 @@ use std::time::Instant;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
-use alibi_log::Submitter;
+use alibi_log::{Submitter, Witnesses};
 use alibi_net::clock;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
+use alibi_records::receipts::NotSaved;
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
+use alibi_rpc::Node;
 use alibi_stream::Streams;
 use metrics::{Histogram, gauge};
 use parking_lot::{Mutex, RwLock};
 
+use crate::ailments::Ailments;
 use crate::{Question, Senders, Summary, lease, read_patience};
 
 pub struct Backend {
@@ -23,6 +26,9 @@ pub struct Backend {
     pub circuit_key: [u8; 32],
     /// From before the circuit key was made.
     pub started: Stamp,
+    pub node: Node,
+    pub witnesses: Witnesses,
+    pub ailments: Arc<Ailments>,
     pub directory: Follower,
     pub log: Submitter,
     pub saving_time: Histogram,
@@ -73,12 +79,22 @@ impl Backend {
             Question::Plan { client, nonce, request } => {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }
-            Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
-            Question::Attempts(question, known) => Down::Attempts(self.log.attempts(question, &known).await?),
-            Question::TryInbox(service) => Down::InboxTried { is_down: self.inboxes.is_down(&service).await },
+            Question::TryLog(client) => {
+                let tried = async { tokio::join!(self.log.would_save(client), self.lacks_witnesses()) };
+                let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
+                Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
+            }
+            Question::Attempts(question, known) => {
+                Down::Attempts(self.ailments.watching(self.log.attempts(question, &known)).await?)
+            }
+            Question::TryInbox(service) => {
+                let is_down = self.inboxes.is_down(&service).await;
+                is_down.then(|| self.ailments.doubt_inboxes());
+                Down::InboxTried { is_down }
+            }
             Question::Save { context, run, patience } => {
                 let (id, began) = (run.id(), Instant::now());
-                let saved = self.log.submit_with(patience, context, run).await;
+                let saved = self.ailments.watching(self.log.submit_with(patience, context, run)).await;
                 self.saving_time.record(began.elapsed());
                 saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::PublicKey;
 use alibi_directory::{Checkup, Examine, StoresFound};
 use alibi_net::clock;
 use alibi_records::DirectoryReplica;
-use alibi_rpc::{Error, GetRelease, Node};
+use alibi_rpc::Node;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use quick_cache::sync::Cache;
@@ -19,14 +18,12 @@ use crate::backend::Backend;
 use crate::config::Service;
 use crate::inboxes;
 
-const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 const KEPT_CHECKUPS: usize = 64;
 
 /// A roll call, which at a large inbox outlasts the question that began it.
 type Search = Shared<BoxFuture<'static, StoresFound>>;
 
 struct Examinee {
-    node: Node,
     backend: Arc<Backend>,
     services: BTreeMap<String, Service>,
     /// By nonce. A question waits only for its own checkup, since one can take most of the time allowed.
@@ -35,7 +32,7 @@ struct Examinee {
 
 /// Answers the directory's replicas, which pass on the operator's question.
 pub fn serve(node: &Node, backend: Arc<Backend>, services: BTreeMap<String, Service>) {
-    let examinee = Arc::new(Examinee { node: node.clone(), backend, services, checkups: Cache::new(KEPT_CHECKUPS) });
+    let examinee = Arc::new(Examinee { backend, services, checkups: Cache::new(KEPT_CHECKUPS) });
     let gate = examinee.clone();
     let is_replica = move |key: &PublicKey| gate.backend.is_replica(key);
     node.serve(is_replica, move |_, Examine { nonce, .. }| {
@@ -48,7 +45,7 @@ impl Examinee {
     async fn answer(&self, nonce: u64) -> Checkup {
         let Ok((checkup, search)) =
             self.checkups.get_or_insert_async(&nonce, async { Ok::<_, Infallible>(self.check().await) }).await;
-        search.now_or_never().map_or(checkup.clone(), |stores| Checkup { stores, ..checkup })
+        Checkup { stores: search.now_or_never(), ..checkup }
     }
 
     async fn check(&self) -> (Checkup, Search) {
@@ -59,25 +56,25 @@ impl Examinee {
         let of_directory = Vec::from_iter(self.backend.replicas.read().iter().map(DirectoryReplica::peer));
         let shards = 0..roster.log_shards();
         let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(of_directory);
-        let unreached = async |replica: Peer| {
-            let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
-            matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
-        };
-        let (read, shards, unreached, inbox_down, stores) = tokio::join!(
+        let others = replicas.chain(roster.planners()).chain(self.backend.witnesses.set().members);
+        let (read, shards, unreached, inbox_down, stores, noted) = tokio::join!(
             timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
-            join_all(replicas.chain(roster.planners()).map(unreached)),
+            self.backend.unreached(others.collect()),
             inboxes::any_is_down(&self.services, Examine::TRYING),
             timeout(Examine::TRYING, search.clone()),
+            timeout(Examine::TRYING, self.backend.stored.try_noting()),
         );
         let checkup = Checkup {
             in_place: confirmation.is_confirmed(clock::now()),
             reads_directory: matches!(read, Ok(Ok(()))),
             shards,
             inbox_down,
-            stores: stores.unwrap_or_else(|_| StoresFound::pending()),
+            roll_fault: noted.unwrap_or_else(|late| Err(late.into())).err().map(|why| why.to_string()),
+            stores: stores.ok(),
+            is_lossy: self.backend.ailments.is_lossy(),
             flood_per_s: self.backend.failed_setups.lock().flood_per_s(clock::now()),
-            unreached: unreached.into_iter().flatten().collect(),
+            unreached,
         };
         (checkup, search)
     }

@@ -22,6 +22,7 @@ mod off_site;
 mod once;
 mod peers;
 mod porch;
+mod reach;
 mod reception;
 mod services;
 mod shares;

@@ -57,12 +57,15 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         tokio::spawn(alibi_log::pass_on_marks(home.data(), directory.clone()));
         let stored = crate::stored::Stored::start(home, &config.services, Marker::of(&identity, directory.clone()));
+        let witnesses = Witnesses::new(&node, &network)?.following(home);
         let backend = Arc::new(Backend {
+            node: node.clone(),
+            witnesses: witnesses.clone(),
+            ailments: Arc::default(),
             key: identity.public(),
             circuit_key: keys.circuit_key(),
             started,
-            log: Submitter::new(node.clone(), directory.clone(), Witnesses::new(&node, &network)?.following(home))
-                .of_home(home),
+            log: Submitter::new(node.clone(), directory.clone(), witnesses.clone()).of_home(home),
             saving_time: metrics::histogram!("alibi_endpoint_saving_seconds"),
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
@@ -84,7 +87,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             follower.replicas.write().clone_from(&network.directory);
             follower.registrar.lock().turn_to(network);
         })?;
-        let ailments = Ailments::start(&node, &backend);
+        let ailments = Ailments::start(&backend);
         let mut workers = JoinSet::new();
         for lane in lanes {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

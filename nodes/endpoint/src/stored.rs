@@ -146,7 +146,7 @@ impl Stored {
 
     /// What a call finds that begins now.
     pub async fn find(self: Arc<Self>) -> StoresFound {
-        let mut found = match self.call().await {
+        let found = match self.call().await {
             Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole }) => {
                 if !missing.is_empty() {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
@@ -160,7 +160,6 @@ impl Stored {
             }
             Err(error) => unknown(error),
         };
-        found.faults.extend(self.try_noting().await.err().map(|why| format!("{}: {why}", StoresFound::NO_ROLL)));
         gauge!(STORE_FAULTS).set((found.faults.len() + usize::from(found.may_be_more)) as f64);
         found
     }

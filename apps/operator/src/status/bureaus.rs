@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::future::ready;
+use std::io;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
@@ -34,10 +35,12 @@ pub struct Instance {
     pub(super) checkup: Option<Checkup>,
     #[serde(skip)]
     unlisted: Option<(Cause, String)>,
+    #[serde(skip)]
+    out_of_reach: Option<String>,
 }
 
 impl Session {
-    pub(super) async fn instances(&self, view: &View, standings: &Standings) -> Vec<Instance> {
+    pub(super) async fn instances(&self, view: &View, standings: &Standings) -> io::Result<Vec<Instance>> {
         let instance = async |node: &Member| {
             let (checkup, unlisted) = (self.examine_fully(node.key).await, why_unlisted(&node.key, view, standings));
             let shards = checkup.iter().flat_map(|checkup| (0..).zip(&checkup.shards));
@@ -51,13 +54,18 @@ impl Session {
                 saves_to: shards.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| shard).collect(),
                 checkup,
                 unlisted,
+                out_of_reach: None,
             }
         };
         let endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
-        let mut instances: Vec<_> =
-            stream::iter(endpoints.map(instance)).buffer_unordered(EXAMINED_AT_ONCE).collect().await;
+        let (mut instances, out_of_reach): (Vec<_>, _) = tokio::join!(
+            stream::iter(endpoints.map(instance)).buffer_unordered(EXAMINED_AT_ONCE).collect(),
+            self.out_of_reach(view, |entry| entry.endpoint_name().is_some())
+        );
+        let mut out_of_reach = out_of_reach?;
+        instances.iter_mut().for_each(|instance| instance.out_of_reach = out_of_reach.remove(&instance.key));
         instances.sort_by(|one, other| (&one.name, one.key).cmp(&(&other.name, other.key)));
-        instances
+        Ok(instances)
     }
 
     pub(crate) async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
@@ -70,7 +78,7 @@ impl Session {
         loop {
             let checkup = self.ask_for_checkup(call).await?;
             let can_end = checkup.reads_directory && !checkup.inbox_down && began.elapsed() < LONGEST_SEARCH;
-            if !(checkup.stores.is_pending() && can_end) {
+            if checkup.stores.is_some() || !can_end {
                 return Some(checkup);
             }
             sleep(ASKING_GAP).await;
@@ -111,17 +119,28 @@ impl Instance {
             );
             problems.push(own((Cause::SetUpFlood, why)));
         }
-        if !checkup.inbox_down {
-            problems.extend(checkup.stores.faults.iter().map(|fault| own((Cause::StoreNotWhole, fault.clone()))));
+        problems.extend(self.out_of_reach.clone().map(|why| own((Cause::BureauDown, why))));
+        if checkup.is_lossy {
+            let why = "it loses packets on its way to several of your hosts, which costs proofs; check its link";
+            problems.push(own((Cause::LosesPackets, why.into())));
         }
-        if let count @ 1.. = checkup.stores.missing {
+        if let Some(fault) = &checkup.roll_fault {
+            let why = format!("it cannot write to its home, so it confirms no message or file: {fault}");
+            problems.push(own((Cause::DiskFull, why)));
+        }
+        let unfinished = ["it has not finished looking through its inbox's stores".to_owned()];
+        if !checkup.inbox_down {
+            let faults = checkup.stores.as_ref().map_or(&unfinished[..], |stores| &stores.faults);
+            problems.extend(faults.iter().map(|fault| own((Cause::StoreNotWhole, fault.clone()))));
+        }
+        if let Some(count @ 1..) = checkup.stores.as_ref().map(|stores| stores.missing) {
             let why = format!(
                 "{count} messages or files that were stored are in no store that can be read; bring back a store, or at \
                  the bureau run `alibi inbox restore`, or else `alibi inbox lost --accept`"
             );
             problems.push(own((Cause::ItemsLost, why)));
         }
-        if checkup.stores.may_be_more {
+        if checkup.stores.as_ref().is_some_and(|stores| stores.may_be_more) {
             let why = "it may have stored items that it cannot name, so it cannot tell whether those are lost or sound; \
                        put its roll back, or check the stores and run `alibi inbox lost --accept` at the bureau";
             problems.push(own((Cause::ItemsUnknown, why.into())));

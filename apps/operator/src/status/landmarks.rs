@@ -2,17 +2,46 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use alibi_base::Peer;
+use alibi_base::{Peer, PublicKey};
+use alibi_directory::View;
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
-use alibi_records::snapshot::CircuitKey;
+use alibi_records::Scope;
+use alibi_records::snapshot::{CircuitKey, Entry};
+
+use crate::Session;
 
 const TRIES: usize = 5;
 const WAIT: Duration = Duration::from_millis(300);
+
+impl Session {
+    /// The listed anchors at which no circuit would arrive, each with the reason.
+    pub(super) async fn out_of_reach(
+        &self,
+        view: &View,
+        is_wanted: fn(&Entry) -> bool,
+    ) -> io::Result<HashMap<PublicKey, String>> {
+        let own = self.node.peer().address.ip();
+        let listed = Vec::from_iter(view.anchors.entries().filter(|entry| is_wanted(entry)).map(Entry::peer));
+        let (answers, listed) = tokio::task::spawn_blocking(move || (circuit_keys(own, &listed), listed)).await?;
+        let scope = Scope::narrowest((Ipv4Addr::LOCALHOST, 0).into(), &self.folder.network);
+        let fault = |(Peer { key, address }, answer): (Peer, Option<_>)| match (scope.allows(address), answer) {
+            (false, _) => Some((
+                key,
+                format!("no relay sends to its address {address}, which is more private than the directory's"),
+            )),
+            (true, None) => {
+                Some((key, format!("it is down, or cut off from this machine: UDP {address} does not answer")))
+            }
+            (true, Some(_)) => None,
+        };
+        Ok(listed.into_iter().zip(answers?).filter_map(fault).collect())
+    }
+}
 
 /// Challenges them, as a surveyor would, and returns the circuit key with which each answered.
 pub fn circuit_keys(own: IpAddr, anchors: &[Peer]) -> io::Result<Vec<Option<CircuitKey>>> {

@@ -15,7 +15,7 @@ use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use super::{Cause, Instance, Problem, TIMEOUT, landmarks};
+use super::{Cause, Instance, Problem, TIMEOUT};
 use crate::Session;
 use crate::surveys::why_unsteady;
 
@@ -86,17 +86,10 @@ impl Session {
         // Standings run ahead of the snapshot, and only what is in the snapshot can be used.
         let anchors = view.entries.values().filter(|entry| entry.is_anchor()).count();
         let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();
-        let listed = view.anchors.entries().filter(|entry| entry.endpoint_name().is_none()).map(|entry| entry.peer());
-        let (own, listed) = (self.node.peer().address.ip(), Vec::from_iter(listed));
-        let silent = move || {
-            let answers = listed.iter().zip(landmarks::circuit_keys(own, &listed)?);
-            std::io::Result::Ok(Vec::from_iter(answers.filter_map(|(peer, answer)| answer.is_none().then_some(*peer))))
-        };
-        let silent = tokio::task::spawn_blocking(silent).await??;
+        let out_of_reach = self.out_of_reach(view, |entry| entry.endpoint_name().is_none()).await?;
         let landmarks = view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. }));
         let landmark_problems = landmarks.filter_map(|node| {
-            let down = silent.iter().any(|landmark| landmark.key == node.key);
-            let down = down.then(|| (Cause::LandmarkDown, "it is down, or cut off from this machine".to_owned()));
+            let down = out_of_reach.get(&node.key).map(|why| (Cause::LandmarkDown, why.clone()));
             let (cause, why) = why_unlisted(&node.key, view, standings).or(down)?;
             Some(cause.of(format!("landmark {} ({:?})", node.name, node.key), why))
         });

@@ -79,6 +79,7 @@ impl Session {
         status.notes.extend(status.groups.iter().filter_map(GroupState::warning));
         status.notes.extend(witnesses.notes(status.groups.iter().flat_map(GroupState::addresses)));
         status.problems.extend(witnesses.problems());
+        status.problems.extend(status.bureaus.iter().flat_map(|instance| witnesses.cut_off_from(instance)));
         status.witnesses = witnesses;
         let Status { problems, notes, groups, bureaus, listing, .. } = &mut status;
         problems.extend(folder_fault.map(|why| Cause::FolderUnusable.of("the operator's folder", format!("{why:#}"))));
@@ -116,6 +117,6 @@ impl Session {
         let notes = Vec::from_iter(
             unsigned.then(|| "some editors get no items until you run `alibi admin sign-editors`".into()),
         );
-        Ok(Status { problems, notes, groups, bureaus, listing: Some(listing?), ..Status::default() })
+        Ok(Status { problems, notes, groups, bureaus: bureaus?, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -42,6 +42,7 @@ pub enum Cause {
     ShardForgotten,
     BureauDown,
     SetUpFlood,
+    LosesPackets,
     CannotSave,
     PlaceUnconfirmed,
     FasterThanLight,

@@ -88,6 +88,14 @@ impl WitnessStates {
         problems
     }
 
+    /// A problem for each that is up, and that the instance cannot reach.
+    pub fn cut_off_from(&self, instance: &super::Instance) -> Vec<Problem> {
+        let is_unreached = |address| instance.checkup.as_ref().is_some_and(|it| it.unreached.contains(address));
+        let cut_off = self.members.iter().filter(|it| it.down.is_none() && is_unreached(&it.address));
+        let why = format!("cut off from {}", instance.subject());
+        cut_off.map(|witness| Cause::CutOffFromBureau.of(format!("witness {}", witness.address), &why)).collect()
+    }
+
     /// What makes them weaker than they could be.
     pub fn notes(&self, replicas: impl Iterator<Item = SocketAddr>) -> Vec<String> {
         let hosts = BTreeSet::<IpAddr>::from_iter(replicas.map(|address| address.ip()));
