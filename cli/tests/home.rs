@@ -142,7 +142,7 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     fs::remove_dir_all(network.path("ana/data")).unwrap();
     assert!(ana(&network, &["join", &network.invite("Ana again")]).ok().contains("keeps its key"));
     network.prove("ana", "harbour", "hello");
-    ana(&network, &["doctor", "--bureau", "nowhere"]).fails(2, "there are: paris");
+    ana(&network, &["doctor", "--service", "echo", "--bureau", "nowhere"]).fails(2, "there are: paris");
 }
 
 #[test]
@@ -194,11 +194,11 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
 fn the_doctor_names_a_log_that_is_down() {
     let mut network = Network::start();
     network.join("ana");
-    ana(&network, &["doctor"]).ok();
+    ana(&network, &["doctor", "--service", "echo"]).ok();
     LOG_PORTS.iter().for_each(|port| network.kill(&format!("log-{port}")));
     // A trial's outcome stands for a moment.
     std::thread::sleep(Duration::from_millis(300));
-    ana(&network, &["doctor"]).fails(1, "Problem:  nothing is sent until the log");
+    ana(&network, &["doctor", "--service", "echo"]).fails(1, "Problem:  nothing is sent until the log");
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
 
     network.start_node("endpoint-7400");
     logs.iter().for_each(|name| network.start_node(name));
-    eventually("her claims are saved", || match network.run(&["doctor", "--home", "killed"]) {
+    eventually("her claims are saved", || match network.run(&["doctor", "--service", "echo", "--home", "killed"]) {
         Ran { code: Some(0), .. } => Ok(()),
         other => Err(other),
     });
@@ -299,8 +299,10 @@ fn the_doctor_tells_of_unsaved_receipts_that_a_stopped_command_holds() {
     let files = fs::read_dir(network.path("ana/data")).unwrap().map(|entry| fs::File::open(entry.unwrap().path()));
     let held = Vec::from_iter(files.map(Result::unwrap).inspect(|file| file.lock().unwrap()));
     logs.iter().for_each(|name| network.start_node(name));
-    eventually("she is ready", || Some(ana(&network, &["doctor"])).filter(|ran| ran.out.contains("ready")).ok_or(()))
-        .fails(1, "another command holds them");
+    eventually("she is ready", || {
+        Some(ana(&network, &["doctor", "--service", "echo"])).filter(|ran| ran.out.contains("ready")).ok_or(())
+    })
+    .fails(1, "another command holds them");
     drop(held);
-    ana(&network, &["doctor"]).ok();
+    ana(&network, &["doctor", "--service", "echo"]).ok();
 }

@@ -49,7 +49,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     network.prove("ana", "harbour", "hello");
     ana(&network, &["position", "Paris"]).fails(2, "Paris, FR");
     assert!(ana(&network, &["position", "Paris, FR"]).ok().contains("Paris"));
-    assert!(ana(&network, &["doctor"]).ok().contains("ready"));
+    assert!(ana(&network, &["doctor", "--service", "echo"]).ok().contains("ready"));
 
     let sent = network.send("ana", "harbour", "<b>héllo</b>");
     assert!(sent.err.contains("Proved and saved"), "{sent:?}");
@@ -64,7 +64,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     ana(&network, &["send", "--service", "wire", "hello"]).fails(1, "it has: echo");
     ana(&network, &["send", "--bureau", "rome", "hello"]).fails(2, "there are: paris");
     ana(&network, &["send", "--never", "France", "hello"]).fails(1, "nothing was sent: the bureau is in FR");
-    ana(&network, &["doctor", "--never-twice"]).fails(1, "different countries");
+    ana(&network, &["doctor", "--service", "echo", "--never-twice"]).fails(1, "different countries");
     assert!(ana(&network, &["settings", "--margin", "3"]).ok().contains(&format!("never {FAR}; margin 3%")));
     assert!(ana(&network, &["settings", "--new-policy", "--never", FAR]).ok().contains(&format!("never {FAR}\n")));
 
@@ -86,7 +86,7 @@ fn her_clock_counts_only_on_a_physical_machine_or_while_she_states_that_it_is_st
         [("default", &[][..], unstated), ("stated", &["--steady"], "own"), ("withdrawn", &["--no-steady"], unstated)]
     {
         assert_eq!(ana(&network, &[&["settings"], options].concat()).ok().contains("Steady:"), story == "stated");
-        assert!(ana(&network, &["doctor"]).ok().contains(&format!("Timing:   {timing}")));
+        assert!(ana(&network, &["doctor", "--service", "echo"]).ok().contains(&format!("Timing:   {timing}")));
         let told = ana(&network, &["send", "--service", "echo", "--story", story, "--json", "hello"]).ok();
         network.run(&["audit", "--home", "editor", "--story", story, "--never", FAR, "--export", story]).ok();
         let [receipt] = network.exported(story).try_into().unwrap();
@@ -122,7 +122,7 @@ fn is_proved_and_saved_later() -> bool {
     sent.fails(1, if is_proved { "not saved yet" } else { "Unproved" });
 
     logs.iter().for_each(|name| network.start_node(name));
-    eventually("the outbox is empty", || match ana(&network, &["doctor"]) {
+    eventually("the outbox is empty", || match ana(&network, &["doctor", "--service", "echo"]) {
         Ran { code: Some(0), .. } => Ok(()),
         other => Err(other),
     });
@@ -136,9 +136,9 @@ fn the_doctor_tells_a_silent_bureau_from_blocked_udp() {
     let mut network = Network::start();
     network.join("ana");
     network.kill("endpoint-7400");
-    ana(&network, &["doctor"]).fails(1, "the bureau does not");
+    ana(&network, &["doctor", "--service", "echo"]).fails(1, "the bureau does not");
     network.names().iter().for_each(|name| network.kill(name));
-    ana(&network, &["doctor"]).fails(1, "blocks UDP");
+    ana(&network, &["doctor", "--service", "echo"]).fails(1, "blocks UDP");
 }
 
 #[test]
@@ -156,8 +156,9 @@ fn a_refusal_names_a_bureau_that_works() {
     network.start_listed(&told);
     network.await_status("2 endpoints");
     network.join("ana");
-    ana(&network, &["doctor", "--bureau", "wide", "--never", "JP"]).fails(1, "these bureaus should work: paris");
-    ana(&network, &["doctor", "--bureau", BUREAU, "--never", "JP"]).ok();
+    ana(&network, &["doctor", "--service", "echo", "--bureau", "wide", "--never", "JP"])
+        .fails(1, "these bureaus should work: paris");
+    ana(&network, &["doctor", "--service", "echo", "--bureau", BUREAU, "--never", "JP"]).ok();
 }
 
 #[test]
@@ -249,7 +250,7 @@ fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
         network.prove("ana", "harbour", "hello");
         logs.iter().for_each(|name| network.start_node(name));
         network.await_status("");
-        ana(&network, &["doctor"]).ok();
+        ana(&network, &["doctor", "--service", "echo"]).ok();
     }
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--export", "all.jsonl"]).ok();
     assert_eq!(network.exported("all.jsonl").len(), 2);

@@ -87,6 +87,8 @@ pub enum Refusal {
          address, though none of your payload"
     )]
     OnlyForbiddenRelays,
+    #[error("the bureau lists no such service; it has: {}", listed.join(", "))]
+    NoSuchService { listed: Vec<String> },
 }
 
 impl Refusal {

@@ -135,7 +135,7 @@ fn a_dead_bureau_is_named_although_another_serves_her_plans() {
     let mut network = Network::start();
     add_endpoint(&mut network, "desk", 2, &format!("services.echo.address = \"{}\"", echo_service()));
     network.join(REPORTER);
-    let doctor = ["doctor", "--home", REPORTER, "--bureau", "paris"];
+    let doctor = ["doctor", "--service", "echo", "--home", REPORTER, "--bureau", "paris"];
     network.run(&doctor).ok();
     network.kill("endpoint-7400");
     let ran = network.run(&doctor);

@@ -184,6 +184,7 @@ fn the_doctor_fails_while_the_inbox_that_she_would_send_to_is_down() {
     code_is(&bureau, 1).fails(1, "Problem:  the bureau answers, but its inbox");
     bureau.network.run(&["doctor", "--home", REPORTER]).fails(1, "its inbox");
     doctor(&bureau, "echo").ok();
+    doctor(&bureau, "Echo").fails(1, "lists no such service; it has: echo");
     bureau.start_inbox();
     code_is(&bureau, 0);
     assert!(fs::read_dir(bureau.network.path("inbox/messages")).unwrap().next().is_none());

@@ -69,12 +69,16 @@ pub enum Down {
     LogTried(Result<(), NotSaved>),
     VouchedContacts(Box<VouchedContacts>),
     Attempts(Attempts),
-    /// A service that is not listed, or is no inbox, is not down.
+    /// A service that is no inbox is not down.
     InboxTried {
         is_down: bool,
     },
-    /// This instance loses packets or its inbox is down, so another may serve her better. It is repeated while that lasts.
+    /// This instance loses packets, is cut off or has no inbox that works, so another may serve her better. It is repeated while that lasts.
     Ailing,
+    /// The service that she asked it to try is none of these.
+    NoSuchService {
+        listed: Vec<String>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,6 +88,9 @@ impl Backend {
                 Down::Attempts(self.ailments.watching(self.log.attempts(question, &known)).await?)
             }
             Question::TryInbox(service) => {
+                if let Some(listed) = self.inboxes.instead_of(&service) {
+                    return Some(Down::NoSuchService { listed });
+                }
                 let is_down = self.inboxes.is_down(&service).await;
                 is_down.then(|| self.ailments.doubt_inboxes());
                 Down::InboxTried { is_down }

@@ -21,6 +21,8 @@ const FORWARDING: Duration = Duration::from_millis(300);
 /// A trial writes to the inbox's stores, so reporters share one for this long.
 const TRIAL_LASTS: Duration = Duration::from_millis(500);
 
+const MOST_NAMED: usize = 20;
+
 /// When a trial ended, and whether the inbox was down.
 type Tried = Option<(Instant, bool)>;
 
@@ -31,6 +33,11 @@ impl Trials {
     pub fn new(services: &BTreeMap<String, Service>, stored: Arc<Stored>) -> Self {
         let untried = services.iter().map(|(name, service)| (name.clone(), (service.clone(), Mutex::default())));
         Self(untried.collect(), stored)
+    }
+
+    /// The first of the services that are listed, unless this is one.
+    pub fn instead_of(&self, name: &str) -> Option<Vec<String>> {
+        (!self.0.contains_key(name)).then(|| self.0.keys().take(MOST_NAMED).cloned().collect())
     }
 
     /// Whether it would confirm no message for one of its inboxes.

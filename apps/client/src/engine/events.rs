@@ -154,7 +154,10 @@ impl Core {
             }
             Down::Ailing => self.prospects.ails(self.circuits[id].endpoint, true, turn.now),
             Down::LogTried(outcome) => self.questions.log_tried(outcome),
-            Down::InboxTried { is_down } => self.questions.inbox_tried(self.circuits[id].endpoint, is_down),
+            Down::InboxTried { is_down } => self.service_tried(id, is_down.then_some(crate::Refusal::InboxDown), turn),
+            Down::NoSuchService { listed } => {
+                self.service_tried(id, Some(crate::Refusal::NoSuchService { listed }), turn)
+            }
             Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {

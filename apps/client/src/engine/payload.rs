@@ -64,7 +64,7 @@ impl Core {
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
         let active = self.circuits.in_role(Role::Active).map(|id| self.circuits[id].endpoint);
-        let inbox = active.filter(|&endpoint| self.questions.is_inbox_down(endpoint)).map(|_| Refusal::InboxDown);
+        let inbox = active.and_then(|endpoint| self.questions.fault_at(endpoint));
         self.session_bar(turn).or(inbox).or_else(|| {
             match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::PublicKey;
+use alibi_onion::LinkId;
 use alibi_protocol::Up;
 use alibi_protocol::advice::Purpose;
 use alibi_records::receipts::{Attempts, NotSaved, SessionId};
@@ -21,21 +22,17 @@ impl Questions {
 
     /// What the trials have yet to show, before she is told that she can send to this instance.
     pub fn trouble(&self, endpoint: PublicKey) -> Option<Refusal> {
-        let inbox = self.service.is_some() && self.inbox != Some((endpoint, false));
+        let inbox = self.service.is_some() && self.inbox != Some((endpoint, None));
         self.log.map(Refusal::NotOpened).or(inbox.then_some(Refusal::InboxDown))
     }
 
-    /// Whether this instance has found its inbox down.
-    pub fn is_inbox_down(&self, endpoint: PublicKey) -> bool {
-        self.inbox == Some((endpoint, true))
+    /// What this instance has found wrong with the service.
+    pub fn fault_at(&self, endpoint: PublicKey) -> Option<Refusal> {
+        self.inbox.as_ref().filter(|(tried_by, _)| *tried_by == endpoint)?.1.clone()
     }
 
     pub fn log_tried(&mut self, outcome: Result<(), NotSaved>) {
         self.log = self.log.and(outcome.err());
-    }
-
-    pub fn inbox_tried(&mut self, endpoint: PublicKey, is_down: bool) {
-        self.inbox = self.service.is_some().then_some((endpoint, is_down));
     }
 
     pub fn attempts_found(&mut self, attempts: Attempts, turn: &mut Turn) {
@@ -52,18 +49,27 @@ impl Core {
         self.profile.purpose = Purpose::Examine;
     }
 
+    /// After a fault she tries another instance, if she has one, as she would with a message.
+    pub(super) fn service_tried(&mut self, id: LinkId, fault: Option<Refusal>, turn: &Turn) {
+        let endpoint = self.circuits[id].endpoint;
+        if self.questions.service.is_some() {
+            fault.iter().for_each(|_| self.prospects.ails(endpoint, true, turn.now));
+            self.questions.inbox = Some((endpoint, fault));
+        }
+    }
+
     /// Has it tell [`Event::Attempts`], if its session names an item.
     pub fn seek_attempts(&mut self, known: Vec<SessionId>) {
         self.questions.seeks_attempts = Some(known);
     }
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
-        let Questions { log, ref service, inbox, ref seeks_attempts, .. } = self.questions;
+        let Questions { log, ref service, ref inbox, ref seeks_attempts, .. } = self.questions;
         if !self.questions.any() {
             return;
         }
         // Any bureau can speak for the log, but only the one that would get her payload for its inbox.
-        let untried = |&id: &_| inbox != Some((self.circuits[id].endpoint, false));
+        let untried = |&id: &_| *inbox != Some((self.circuits[id].endpoint, None));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
         let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
         let attempts = session

@@ -104,8 +104,8 @@ pub struct Questions {
     pub log: Option<NotSaved>,
     /// The service to try, in case it is an inbox.
     pub service: Option<String>,
-    /// The instance that last tried its inbox, and whether that was down.
-    pub inbox: Option<(PublicKey, bool)>,
+    /// The instance that last tried its inbox, and what was wrong with that.
+    pub inbox: Option<(PublicKey, Option<Refusal>)>,
     /// The attempts that her home remembers, while she asks about them all.
     pub seeks_attempts: Option<Vec<SessionId>>,
     /// When each may next be asked: of the log, of the inbox, and of the attempts.
