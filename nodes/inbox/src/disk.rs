@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::item::{FILES, Name};
-use crate::stores::{OWN, Stores, TAKEN};
+use crate::stores::{OWN, SPENT, Stores, TAKEN};
 use alibi_base::{Hash, codec};
 use alibi_protocol::upload::{Answer, UploadId};
 
@@ -58,7 +58,9 @@ impl Folders {
     /// The first of a file's names whose removal is not noted here.
     pub fn name(&self, id: UploadId) -> Name {
         let mut names = std::iter::successors(Some(Name::of_file(id)), |name| Some(name.again()));
-        names.find(|name| !self.root.join(TAKEN).join(name.to_string()).exists()).expect("they never end")
+        names
+            .find(|name| ![TAKEN, SPENT].iter().any(|notes| self.root.join(format!("{notes}/{name}")).exists()))
+            .expect("they never end")
     }
 
     pub fn stored(&self, id: UploadId) -> PathBuf {

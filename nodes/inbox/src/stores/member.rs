@@ -20,6 +20,8 @@ use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest};
 pub const KEPT: &str = "kept";
 /// Has an empty file for each item that was removed on purpose.
 pub const TAKEN: &str = "taken";
+/// The same for each that was removed once, and may be back.
+pub const SPENT: &str = "spent";
 /// A store's mark.
 pub const FORMAT_FILE: &str = "format";
 const FORMAT: u32 = 2;
@@ -167,7 +169,22 @@ impl Member {
         self.medium.write(&format!("{TAKEN}/{name}"), b"")
     }
 
+    /// Whether the item was ever removed.
+    pub fn is_spent(&self, name: &Name) -> io::Result<bool> {
+        Ok(self.notes_removal(name)? || self.has(&format!("{SPENT}/{name}"))?)
+    }
+
+    pub fn spend(&self, name: &Name) -> io::Result<()> {
+        self.medium.write(&format!("{SPENT}/{name}"), b"")
+    }
+
+    /// Deletes a new copy if the item was removed while that was on its way, and returns whether it was.
+    pub fn heed_removal(&self, name: &Name) -> io::Result<bool> {
+        Ok(self.notes_removal(name)? && self.medium.remove(&name.to_string()).map(|()| true)?)
+    }
+
     pub fn forget_removal(&self, name: &Name) -> io::Result<()> {
+        self.spend(name)?;
         self.medium.remove(&format!("{TAKEN}/{name}"))
     }
 

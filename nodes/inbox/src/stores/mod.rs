@@ -35,7 +35,7 @@ use self::bucket::Bucket;
 pub use self::calls::Wait;
 use self::folder::Folder;
 use self::member::{FORMAT_FILE, Member};
-pub use self::member::{KEPT, TAKEN};
+pub use self::member::{KEPT, SPENT, TAKEN};
 pub use self::parcels::Parcels;
 pub use self::survey::Survey;
 use crate::item::Name;
@@ -127,7 +127,10 @@ impl Stores {
         let (name, began) = (name.clone(), Instant::now());
         let mut outcomes = self.start(self.all(), Wait::WRITING.for_bytes(size), move |index, member| {
             member.arriving.lock().push(name.clone());
-            let outcome = put(index, member, &name);
+            let outcome = put(index, member, &name).and_then(|()| match member.heed_removal(&name)? {
+                true => Err(io::Error::other("the item has been removed")),
+                false => Ok(()),
+            });
             let mut arriving = member.arriving.lock();
             arriving.iter().position(|other| *other == name).map(|place| arriving.swap_remove(place));
             outcome.map(|()| member.medium.folder().is_some())

@@ -69,9 +69,8 @@ impl Stores {
                 self.bring(survey, name, member)?;
                 if stock.removed.contains(name) {
                     member.forget_removal(name)?;
-                } else if member.notes_removal(name)? {
-                    // It was removed while this copy was on its way.
-                    member.medium.remove(&name.to_string())?;
+                } else {
+                    member.heed_removal(name)?;
                 }
                 Ok(1)
             }

@@ -49,11 +49,11 @@ impl Stores {
     pub fn name_for(&self, id: UploadId, store: usize) -> io::Result<Name> {
         let mut name = Name::of_file(id);
         loop {
-            if !self.0[store].notes_removal(&name)? {
+            if !self.0[store].is_spent(&name)? {
                 if !self.was_removed(name.clone()) {
                     return Ok(name);
                 }
-                self.0[store].note_removal(&name)?;
+                self.0[store].spend(&name)?;
             }
             name = name.again();
         }
@@ -61,7 +61,7 @@ impl Stores {
 
     /// Every store is heard, unless a majority that has caught up knows of no removal. One that is silent takes no copy either.
     fn was_removed(&self, name: Name) -> bool {
-        let (ask, mut denials) = (move |_, it: &Member| Ok((it.probe()?, it.notes_removal(&name)?)), 0);
+        let (ask, mut denials) = (move |_, it: &Member| Ok((it.probe()?, it.is_spent(&name)?)), 0);
         for (is_marked, is_noted) in self.start(self.all(), Wait::READING, ask).flat_map(|(_, answer)| answer) {
             denials += usize::from(is_marked);
             if is_noted || denials > self.0.len() / 2 {

@@ -40,6 +40,13 @@ pub enum Standing {
     Blank,
 }
 
+impl Standing {
+    /// Whether it is a store of an earlier release, which marked only an inbox's own folder.
+    pub fn counted_before(self, all: &[Self]) -> bool {
+        matches!(self, Self::Released | Self::Filling) && all.contains(&Self::Released)
+    }
+}
+
 /// What a store had, at some time after it was asked.
 pub struct Stock {
     pub standing: Standing,
@@ -72,6 +79,6 @@ impl Stock {
 
 /// Whether stores of these standings, out of `all`, have every stored item between them, unless it is lost.
 pub fn are_enough(read: &[Standing], all: usize) -> bool {
-    let marked = read.iter().filter(|it| matches!(it, Standing::Marked | Standing::Released)).count();
+    let marked = read.iter().filter(|it| **it == Standing::Marked || it.counted_before(read)).count();
     marked > all / 2 || read.len() == all && !read.contains(&Standing::Blank)
 }

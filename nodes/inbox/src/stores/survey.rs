@@ -52,11 +52,13 @@ impl Stores {
         survey
     }
 
-    /// Marks a store that has all that it lacked at a muster of every store.
+    /// Marks a store that has all that it lacked at a muster of every store. If a majority is read and has nothing, the inbox is new.
     pub(super) fn mark_if_caught_up(&self, muster: &Survey, index: usize) -> io::Result<()> {
+        let read = Vec::from_iter(muster.stocks().map(|stock| stock.standing));
+        let is_new = read.len() > self.0.len() / 2 && !read.contains(&Standing::Marked) && muster.names().is_empty();
         let wants = match muster.standing(index) {
-            Some(Standing::Released) => BTreeSet::new(),
-            Some(Standing::Filling | Standing::Blank) if muster.is_whole() => muster.wants(index),
+            Some(standing) if standing.counted_before(&read) => BTreeSet::new(),
+            Some(Standing::Filling | Standing::Blank) if muster.is_whole() || is_new => muster.wants(index),
             _ => return Ok(()),
         };
         self.ask_one(index, Wait::WRITING, move |member| {

@@ -173,3 +173,34 @@ fn a_stall_does_not_lengthen_the_rest_after_a_chore() {
         assert_eq!(stalled.join().unwrap(), rests());
     });
 }
+
+#[test]
+fn an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up() {
+    let new = Site::new(3);
+    new.disks.iter().for_each(|disk| disk.0.lock().objects.clear());
+    for mut site in [new, released_site().0] {
+        site.disks[2].set(Mode::Down);
+        site.restart();
+        let item = site.message(1).unwrap();
+        site.command().back_up().unwrap();
+        assert!(site.backup.has(&item));
+    }
+}
+
+#[test]
+fn a_removed_name_is_not_confirmed_again_once_its_item_is_restored() {
+    let site = Site::new(3);
+    let first = site.file(1).unwrap();
+    site.command().back_up().unwrap();
+    site.remove(&first).unwrap();
+    site.command().restore().unwrap();
+    assert_ne!(site.file(1).unwrap().name, first.name);
+}
+
+#[test]
+fn a_copy_that_arrives_after_its_removal_does_not_stay() {
+    let site = Site::new(3);
+    let item = site.message(1).unwrap();
+    site.remove(&item).unwrap();
+    assert!(site.message(1).is_err() && !site.disks.iter().any(|disk| disk.has(&item)));
+}

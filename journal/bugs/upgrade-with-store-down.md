@@ -1,0 +1,15 @@
+# An upgrade with one store down cut off editors and backups
+
+Case: `vstore/upgrade-with-store-down`.
+
+**Found by** the independent test of the mends to the inbox, before their release.
+
+**It showed** as "the inbox cannot read a majority of its stores", with two of three sound. A new inbox did the same.
+
+**Cause.** A store was marked only while every store answered.
+
+**Fix.** Stores that counted under 0.7.0 are marked at the upgrade. So is a majority that has nothing at all. Nothing tells that from a majority that was wiped while the rest is down, and there the roll reports the loss.
+
+**Tests.** `an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up`.
+
+**Cost.** After that greater loss, a backup passes without what only the silent store has.
