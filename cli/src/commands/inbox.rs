@@ -9,7 +9,7 @@ use alibi_base::plural::{counted, counted_as};
 use alibi_inbox::{Guests, Store, backup};
 
 use super::listening::{GuestArgs, LISTEN};
-use super::service::own_home;
+use super::service::{check_owner, own_home};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -79,6 +79,12 @@ pub struct Whereabouts {
     stores: Option<PathBuf>,
 }
 
+impl Whereabouts {
+    fn check_owner(&self) -> Result<(), alibi_base::BadInput> {
+        check_owner(&self.folder, &self.folder.join("messages"))
+    }
+}
+
 pub fn run(Command::Inbox { task, folder, stores, listen, guests }: Command) -> anyhow::Result<ExitCode> {
     if let Some(task) = task {
         return task.run();
@@ -106,11 +112,13 @@ impl Task {
                 );
             }
             Self::Restore { inbox, from } => {
+                inbox.check_owner()?;
                 let done = backup::restore(&inbox.folder, inbox.stores.as_deref(), &from)?;
                 let (held, copies) = (counted(done.held, "item"), counted_as(done.copied, "copy", "copies"));
                 writeln!(stdout(), "Every store has the backup's {held}, after {copies}.")?;
             }
             Self::Remove { inbox, items } => {
+                inbox.check_owner()?;
                 let removed = alibi_inbox::remove(&inbox.folder, inbox.stores.as_deref(), &items)?;
                 let whence = if inbox.stores.is_some() { "every store" } else { "that folder" };
                 writeln!(stdout(), "Removed {} from {whence}.", counted(removed, "item"))?;

@@ -107,15 +107,19 @@ fn check_ports(units: &[Unit], asked: &Service) -> Result<(), BadInput> {
 /// The home of a node that is about to run. What another user wrote there, such as root, its service could not read.
 pub fn own_home(folder: PathBuf) -> Result<Home, BadInput> {
     let home = Home::new(folder);
-    match fs::metadata(home.identity_path()).map(|key| key.uid()) {
+    check_owner(home.path(), &home.identity_path())?;
+    sync_home(&home);
+    Ok(home)
+}
+
+/// Refuses to write to a folder if `sign` shows it to be another user's.
+pub fn check_owner(folder: &Path, sign: &Path) -> Result<(), BadInput> {
+    match fs::metadata(sign).map(|sign| sign.uid()) {
         Ok(owner) if owner != rustix::process::geteuid().as_raw() => {
             let remedy = format!("run this command after `sudo -u '#{owner}'`, or make the folder yours");
-            Err(files::blame(home.path(), format!("belongs to user {owner}, who would be locked out; {remedy}")))
+            Err(files::blame(folder, format!("belongs to user {owner}, who would be locked out; {remedy}")))
         }
-        _ => {
-            sync_home(&home);
-            Ok(home)
-        }
+        _ => Ok(()),
     }
 }
 

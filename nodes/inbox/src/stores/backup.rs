@@ -63,7 +63,10 @@ impl Stores {
         let last = self.0.len() - 1;
         self.0[last].medium.write(MARK, b"A backup of an Alibi inbox. `alibi inbox restore` reads it.\n")?;
         let found = self.survey();
-        self.adopt(&found)?;
+        // Otherwise the inbox has done that, and an item that lacks its record is only just arriving.
+        if found.standing(super::OWN) == Some(Standing::Released) {
+            self.adopt(&found)?;
+        }
         self.inspect(&found, last);
         // Items that arrive after this are owed to the next backup.
         let first = self.survey();
