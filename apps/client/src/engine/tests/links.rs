@@ -227,7 +227,7 @@ fn bulk_fills_a_clean_link_of_any_rate_and_its_own_queue_spoils_next_to_nothing(
 #[test]
 fn under_echo_bulk_fills_most_of_a_link() {
     for mbit in [10.0, 40.0] {
-        Case { timing: Timing::Echo, never: "SG", slack_ms: 50.0, ..link(mbit) }.gives(10, 0.65, 0.005);
+        Case { timing: Timing::Echo, never: "SG", slack_ms: 50.0, ..link(mbit) }.gives(10, 0.7, 0.005);
     }
 }
 
@@ -241,8 +241,8 @@ fn under_echo_cues_take_little_of_a_narrow_downlink() {
 
 #[test]
 fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
-    for (loss, least_goodput) in [(0.005, 0.7), (0.02, 0.55)] {
-        Case { loss, ..link(30.0) }.gives(30, least_goodput, 3.3 * loss);
+    for (mbit, loss, least_goodput) in [(10.0, 0.005, 0.7), (10.0, 0.02, 0.6), (30.0, 0.005, 0.7), (30.0, 0.02, 0.55)] {
+        Case { loss, ..link(mbit) }.gives(30, least_goodput, 3.3 * loss);
     }
 }
 
@@ -258,7 +258,7 @@ fn jitter_does_not_pass_for_a_queue() {
 fn a_policer_and_a_short_buffer_are_found_by_their_losses() {
     link(100.0).within(|limits| limits.policer_mbit = Some(2.0)).gives(30, 0.5, 0.1);
     Case { timing: Timing::Echo, ..link(100.0) }.within(|limits| limits.policer_mbit = Some(2.0)).gives(60, 0.2, 0.12);
-    link(10.0).within(|limits| limits.buffer_ms = 5.0).gives(20, 0.55, 0.02);
+    link(10.0).within(|limits| limits.buffer_ms = 5.0).gives(20, 0.65, 0.02);
 }
 
 #[test]
@@ -447,4 +447,29 @@ fn table() {
             );
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "goodput >= least_goodput")]
+fn known_issue_jitter_spoils_at_most_three_bytes_in_a_hundred() {
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..6).map(move |seed| (timing, seed))) {
+        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.03);
+    }
+}
+
+#[test]
+#[should_panic(expected = "goodput >= least_goodput")]
+fn known_issue_frequent_stalls_spoil_at_most_seven_bytes_in_a_hundred() {
+    for seed in 0..3 {
+        Case { seed, ..link(20.0) }.within(|limits| limits.stalls_per_s = 1.0).gives(15, 0.6, 0.07);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_many_stalls_do_not_use_up_a_small_networks_relays() {
+    let mut bulk = Bulk::open(link(20.0).within(|limits| limits.stalls_per_s = 4.0));
+    bulk.sim.bureau.routes.truncate(4);
+    bulk.run(Duration::from_secs(240));
+    assert!(bulk.run(Duration::from_secs(60)).bytes > 0, "a known issue");
 }

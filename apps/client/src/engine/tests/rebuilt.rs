@@ -103,3 +103,18 @@ fn known_issue_three_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed
     sim.signs = [2, 3, 4].map(|relay| (relay, old.clone())).into();
     assert!(!dials_it(&mut sim), "a known issue");
 }
+
+/// She asks volunteers only while no circuit is open.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_revoked_instance_that_still_answers_does_not_keep_her_from_the_new_one() {
+    let mut sim = working(1);
+    sim.list_sibling_unannounced();
+    sim.bureau.named = Some(sim.bureau.listed[..=ENDPOINT].to_vec());
+    sim.bureau.cut_off_since = Some(sim.now);
+    sim.bureau.listed.remove(ENDPOINT);
+    let new = sign(&sim, sim.bureau.snapshot);
+    sim.signs = (0..RELAYS).map(|relay| (relay, new.clone())).collect();
+    sim.run_s(40);
+    assert!(dials_it(&mut sim), "a known issue");
+}
