@@ -1,6 +1,7 @@
 //! The leader's path for a write: gather calls, check their runs, commit them, and only then answer.
 
 mod opening;
+mod pacing;
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -64,12 +65,14 @@ struct Worker {
     witnesses: Writer,
     cores: Semaphore,
     compared: OnceCell<()>,
+    pacing: Mutex<pacing::Pacing>,
 }
 
 impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar, witnesses: Writer) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores, compared: OnceCell::new() });
+        let (compared, pacing) = Default::default();
+        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores, compared, pacing });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -122,7 +125,14 @@ impl Intake {
     }
 
     /// Takes the answers to saved openings, each with its context. One that names an item must be noted as an attempt too.
-    async fn confirm(&self, opened: Vec<(&mut Result<Saved, NotSaved>, Hash)>) {
+    async fn confirm(&self, mut opened: Vec<(&mut Result<Saved, NotSaved>, Hash)>) {
+        let is_early = |context: &Hash| {
+            self.worker.checker.circuit(context).is_some_and(|circuit| {
+                let session = &circuit.context().session;
+                session.item.is_some() && !self.worker.pacing.lock().admits(session.client, Instant::now())
+            })
+        };
+        opened.extract_if(.., |(_, context)| is_early(context)).for_each(|(answer, _)| *answer = Err(NotSaved::Busy));
         let attempt = |context| Some(self.worker.checker.circuit(context)?.context().session.attempt());
         let attempts = Vec::from_iter(opened.iter().map(|(_, context)| attempt(context)));
         let note = async {
@@ -177,6 +187,7 @@ async fn forget_idle_circuits(worker: Weak<Worker>) {
     for period in 1.. {
         tokio::time::sleep(IDLE_CIRCUIT).await;
         let Some(worker) = worker.upgrade() else { return };
+        worker.pacing.lock().forget_the_idle(Instant::now());
         tokio::task::spawn_blocking(move || worker.checker.enter_period(period));
     }
 }
