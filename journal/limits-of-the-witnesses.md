@@ -11,6 +11,17 @@ That network must serve, since three witnesses of four are promised to be enough
 
 Waiting for every witness after each start was passed over. A round needs only a quorum, so the fourth may have missed what was lost, and one dead site would keep the network down after every power cut.
 
+## Other mends that 0.7.0 deleted
+
+The tests that went with c107d497 and 8779bedb were compared with those that took their place. All but these have one that rests on the witnesses, and so holds while at most one of those is old.
+
+| 0.6.0's mend | Is back as |
+|---|---|
+| Endpoints' marks, and an audit's wait for them | Bookmarks. The wait is 5 s, and not for good. |
+| The question to the endpoints about a replaced network | [Witnesses that silence those they supersede](bugs/replaced-network-passes-audit.md) |
+| A bureau's mark of a shard that the directory has forgotten | An endpoint shows that bookmark to the audit of every listed shard. |
+| Landmarks' word against a directory on old disks | Their bookmarks, while they run. Only an endpoint keeps one on disk. |
+
 ## Two replicas of five are forced out, and a third has an old disk
 
 No fix is possible. A receipt is saved on three disks, and all three are then gone: no running node holds its bytes. That is the loss of a majority, of which the promise is only that audits fail.
@@ -43,3 +54,6 @@ For the same reason a group that restarts under new witnesses cannot tell that i
 | After a power cut, a group of five waits a minute for the fifth, and then bars it for good. | The fifth may still run, with entries that the others have since replaced, so it may return only as a new member. A longer wait is a longer outage, and a shorter one bars more hosts that boot slowly. |
 
 In each, `status` names the silent replicas and the command that ends the wait, or that replaces the barred one.
+
+After a restore of the directory, nothing is carried until `resurvey`. That is no bug either: the copy may lack the stop of an anchor that has moved, so going on could give a false proof.
+Nor is the wait for `confirm-members`, since a lost order may be a revocation. `status` names both commands.

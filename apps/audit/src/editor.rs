@@ -1,6 +1,6 @@
 //! Reading the log as an editor does.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
+use tokio::task::JoinSet;
 
 use crate::pages::{Ahead, Pages, Pinned};
 use crate::{Batch, Entry, Memory, witnessed};
@@ -145,8 +146,13 @@ impl Editor {
         if let Some(forgotten) = witnessed::forgotten(&self.shards).filter(|it| it.touches(&days)) {
             tally.fault(Fault::NewWitnesses, || format!("the operator founded a new set on {}", forgotten.to));
         }
-        for Pinned { shard, .. } in &pinned {
-            for loss in self.shards.read(*shard, &with_eve).await? {
+        // Each may wait for an endpoint that is down.
+        let ask = |&Pinned { shard, .. }: &Pinned| {
+            let shards = self.shards.clone();
+            async move { (shard, shards.read(shard, &with_eve).await) }
+        };
+        for (shard, losses) in BTreeMap::from_iter(JoinSet::from_iter(pinned.iter().map(ask)).join_all().await) {
+            for loss in losses? {
                 tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
             }
         }

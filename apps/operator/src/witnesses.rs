@@ -21,6 +21,7 @@ use crate::layout::{check_address, check_family};
 use crate::lock::Locked;
 use crate::peers::new_keys;
 use crate::placing::Hosts;
+use crate::unfinished::sync_folder;
 use crate::{Folder, Session};
 
 const READ_TIME: Duration = Duration::from_secs(5);
@@ -44,7 +45,9 @@ impl Named {
     /// Once the operator has been told the outcome.
     pub fn end(&self) -> io::Result<()> {
         let gone = |why: io::Error| if why.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(why) };
-        self.marks.iter().try_for_each(|mark| fs::remove_file(mark).or_else(gone))
+        self.marks
+            .iter()
+            .try_for_each(|mark| fs::remove_file(mark).and_then(|()| sync_folder(files::folder_of(mark))).or_else(gone))
     }
 }
 

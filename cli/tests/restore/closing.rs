@@ -145,6 +145,7 @@ fn lose_a_revocation(cut_off: impl FnOnce(&mut Network)) -> (Network, Vec<String
 #[test]
 fn a_directory_that_loses_a_revocation_with_its_witness_closes_however_far_it_has_come_since() {
     let (mut network, old) = lose_a_revocation(|network| network.kill(ENDPOINT));
+    ["relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
     network.roll_back(&old);
     network.await_directory();
     (0..8).for_each(|number| drop(network.invite(&format!("reporter-{number}"))));
@@ -153,9 +154,22 @@ fn a_directory_that_loses_a_revocation_with_its_witness_closes_however_far_it_ha
 }
 
 #[test]
+fn a_landmark_closes_it_too_and_an_endpoint_names_its_damaged_bookmarks() {
+    let (mut network, old) = lose_a_revocation(|network| network.kill(ENDPOINT));
+    let files = ["bookmark", "log-bookmarks", "conflicts-1"];
+    files.iter().for_each(|file| fs::write(network.home_of(ENDPOINT).join("data").join(file), "noise").unwrap());
+    network.roll_back(&old);
+    network.await_cause("directory_closed");
+    network.confirm_members();
+    network.start_node(ENDPOINT);
+    files.iter().for_each(|file| network.await_log(ENDPOINT, &format!("/{file}: it is damaged")));
+}
+
+#[test]
 fn a_restore_by_a_witness_that_has_gone_back_is_closed_by_an_endpoint_that_saw_more() {
     let (mut network, _) = lose_a_revocation(|network| network.signal(ENDPOINT, rustix::process::Signal::STOP));
     network.stop("directory");
+    ["relay-7300", "planner-7200"].iter().for_each(|name| network.restart(name));
     network.roll_back(&[WITNESS.into()]);
     network.restore(&["backup", "--group", "directory"]);
     network.signal(ENDPOINT, rustix::process::Signal::CONT);

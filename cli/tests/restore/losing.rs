@@ -198,7 +198,10 @@ fn the_fourth_witness_is_heard_when_a_shard_goes_back_with_three_and_the_bureau_
     network.start_node("witness-7913");
     eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
     network.add_editor("eve");
-    network.run(&AUDIT).fails(1, " lost ");
+    // If that witness is among the quickest and has a later term, the shard stops as well.
+    let ran = network.run(&AUDIT);
+    let words = if ran.err.contains("lack receipts") { "restore it" } else { " lost " };
+    ran.fails(1, words);
 }
 
 impl Network {

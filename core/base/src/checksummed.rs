@@ -4,10 +4,12 @@
 //! body in the [one encoding](crate::codec). The first record is the version of the rest, so damage to it is not
 //! mistaken for another version. A file that grows takes a record at a time, and one that is replaced whole has one value.
 
+use std::path::Path;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::codec;
+use crate::{BadInput, codec, files};
 
 const HEAD_BYTES: usize = 2 * size_of::<u32>();
 
@@ -81,6 +83,15 @@ pub fn decode<T: DeserializeOwned>(version: u32, mut bytes: &[u8]) -> Result<T, 
     }
     let body = take(&mut bytes).filter(|_| bytes.is_empty());
     body.and_then(|body| codec::decode(body).ok()).ok_or(Unsound::Damaged)
+}
+
+/// The same from a file. `None` only if there is none.
+pub fn read<T: DeserializeOwned>(version: u32, path: &Path) -> Result<Option<T>, BadInput> {
+    match std::fs::read(path) {
+        Ok(bytes) => decode(version, &bytes).map(Some).map_err(|why| files::blame(path, why)),
+        Err(why) if why.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        Err(why) => Err(files::blame(path, why)),
+    }
 }
 
 fn checksum(len: [u8; 4], body: &[u8]) -> [u8; 4] {

@@ -37,6 +37,7 @@ struct Index {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Member {
     pub key: PublicKey,
     /// What the operator calls it. An endpoint's instances share one name, by which clients choose it.

@@ -36,7 +36,9 @@ impl Bookmark {
 
     /// A file that is missing or damaged says nothing against the directory.
     pub(crate) fn read(path: &Path) -> Self {
-        std::fs::read(path).ok().and_then(|bytes| checksummed::decode(FORMAT, &bytes).ok()).unwrap_or_default()
+        let read =
+            checksummed::read(FORMAT, path).inspect_err(|why| tracing::error!("{why}; this node goes on without it"));
+        read.ok().flatten().unwrap_or_default()
     }
 
     /// Writes the newest after each order or joining. No read of the directory waits for that.

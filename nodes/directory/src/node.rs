@@ -366,7 +366,7 @@ impl Server {
     }
 
     async fn check_bookmark(&self, caller: PublicKey, bookmark: Bookmark) -> Result<(), Unavailable> {
-        if matches!(self.role(&caller), Some(Role::Endpoint { .. } | Role::Log { .. }))
+        if self.role(&caller).is_some_and(|role| role.is_node())
             && self.replica.local(|state| !state.is_closed && bookmark.is_lost_to(state))?
         {
             return Err(self.close(caller, bookmark.position).await);

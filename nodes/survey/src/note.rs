@@ -25,7 +25,8 @@ impl Note {
 
     /// `None` if it is missing or damaged.
     pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
-        checksummed::decode(FORMAT, &fs::read(self.folder.join(self.name)).ok()?).ok()
+        let read = checksummed::read(FORMAT, &self.folder.join(self.name));
+        read.inspect_err(|why| tracing::error!("{why}; this node goes on without it")).ok()?
     }
 
     /// Whether the last write has ended.

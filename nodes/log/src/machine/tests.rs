@@ -20,7 +20,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::state::FORMAT;
+use super::state::GONE_BACK;
 use super::*;
 use crate::calls::{Cursor, Page, Read, Retained, Submit};
 use crate::keeping::{older, unheld};
@@ -659,7 +659,7 @@ async fn no_damaged_message_or_state_causes_a_panic() {
         let _ = State::decode(&damage(log.save()));
     }
     assert!(decoded > 500);
-    assert!(State::decode(&codec::encode(&(FORMAT + 1, &log.state))).unwrap_err().to_string().contains("format"));
+    assert!(State::decode(&codec::encode(&(GONE_BACK + 1, &log.state))).unwrap_err().to_string().contains("format"));
 }
 
 #[test]

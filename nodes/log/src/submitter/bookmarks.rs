@@ -1,7 +1,6 @@
 //! How far an endpoint has seen each shard come. A shard that has gone back with its witnesses is held to that.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -33,6 +32,12 @@ impl Bookmarks {
         self.kept.borrow().0.get(&shard).cloned().unwrap_or_default()
     }
 
+    /// With those of shards that the directory has forgotten, whose receipts no audit would look for.
+    pub fn for_audit(&self, shard: u16, listed_shards: u16) -> Vec<Bookmark> {
+        let forgotten = self.shards().into_iter().filter(|other| *other >= listed_shards && shard < listed_shards);
+        forgotten.chain([shard]).flat_map(|shard| self.of(shard)).collect()
+    }
+
     pub fn shards(&self) -> Vec<u16> {
         self.kept.borrow().0.keys().copied().collect()
     }
@@ -55,14 +60,9 @@ impl Bookmarks {
 
     /// Takes those of a file, and keeps that up to date.
     pub fn keep_in(&self, path: PathBuf) {
-        let read = std::fs::read(&path).and_then(|it| checksummed::decode(FORMAT, &it).map_err(std::io::Error::other));
-        match read {
-            Ok(all) => self.kept.send_modify(|kept| kept.0 = all),
-            Err(why) if why.kind() == ErrorKind::NotFound => {}
-            Err(why) => tracing::error!(
-                "{}; until its next save, only the witnesses know how far the log has come",
-                files::blame(&path, why)
-            ),
+        match checksummed::read(FORMAT, &path) {
+            Ok(all) => self.kept.send_modify(|kept| kept.0 = all.unwrap_or_default()),
+            Err(why) => tracing::error!("{why}; this node goes on without it"),
         }
         let (mut kept, written, path) = (self.kept.subscribe(), watch::Sender::new(0), Arc::new(path));
         self.written.get_or_init(|| written.subscribe());
@@ -79,5 +79,29 @@ impl Bookmarks {
                 }
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_records::receipts::tree::TreeHead;
+
+    use super::*;
+    use crate::Head;
+
+    fn bookmark(size: u64) -> Bookmark {
+        let tree = TreeHead { size, root: alibi_base::Hash::ZERO };
+        let head = Head { tree, whole_tiles: tree, spans: Vec::new(), hold_changes: 0 };
+        Bookmark { epoch: Default::default(), head, missing: 0 }
+    }
+
+    #[tokio::test]
+    async fn an_audit_is_shown_each_bookmark_that_no_listed_shard_has_answered_for() {
+        let bookmarks = Bookmarks::default();
+        for (shard, shown, given) in [(0, 0, 1), (0, 1, 2), (0, 1, 3), (1, 0, 4)] {
+            bookmarks.replace(shard, &[bookmark(shown)], vec![bookmark(given)]).await;
+        }
+        assert_eq!(bookmarks.for_audit(0, 2), [2, 3].map(bookmark));
+        assert_eq!(bookmarks.for_audit(0, 1), [4, 2, 3].map(bookmark));
     }
 }

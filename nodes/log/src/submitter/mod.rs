@@ -89,7 +89,9 @@ impl Submitter {
     pub fn of_home(self, home: &Home) -> Self {
         let (lines, bookmarks) = (Arc::downgrade(&self.lines), self.lines.bookmarks.clone());
         bookmarks.keep_in(home.data().join("log-bookmarks"));
-        self.directory.answer_canvasses(move |shard| codec::encode(&bookmarks.of(shard)));
+        let directory = self.directory.clone();
+        let answer = move |shard| codec::encode(&bookmarks.for_audit(shard, directory.view().roster.log_shards()));
+        self.directory.answer_canvasses(answer);
         tokio::spawn(async move {
             while let Some(lines) = lines.upgrade() {
                 let all = lines.bookmarks.shards().into_iter().filter_map(|shard| lines.to(shard).ok());
