@@ -69,14 +69,24 @@ impl Internet {
         self.found();
     }
 
+    fn let_ann_join(&mut self) {
+        (7400..7406).for_each(|port| self.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
+        self.on(OPERATOR).await_status("6 volunteer relays");
+        self.join(2, "ann").ok();
+    }
+
     fn found(&mut self) {
+        self.found_with_inbox("localhost:7800");
+    }
+
+    fn found_with_inbox(&mut self, inbox: &str) {
         let replicas = |port| [1, 2, 3].map(|host| format!("host{host}.test:{port}"));
         let (directory, log) = (replicas(7000), replicas(7100));
         let layout = format!(
             "name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
              [[landmark]]\nsteady = true\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
              [[endpoint]]\nsteady = true\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
-             services.inbox.address = 'localhost:7800'\n"
+             services.inbox.address = '{inbox}'\n"
         );
         fs::write(self.network.path("layout.toml"), layout.replace("host1.test:7200", "host1.test")).unwrap();
         self.on(OPERATOR).run(&["init", "layout.toml"]).fails(2, "cannot find \"host1.test\" as HOST:PORT");
@@ -144,14 +154,14 @@ impl Internet {
 
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
-fn an_inbox_stores_only_for_its_own_host_and_those_that_it_is_told_of() {
+fn an_inbox_stores_for_its_own_host_and_for_no_ordinary_program_of_another() {
     let mut internet = Internet::start();
     let options = ["--listen", "[::]:7800", "--allow", "198.51.100.2"];
     internet.on(BOTH).spawn("inbox", &[&["inbox", "--folder", "inbox"], &options[..]].concat());
     let stores = |(host, inbox)| stores(&internet, host, inbox);
     eventually("the inbox listens", || stores((BOTH, "127.0.0.1")).then_some(()).ok_or(()));
-    assert_eq!([(BOTH, "::1"), (BOTH, "10.0.5.2"), (2, "host5.test")].map(stores), [true; 3]);
-    assert_eq!([(IPV4_ONLY, "host5.test"), (IPV6_ONLY, "2001:db8:5::3")].map(stores), [false; 2]);
+    assert_eq!([(BOTH, "::1"), (BOTH, "10.0.5.2")].map(stores), [true; 2]);
+    assert_eq!([(2, "host5.test"), (IPV4_ONLY, "host5.test"), (IPV6_ONLY, "2001:db8:5::3")].map(stores), [false; 3]);
 }
 
 /// Whether a program on that host, which is no endpoint, gets a message stored.
@@ -160,16 +170,25 @@ fn stores(internet: &Internet, host: u8, inbox: &str) -> bool {
     internet.shell(host, &format!("python3 -c \"import socket; {call}; print(c.recv(99))\"")).contains("Stored as")
 }
 
-/// Only that host's kernel knows whose the connection is, and the inbox has no key to check.
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_inbox_stores_for_no_program_of_an_allowed_host_but_its_endpoint() {
+fn an_inbox_stores_for_the_endpoint_of_a_host_only_while_that_is_allowed() {
     let mut internet = Internet::start();
-    let command = ["inbox", "--folder", "inbox", "--listen", "[::]:7800", "--allow", "198.51.100.2"];
-    internet.on(BOTH).spawn("inbox", &command);
-    eventually("the inbox listens", || stores(&internet, BOTH, "127.0.0.1").then_some(()).ok_or(()));
-    assert!(!stores(&internet, 2, "host5.test"), "a known issue");
+    internet.found_with_inbox("198.51.100.2:7800");
+    internet.let_ann_join();
+    for (allowed, is_stored) in [("198.51.100.1", true), ("198.51.100.3", false), ("198.51.100.1", true)] {
+        internet.on(2).spawn("far", &["inbox", "--folder", "far", "--listen", "0.0.0.0:7800", "--allow", allowed]);
+        eventually("the inbox listens", || stores(&internet, 2, "127.0.0.1").then_some(()).ok_or(()));
+        eventually("the bureau's answer", || {
+            let ran = internet.on(2).run(&["send", "news", "--home", "ann"]);
+            assert!(is_stored || !ran.out.contains("Stored as"));
+            (if is_stored { ran.out.contains("Stored as") } else { ran.err.contains("not delivered") })
+                .then_some(())
+                .ok_or(ran)
+        });
+        assert!(!stores(&internet, 1, "198.51.100.2"));
+        internet.network.kill("far");
+    }
 }
 
 #[test]

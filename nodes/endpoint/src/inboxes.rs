@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::config::{INBOX, Service};
 use crate::connecting::connect;
-use crate::services::call_plain;
+use crate::services::call;
 use crate::stored::Stored;
 
 /// Time for a forwarder to find that its server is down.
@@ -66,7 +66,7 @@ impl Trials {
 /// Whether any of the inboxes among these services fails to show, within `patience`, that it is at work.
 pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
     let is_up = async |(name, service): (&String, &Service)| match service.is_inbox(name) {
-        true => call_plain(&service.address, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
+        true => call(name, service, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
         false => name != INBOX || awaits_a_message(&service.address).await,
     };
     let all = timeout(patience, join_all(services.iter().map(is_up))).await;

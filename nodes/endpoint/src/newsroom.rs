@@ -16,7 +16,7 @@ use alibi_rpc::Node;
 
 use crate::backend::Backend;
 use crate::config::Service;
-use crate::connecting::connect;
+use crate::connecting::connect_inbox;
 use crate::stored::Stored;
 
 pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {
@@ -56,7 +56,7 @@ pub fn serve(node: &Node, backend: Arc<Backend>, services: &BTreeMap<String, Ser
 
 /// What an editor stores is on the roll before she hears of it, as a reporter's item is.
 async fn pass_on(inbox: &str, stored: &Arc<Stored>, ask: &Ask) -> io::Result<Answer> {
-    let answer = alibi_inbox::mail::ask_for_editor(connect(inbox).await.map_err(io::Error::other)?, ask).await?;
+    let answer = alibi_inbox::mail::ask_for_editor(connect_inbox(inbox).await.map_err(io::Error::other)?, ask).await?;
     if let Answer::Stored(path) = &answer {
         stored.note(vec![Name::at(path).ok_or(io::ErrorKind::InvalidData)?]).await?;
     }

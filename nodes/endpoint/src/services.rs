@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
-use crate::connecting::connect;
+use crate::connecting::{connect, connect_inbox};
 use crate::stored::Stored;
 
 /// The requests that one thread lets wait for one service.
@@ -92,7 +92,7 @@ impl Services {
             return Err(Failure::Malformed);
         }
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
-        match timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))? {
+        match timeout(REPLY_TIMEOUT, call(name, &listed.service, body)).await.or(Err(Failure::NoReply))? {
             reply if !listed.service.is_inbox(name) => reply,
             Ok(reply) => self.stored.note_reply(&reply).await.map(|()| reply),
             // She would take it for delivery.
@@ -107,8 +107,9 @@ const MOST_DISCARDED_BYTES: u64 = 64 << 20;
 
 /// Only an answer shows that the service has the message. Its kernel acknowledges bytes that it never reads, and a
 /// forwarder whose server is down ends the connection in good order.
-pub async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
-    let mut connection = connect(address).await?;
+pub async fn call(name: &str, service: &Service, body: &[u8]) -> Result<Vec<u8>, Failure> {
+    let address = service.address.as_str();
+    let mut connection = if service.is_inbox(name) { connect_inbox(address).await } else { connect(address).await }?;
     let (reader, mut writer) = connection.split();
     let (mut reader, mut reply) = (reader.take(MAX_BODY_BYTES as u64 + 1), Vec::new());
     let write = async {
@@ -151,6 +152,10 @@ mod tests {
         assert!(sockopt::socket_keepalive(&stream).unwrap());
         let probing = sockopt::tcp_keepintvl(&stream).unwrap() * sockopt::tcp_keepcnt(&stream).unwrap();
         assert!(sockopt::tcp_keepidle(&stream).unwrap() + probing <= Duration::from_secs(120));
+    }
+
+    async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
+        call("plain", &Service { address: address.into(), protocol: Protocol::Plain }, body).await
     }
 
     async fn echo() -> String {

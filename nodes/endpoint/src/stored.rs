@@ -28,7 +28,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, Service};
-use crate::connecting::connect;
+use crate::connecting::{connect, connect_inbox};
 use crate::off_site::{Keeper, OffSite, catch_up};
 
 const CALL_GAP: Duration = Duration::from_secs(120);
@@ -100,7 +100,7 @@ impl Stored {
 
     /// Connects to an inbox for a stream, by way of a task that reads what passes. A stream can carry only a socket.
     pub async fn connect_stream(self: Arc<Self>, address: String) -> Result<TcpStream, Failure> {
-        let mut inbox = connect(address).await?;
+        let mut inbox = connect_inbox(address).await?;
         let (near, mut far) = socket_pair().await.or(Err(Failure::Unreachable))?;
         tokio::spawn(async move {
             let ((asks, mut to_sender), (answers, mut to_inbox)) = (far.split(), inbox.split());
@@ -165,8 +165,9 @@ impl Stored {
     }
 
     async fn ask(&self, names: &BTreeSet<Name>, adopt: Adopt) -> io::Result<Vec<Attendance>> {
-        let call =
-            async |address: String| roll::call(connect(address).await.map_err(io::Error::other)?, names, adopt).await;
+        let call = async |address: String| {
+            roll::call(connect_inbox(address).await.map_err(io::Error::other)?, names, adopt).await
+        };
         timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await?
     }
 

@@ -6,6 +6,7 @@
 mod abandoned;
 mod check;
 mod disk;
+pub mod door;
 mod files;
 mod item;
 pub mod mail;

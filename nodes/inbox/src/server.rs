@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_stream::keyed::Piece;
-use alibi_stream::{Guests, Stranger};
+use alibi_stream::{FarEnd, Guests, Stranger};
 use anyhow::Context;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +15,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
+use crate::door::{Door, PRIVILEGED_PORTS};
 use crate::opening::{Asks, Unread};
 use crate::{Store, Visit, roll};
 use alibi_protocol::mail;
@@ -59,7 +60,7 @@ pub fn serve(
         tokio::spawn(store.stores.clone().tend());
         let roll_calls = Arc::new(Semaphore::new(ROLL_CALLS));
         loop {
-            let Ok((connection, _)) = listener.accept().await else {
+            let Ok((connection, from)) = listener.accept().await else {
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
@@ -71,6 +72,8 @@ pub fn serve(
                     continue;
                 }
             }
+            let is_local = guests.hosts.is_empty() || matches!(FarEnd::of(&connection), Ok(FarEnd::User(_)));
+            let needs_pass = !is_local && !PRIVILEGED_PORTS.contains(&from.port());
             if room.available_permits() == 0 {
                 crowd.room.notify_one();
             }
@@ -79,7 +82,7 @@ pub fn serve(
             tokio::spawn(async move {
                 let open = metrics::gauge!("alibi_inbox_connections");
                 open.increment(1);
-                if let Err(error) = converse(connection, store, &crowd, &roll_calls).await {
+                if let Err(error) = converse(connection, needs_pass, store, &crowd, &roll_calls).await {
                     tracing::warn!(%error, "a request was not stored");
                 }
                 open.decrement(1);
@@ -103,6 +106,7 @@ struct Crowd {
     /// Calls on the one that has been silent longest to make room.
     room: Notify,
     unread: Unread,
+    door: Door,
 }
 
 impl Crowd {
@@ -141,12 +145,21 @@ async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Opt
 
 async fn converse(
     mut connection: TcpStream,
+    needs_pass: bool,
     store: Arc<Store>,
     crowd: &Crowd,
     roll_calls: &Semaphore,
 ) -> io::Result<()> {
     let mut message = Vec::new();
-    let heard = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await;
+    let hearing = async {
+        let heard = hear(&mut connection, &mut message).await?;
+        if !crowd.door.answer(&mut connection, &message, needs_pass).await? {
+            return Ok(heard);
+        }
+        message.clear();
+        hear(&mut connection, &mut message).await
+    };
+    let heard = crowd.wait(READ_TIMEOUT, hearing).await;
     // Nothing was asked, as by an endpoint that only looks whether it can connect.
     if message.is_empty() && heard.is_err() {
         return Ok(());
