@@ -87,6 +87,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             follower.replicas.write().clone_from(&network.directory);
             follower.registrar.lock().turn_to(network);
         })?;
+        tokio::spawn(crate::flood::watch(backend.clone()));
         let ailments = Ailments::start(&backend);
         let mut workers = JoinSet::new();
         for lane in lanes {

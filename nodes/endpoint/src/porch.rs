@@ -3,8 +3,9 @@
 //! A handshake costs as much as a hundred cells, and anyone may ask for one. A thread does one at a time, and reads
 //! its socket in between. So however many creates come, a cell waits for one handshake at most.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::Stamp;
@@ -20,8 +21,13 @@ const MOST_CELLS: usize = 9;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// While its socket is never empty, a thread still does one handshake in this long.
 const GAP_WHILE_BEHIND: Duration = Duration::from_millis(2);
+/// During a flood, for all who are no listed relay. A relay's packets may leave from another address than it lists.
+const STRANGERS_PER_S: u32 = 100;
 
 pub struct Porch {
+    /// The listed relays, while a flood lasts.
+    pub favoured: Option<Arc<HashSet<Source>>>,
+    strangers: Pacer,
     waiting: HashMap<LinkId, Visitor>,
     /// None is empty.
     lines: HashMap<Source, VecDeque<LinkId>>,
@@ -59,9 +65,17 @@ impl Visitor {
 
 impl Default for Porch {
     fn default() -> Self {
-        let (waiting, lines, turns, served) = Default::default();
+        let (favoured, waiting, lines, turns, served) = Default::default();
         // It stays within the circuits' own ration, which refuses whoever comes next.
-        Self { waiting, lines, turns, ration: Pacer::per_second(Limits::default().creates_per_s * 9 / 10), served }
+        Self {
+            favoured,
+            strangers: Pacer::per_second(STRANGERS_PER_S),
+            waiting,
+            lines,
+            turns,
+            ration: Pacer::per_second(Limits::default().creates_per_s * 9 / 10),
+            served,
+        }
     }
 }
 
@@ -82,6 +96,9 @@ impl Porch {
         }
         let (source, mut visitor) =
             (Source::from(packet.from), Visitor { id, from: packet.from, came: now, cells: Vec::new() });
+        if self.favoured.as_ref().is_some_and(|relays| !relays.contains(&source)) && !self.strangers.take(now) {
+            return Held::TurnedAway(visitor);
+        }
         let is_full = self.waiting.len() >= MOST_CREATES;
         if is_full && self.lines.get(&source).map_or(0, VecDeque::len) + 1 >= MOST_CREATES / self.lines.len() {
             return Held::TurnedAway(visitor);
@@ -164,11 +181,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_flood_from_strangers_costs_few_handshakes_and_keeps_no_relay_out() {
+        for sources in [1, 3_000] {
+            let porch = &mut Porch { favoured: Some(Arc::new([host(0).into()].into())), ..Porch::default() };
+            (1..=10_000).for_each(|id| _ = hold(porch, 1 + id % sources, CREATE, id.into()));
+            assert!(
+                porch.waiting.len() <= STRANGERS_PER_S as usize + 1 && matches!(hold(porch, 0, CREATE, 0), Held::Yes)
+            );
+        }
+    }
+
     /// A create does not show that its sender owns its address.
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_a_flood_from_thousands_of_forged_addresses_keeps_no_newcomer_out() {
-        let porch = &mut Porch::default();
+    fn known_issue_a_flood_from_the_forged_addresses_of_thousands_of_relays_keeps_no_newcomer_out() {
+        let relays = (0..=3_000).map(|number| host(number).into()).collect();
+        let porch = &mut Porch { favoured: Some(Arc::new(relays)), ..Porch::default() };
         (1..=3_000).for_each(|forged| _ = hold(porch, forged, CREATE, forged.into()));
         let held = hold(porch, 0, CREATE, 0);
         assert!(!matches!(held, Held::TurnedAway(visitor) if visitor.from == host(0)), "a known issue");

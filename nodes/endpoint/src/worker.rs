@@ -299,6 +299,7 @@ impl Worker {
         (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count());
         tally.publish(thread);
         self.backend.failed_setups.lock().add(clock::now(), tally.setups.failures());
+        self.porch.favoured = self.backend.failed_setups.lock().relays.clone();
         (thread == 0).then(|| self.backend.publish_standing());
     }
 
