@@ -1,6 +1,7 @@
 //! A network on hosts as people have them: behind NAT, known by name, or with only IPv6. It needs `ip`, `nft` and `python3`.
 
 mod addresses;
+mod bureaus;
 #[path = "../common/mod.rs"]
 mod common;
 mod links;
@@ -76,14 +77,14 @@ impl Internet {
     }
 
     fn found(&mut self) {
-        self.found_with_inbox("localhost:7800");
+        self.found_with("", "localhost:7800");
     }
 
-    fn found_with_inbox(&mut self, inbox: &str) {
+    fn found_with(&mut self, first_line: &str, inbox: &str) {
         let replicas = |port| [1, 2, 3].map(|host| format!("host{host}.test:{port}"));
         let (directory, log) = (replicas(7000), replicas(7100));
         let layout = format!(
-            "name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
+            "{first_line}\nname = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
              [[landmark]]\nsteady = true\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
              [[endpoint]]\nsteady = true\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
              services.inbox.address = '{inbox}'\n"
@@ -174,7 +175,7 @@ fn stores(internet: &Internet, host: u8, inbox: &str) -> bool {
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn an_inbox_stores_for_the_endpoint_of_a_host_only_while_that_is_allowed() {
     let mut internet = Internet::start();
-    internet.found_with_inbox("198.51.100.2:7800");
+    internet.found_with("", "198.51.100.2:7800");
     internet.let_ann_join();
     for (allowed, is_stored) in [("198.51.100.1", true), ("198.51.100.3", false), ("198.51.100.1", true)] {
         internet.on(2).spawn("far", &["inbox", "--folder", "far", "--listen", "0.0.0.0:7800", "--allow", allowed]);

@@ -142,3 +142,16 @@ fn a_dead_bureau_is_named_although_another_serves_her_plans() {
     let problem = ran.out.lines().find(|line| line.starts_with("Problem:"));
     assert!(problem.is_some_and(|it| it.contains("bureau")) && !ran.err.contains("landmark"), "{ran:?}");
 }
+
+#[test]
+fn an_instance_advises_reporters_to_leave_for_as_long_as_it_cannot_reach_the_log() {
+    let mut network = Network::start();
+    add_endpoint(&mut network, "annex", 2, &format!("services.echo.address = \"{}\"", echo_service()));
+    network.join(REPORTER);
+    let replicas = crate::common::LOG_PORTS.map(|port| format!("log-{port}"));
+    replicas.iter().for_each(|replica| network.kill(replica));
+    network.spawn("send", &["send", "news", "--home", REPORTER, "--service", "echo"]);
+    network.await_log("endpoint-7400", "to use another, since it cannot reach the log");
+    replicas.iter().for_each(|replica| network.start_node(replica));
+    network.await_log("endpoint-7400", "no longer finds that it cannot reach the log");
+}

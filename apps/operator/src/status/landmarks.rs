@@ -29,17 +29,20 @@ impl Session {
         let listed = Vec::from_iter(view.anchors.entries().filter(|entry| is_wanted(entry)).map(Entry::peer));
         let (answers, listed) = tokio::task::spawn_blocking(move || (circuit_keys(own, &listed), listed)).await?;
         let scope = Scope::narrowest((Ipv4Addr::LOCALHOST, 0).into(), &self.folder.network);
-        let fault = |(Peer { key, address }, answer): (Peer, Option<_>)| match (scope.allows(address), answer) {
-            (false, _) => Some((
-                key,
-                format!("no relay sends to its address {address}, which is more private than the directory's"),
-            )),
-            (true, None) => {
-                Some((key, format!("it is down, or cut off from this machine: UDP {address} does not answer")))
-            }
-            (true, Some(_)) => None,
-        };
-        Ok(listed.into_iter().zip(answers?).filter_map(fault).collect())
+        let faults = listed.into_iter().zip(answers?);
+        Ok(faults
+            .filter_map(|(peer, answer)| Some((peer.key, fault(scope, peer.address, answer.is_some())?)))
+            .collect())
+    }
+}
+
+fn fault(scope: Scope, address: SocketAddr, has_answered: bool) -> Option<String> {
+    match (scope.allows(address), has_answered) {
+        (false, _) => {
+            Some(format!("no relay sends to its address {address}, which is more private than the directory's"))
+        }
+        (true, false) => Some(format!("it is down, or cut off from this machine: UDP {address} does not answer")),
+        (true, true) => None,
     }
 }
 
@@ -63,4 +66,15 @@ pub fn circuit_keys(own: IpAddr, anchors: &[Peer]) -> io::Result<Vec<Option<Circ
         }
     }
     Ok(nonces.iter().map(|nonce| answers.remove(nonce)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_anchor_that_answers_at_a_private_address_is_out_of_reach_only_in_a_public_network() {
+        let is_faulted = |scope| fault(scope, ([10, 9, 9, 9], 7400).into(), true).is_some();
+        assert_eq!([Scope::Private, Scope::Public].map(is_faulted), [false, true]);
+    }
 }
