@@ -8,6 +8,6 @@
 
 **Fix.** The item's own folder takes a draft's name, and the outbox is synced. A draft whose last sync fails is taken back too, so "nothing was posted" is true.
 
-**Tests.** `a_removal_needs_no_room_and_is_synced` watches the system calls. The power cut and the full disk need a mounted image, and were run by their scripts.
+**Tests.** `no_slip_changes_an_item_and_no_damaged_item_is_delivered` watches for the sync. The power cut and the full disk need a mounted image, and were run by their scripts.
 
 **Cost.** One sync.

@@ -1,7 +1,7 @@
 // The reporter's page: joining, locking, and showing whichever part fits her home.
 
 import { byId, call, live } from "../../web/page/web.js";
-import { hasDraft, showCompose } from "./compose.js";
+import { anyHasDraft, hasDraft, showCompose } from "./compose.js";
 import { showCountries } from "./countries.js";
 import { showMail } from "./mail.js";
 import { attempt, onSubmit, sentence } from "./view.js";
@@ -13,6 +13,8 @@ const settings = byId("settings", HTMLDialogElement);
 
 /** @type {import("./view.js").View | undefined} */
 let shown;
+/** Whether it was Lock that asked for a passphrase. */
+let isLocking = false;
 
 /** @param {import("./view.js").View} view */
 function show(view) {
@@ -39,11 +41,14 @@ function show(view) {
 /** @param {string | null} passphrase */
 async function protect(passphrase) {
   await call("passphrase", { old: field("old-passphrase").value, new: passphrase });
+  if (isLocking && passphrase !== null) await lock();
   settings.close();
 }
 
 const hasWaiting = () => shown?.home?.items.some((item) => item.state.is === "waiting");
-const mayDropDraft = () => !hasDraft() || confirm("What you are writing is not posted, and will be lost.");
+const mayDropDraft = async () =>
+  !(await anyHasDraft()) || confirm(`What you are writing${hasDraft() ? "" : " in another tab"} is not posted, and will be lost.`);
+const lock = async () => (await mayDropDraft()) && call("lock", null);
 
 onSubmit(form("join"), async () => {
   const asked = { invitation: byId("invitation", HTMLTextAreaElement).value, via_landmark: field("via-landmark").checked };
@@ -60,12 +65,18 @@ onSubmit(form("protect"), async () => {
   await protect(field("new-passphrase").value);
 });
 part("unprotect").onclick = () => attempt(form("protect"), () => protect(null));
-part("show-settings").onclick = () => settings.showModal();
+part("show-settings").onclick = () => {
+  isLocking = false;
+  settings.showModal();
+};
 part("hide-settings").onclick = () => settings.close();
 settings.onclose = () => settings.querySelectorAll("form").forEach((each) => each.reset());
-part("lock").onclick = () => (shown?.home?.has_passphrase ? mayDropDraft() && call("lock", null) : settings.showModal());
-part("quit").onclick = () => {
-  if (mayDropDraft() && (!hasWaiting() || confirm("An item is still waiting. It will go when you next start Alibi."))) {
+part("lock").onclick = () => {
+  isLocking = !shown?.home?.has_passphrase;
+  isLocking ? settings.showModal() : lock();
+};
+part("quit").onclick = async () => {
+  if ((await mayDropDraft()) && (!hasWaiting() || confirm("An item is still waiting. It will go when you next start Alibi."))) {
     form("compose").reset();
     // The program may be gone before it has answered.
     call("quit", null).catch(() => {});

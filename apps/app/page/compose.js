@@ -1,10 +1,10 @@
 // Writing an item, adding files, and posting it.
 
-import { byId, call, count, el, size } from "../../web/page/web.js";
-import { hasPolicy, keep, policy, unadded } from "./countries.js";
+import { byId, call, count, el, isAsPicked, size } from "../../web/page/web.js";
+import { hasPolicy, policy, settled, unadded } from "./countries.js";
 import { attempt, chip, onSubmit, redraw } from "./view.js";
 
-/** @typedef {{path: string, file: File}} Found */
+/** @typedef {{path: string, file: File, again?: () => Promise<File>}} Found */
 
 const PART_BYTES = 4 << 20;
 /** A browser allows six connections. */
@@ -28,10 +28,25 @@ export function showCompose(view, home) {
 export async function writeAgain(item) {
   if (message.value && !confirm("Replace what you are writing?")) return;
   [story.value, message.value] = [item.story, await call(`items/${item.id}/message`)];
+  showDraft();
   story.focus();
 }
 
 export const hasDraft = () => message.value !== "" || attached.size > 0;
+/** Whether any of her tabs has one. Each that has holds a lock. */
+export const anyHasDraft = async () => hasDraft() || Boolean((await navigator.locks.query()).held?.length);
+
+/** @type {((value: unknown) => void) | null} */
+let endDraft = null;
+
+function showDraft() {
+  if (hasDraft() === Boolean(endDraft)) return;
+  endDraft?.(null);
+  endDraft = null;
+  if (!hasDraft()) return;
+  const ended = new Promise((end) => (endDraft = end));
+  navigator.locks.request("draft", { mode: "shared" }, () => ended);
+}
 
 /** @param {Found[]} files */
 const bytesOf = (files) => files.reduce((sum, { file }) => sum + file.size, 0);
@@ -46,6 +61,7 @@ function draw() {
   });
   byId("attached", HTMLElement).replaceChildren(...chips);
   byId("metadata", HTMLElement).hidden = !attached.size;
+  showDraft();
 }
 
 /**
@@ -54,8 +70,12 @@ function draw() {
  * @returns {Promise<Found[]>}
  */
 async function filesOf(entry, path) {
+  // A browser gives no name in place of one that is not UTF-8.
+  if (!entry.name) throw new Error();
   if (entry.isFile) {
-    return [{ path, file: await new Promise((found, failed) => /** @type {FileSystemFileEntry} */ (entry).file(found, failed)) }];
+    /** @type {() => Promise<File>} */
+    const again = () => new Promise((found, failed) => /** @type {FileSystemFileEntry} */ (entry).file(found, failed));
+    return [{ path, file: await again(), again }];
   }
   const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
   /** @type {Found[][]} */
@@ -74,18 +94,17 @@ async function addDropped(entries) {
   for (const entry of entries) {
     const files = await filesOf(entry, entry.name).catch(() => null);
     if (files?.length) attached.add(files.sort((a, b) => (a.path < b.path ? -1 : 1)));
-    else failures.push(`“${entry.name}” was left out: ${files ? "there is no file in it" : "not all of it can be read"}`);
+    else failures.push(`“${entry.name}” was left out: ${files ? "there is no file in it" : "not all of it can be read, or a name in it is not UTF-8. Pack it into an archive"}`);
   }
   draw();
   if (failures.length) throw new Error(failures.join(". "));
 }
 
-/** @param {boolean} isFolder */
-function choose(isFolder) {
-  const picker = el("input", { type: "file", multiple: true, webkitdirectory: isFolder });
+/** It takes no folders, since a browser's chooser leaves some of their files out unseen. */
+function choose() {
+  const picker = el("input", { type: "file", multiple: true });
   picker.onchange = () => {
-    const files = [...(picker.files ?? [])].map((file) => ({ path: file.webkitRelativePath || file.name, file }));
-    (isFolder ? [files] : files.map((one) => [one])).filter((some) => some.length).forEach((some) => attached.add(some));
+    for (const file of picker.files ?? []) attached.add([{ path: file.name, file }]);
     draw();
   };
   picker.click();
@@ -103,16 +122,19 @@ async function sendParts(ticket, body) {
 }
 
 async function post() {
+  const shown = policy().never;
+  await settled();
   if (unadded()) throw new Error(`nothing was posted: “${unadded()}” is not among your countries. Add it from the list, or clear it`);
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
   const files = [...attached].flat();
-  const listed = files.map(({ path, file }) => [path, file.size]);
-  const letter = { story: story.value.trim(), message: message.value, never: policy().never, files: listed };
+  for (const { path, file, again } of files) {
+    if (!(await isAsPicked(file, again))) throw new Error(`nothing was posted: “${path}” has changed or cannot be read. Add it again`);
+  }
+  const listed = [...attached].map((some) => some.map(({ path, file }) => [path, file.size]));
+  const letter = { story: story.value.trim(), message: message.value, never: [...shown, ...policy().never], files: listed };
   // The browser reads the files as it sends them.
   const body = new Blob(files.map(({ file }) => file));
   const ticket = await call("begin", letter);
-  // Replies come under her saved policy.
-  await keep();
   Object.assign(sealing, { hidden: false, max: body.size, value: 0 });
   try {
     const failure = await sendParts(ticket, body).catch((cause) => cause);
@@ -143,6 +165,11 @@ document.ondrop = (event) => {
   const entries = [...event.dataTransfer.items].flatMap((item) => item.webkitGetAsEntry() ?? []);
   attempt(form, () => addDropped(entries));
 };
-byId("pick-files", HTMLElement).onclick = () => choose(false);
-byId("pick-folder", HTMLElement).onclick = () => choose(true);
+byId("pick-files", HTMLElement).onclick = choose;
+message.oninput = showDraft;
+story.onkeydown = (/** @type {KeyboardEvent} */ event) => {
+  if (event.key !== "Enter" || event.isComposing) return;
+  event.preventDefault();
+  message.focus();
+};
 onSubmit(form, post);

@@ -2,7 +2,7 @@
 
 import { byId, call, el } from "../../web/page/web.js";
 import { CountryMap } from "./map.js";
-import { attempt, chip, onSubmit, sentence, why } from "./view.js";
+import { chip, onSubmit, sentence, why } from "./view.js";
 
 /** @typedef {{bureaus: {name: string, spare_us: number | null, problem: string | null}[], in_the_way: string[]}} Forecast */
 
@@ -15,22 +15,30 @@ const RETRY_MS = 15_000;
 const [names, outlines] = await Promise.all([call("countries"), call("app/page/map.json")]);
 const map = new CountryMap(byId("map", SVGSVGElement), outlines, names, toggle);
 const [town, typed] = [byId("town", HTMLInputElement), byId("country", HTMLInputElement)];
-const link = byId("link", HTMLSelectElement);
+const [link, alert] = [byId("link", HTMLSelectElement), byId("not-avoided", HTMLElement)];
 
 /** @type {import("./view.js").Avoided} */
 let saved = { never: [], more: "" };
 /** @type {string | null | undefined} */
 let savedTown;
-/** @type {string[] | null} What she has picked, unless it is what her home has saved. */
-let picked = null;
-let [isAsking, isOutdated, retry] = [false, false, 0];
+/** @type {Map<string, boolean>} The countries that she has just added or removed, until her home shows them so. */
+const changed = new Map();
+/** @type {Promise<unknown> | null} Her changes are saved one after another. */
+let saving = null;
+/** @type {Promise<unknown>} */
+let reading = Promise.resolve();
+let [isAsking, isOutdated, retry, forecastFor] = [false, false, 0, ""];
 
-/** The policy that an item would be posted under. */
-export const policy = () => ({ never: picked ?? saved.never, more: saved.more });
+/** Her policy, for new items and for replies. */
+export const policy = () => ({ never: [...new Set([...saved.never, ...changed.keys()])].filter((code) => changed.get(code) !== false).sort(), more: saved.more });
 export const hasPolicy = () => policy().never.length > 0 || saved.more !== "";
 /** What she has typed as a country, and has not got onto the list. */
 export const unadded = () => typed.value.trim();
-export const keep = () => call("avoid", policy().never);
+/** Ends once the policy that is shown is the one in her home. */
+export async function settled() {
+  await reading;
+  while (saving) await saving;
+}
 
 /** @param {string[]} codes */
 function listed(codes) {
@@ -54,20 +62,32 @@ export function showCountries(home) {
 
 /** @param {string} code */
 function toggle(code) {
-  const { never } = policy();
-  picked = never.includes(code) ? never.filter((other) => other !== code) : [...never, code].sort();
+  change([code], !policy().never.includes(code));
+}
+
+/** Only the change is sent, so that it undoes none of another tab's. @param {string[]} countries @param {boolean} avoids */
+function change(countries, avoids) {
+  countries.forEach((code) => changed.set(code, avoids));
+  alert.replaceChildren();
+  const mine = (saving = Promise.resolve(saving).then(async () => {
+    await call("avoid", { countries, avoids }).catch((cause) => {
+      countries.forEach((code) => changed.delete(code));
+      alert.replaceChildren(sentence(`${listed(countries)} could not be ${avoids ? "added" : "removed"}: ${cause.message}`));
+    });
+    if (saving === mine) saving = null;
+    if (link.isConnected) draw();
+  }));
   draw();
 }
 
 function draw() {
-  if (picked?.join() === saved.never.join()) picked = null;
+  for (const [code, avoids] of changed) if (!saving && saved.never.includes(code) === avoids) changed.delete(code);
   const { never } = policy();
   const chips = never.map((code) => chip(names[code] ?? code, () => toggle(code)));
   map.show(never);
   byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
-  byId("keep", HTMLElement).hidden = !picked || !hasPolicy();
   byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";
-  forecast();
+  if (forecastFor !== (forecastFor = JSON.stringify([policy(), savedTown]))) forecast();
 }
 
 /** Asks one question at a time, and shows only the answer to the latest. */
@@ -80,7 +100,7 @@ async function forecast() {
   show(notice("", "Asking what can be proved…"));
   if (isAsking) return;
   isAsking = true;
-  await new Promise((settled) => setTimeout(settled, SETTLE_MS));
+  await new Promise((over) => setTimeout(over, SETTLE_MS));
   isOutdated = false;
   const parts = await call("forecast", { never: policy().never, link: link.value }).then(told, (cause) => unanswered(sentence(cause)));
   isAsking = false;
@@ -114,24 +134,23 @@ function told(answer) {
   return [notice("warn", `This is not provable from your town, so an item would wait.${remedy}`), why("Why not", ...problems)];
 }
 
+/** It takes whatever `--never` does. */
 function addTyped() {
-  const code = Object.keys(names).find((code) => names[code].toLowerCase() === typed.value.trim().toLowerCase());
-  if (!code) return false;
-  typed.value = "";
-  if (!policy().never.includes(code)) toggle(code);
-  return true;
+  reading = reading.then(async () => {
+    const words = unadded();
+    if (!words) return alert.replaceChildren();
+    change(await call("countries", words), true);
+    if (unadded() === words) typed.value = "";
+  }).catch((cause) => alert.replaceChildren(sentence(`nothing was added: ${cause.message}`)));
 }
 
 const where = byId("where", HTMLFormElement);
 byId("names", HTMLElement).append(...Object.values(names).sort().map((value) => el("option", { value })));
 // A name that she is still typing may go on, as Niger does to Nigeria.
 typed.oninput = (/** @type {Event} */ event) => (event instanceof InputEvent && event.inputType !== "insertReplacementText") || addTyped();
-typed.onchange = () => attempt(byId("avoid", HTMLElement), async () => {
-  if (typed.value && !addTyped()) throw new Error(`“${typed.value}” was not added. Pick a name from the list`);
-});
+typed.onchange = addTyped;
 link.onchange = forecast;
 town.onchange = () => where.requestSubmit();
 onSubmit(where, () => call("town", town.value));
-byId("keep", HTMLElement).onclick = () => attempt(byId("avoid", HTMLElement), keep);
 byId("zoom-in", HTMLElement).onclick = () => map.magnify(2);
 byId("zoom-out", HTMLElement).onclick = () => map.magnify(0.5);

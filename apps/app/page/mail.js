@@ -2,7 +2,7 @@
 
 import { byId, call, count, el, size, when } from "../../web/page/web.js";
 import { writeAgain } from "./compose.js";
-import { inWords } from "./countries.js";
+import { inWords, settled } from "./countries.js";
 import { attempt, onSubmit, redraw, sentence, why } from "./view.js";
 
 /** @import { Asking, Facts, Posted, Reply, Sending, Stored, View } from "./view.js" */
@@ -13,8 +13,11 @@ const outbox = byId("outbox", HTMLElement);
 export function showMail(view, home) {
   const fetched = new Set(view.fetched.map((item) => item.id));
   const items = [...home.items.filter((item) => !fetched.has(item.id)), ...view.fetched].sort((a, b) => b.posted_ms - a.posted_ms);
-  const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id }));
+  const isBehind = (/** @type {Posted} */ item) => item.state.is === "waiting" && view.sending !== null;
+  const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id, isBehind: isBehind(item) }));
   redraw(byId("items", HTMLElement), rows, drawItem);
+  redraw(byId("unreadable", HTMLElement), home.unreadable, drawUnreadable);
+  byId("own-policies", HTMLElement).hidden = home.items.every((item) => JSON.stringify(item.policy) === JSON.stringify(home.policy));
   if (view.sending) showProgress(view.sending);
   byId("no-items", HTMLElement).hidden = items.length > 0;
   byId("stranded", HTMLElement).hidden = !view.is_stranded;
@@ -30,16 +33,24 @@ const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words)
 /** @type {(kind: string, words: string, work: () => Promise<unknown>) => HTMLElement} */
 const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
 
-/** @param {{item: Posted, isFetched: boolean, isLeaving: boolean}} row */
-function drawItem({ item, isFetched, isLeaving }) {
+/** @param {[string, string]} unreadable */
+function drawUnreadable([id, cause]) {
+  const remove = async () => confirm("Destroy this item? It may be the only copy.") && call("remove", id);
+  return el("li", {}, el("p", { className: "notice bad" }, sentence(cause)), el("div", { className: "row actions" }, action("remove", "Remove", remove)));
+}
+
+/** @param {{item: Posted, isFetched: boolean, isLeaving: boolean, isBehind: boolean}} row */
+function drawItem({ item, isFetched, isLeaving, isBehind }) {
   const files = item.files > 0 && `${count(item.files, "file")}, ${size(item.files_bytes)}`;
   const [standing, ...more] = standingOf(item, isFetched, isLeaving);
-  const remove = async () => confirm("Destroy your copy of this item? A bureau keeps what it has.") && call("remove", item.id);
+  const rest = item.has_left ? "A bureau keeps what it has." : "It has never left, so there is no other.";
+  const remove = async () => confirm(`Destroy your copy of this item? ${rest}`) && call("remove", item.id);
   return el("li", {},
     el("div", { className: "row" }, el("h3", { className: "grow text" }, item.story), standing),
     item.opening && el("p", { className: "text" }, item.opening),
     el("p", { className: "quiet" }, [when(item.posted_ms), files, inWords(item.policy)].filter(Boolean).join(" · ")),
     ...more,
+    isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Items go one at a time, and another is being sent."),
     el("div", { className: "row actions" },
       item.state.is === "waiting" && !isLeaving && action("hurry", "Try now", () => call("hurry", null)),
       item.state.is === "waiting" && !isLeaving && item.opening && action("again", "Write it again", () => writeAgain(item)),
@@ -114,5 +125,5 @@ function showAsking({ is_under_way, answered_ms, unproved_round_trips, trouble }
   redraw(byId("asking", HTMLElement), notes, ([summary, cause]) => why(summary, cause));
 }
 
-byId("ask", HTMLElement).onclick = () => attempt(byId("mailbox", HTMLElement), () => call("hurry", null));
+byId("ask", HTMLElement).onclick = () => attempt(byId("mailbox", HTMLElement), () => settled().then(() => call("hurry", null)));
 onSubmit(byId("stranded", HTMLFormElement), () => call("find-hosts", null));

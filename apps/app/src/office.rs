@@ -10,11 +10,11 @@ use alibi_client::transfer::upload::Progress;
 use alibi_client::{Client, Profile, Refusal, Reporter, Settings};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::posting::Postings;
-use crate::view::{Posted, Sending, Stored, View};
+use crate::view::{Avoided, Posted, Sending, Stored, View};
 
 /// How soon the app notices what a command has done to her home.
 pub const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -127,21 +127,23 @@ impl Office {
     }
 
     async fn ask_for_replies(&self) {
-        let mut wait = Duration::ZERO;
+        let (mut wait, mut due) = (Duration::ZERO, Instant::now());
         loop {
             let is_asked = tokio::select! {
                 biased;
                 () = self.closing.cancelled() => return,
                 () = self.expect_replies.notified() => {
-                    wait = FIRST_WAIT;
+                    (wait, due) = (FIRST_WAIT, Instant::now());
                     continue;
                 }
                 asked = timeout(wait, self.ask_now.notified()) => asked.is_ok(),
             };
             wait = if is_asked { FIRST_WAIT } else { wait.mul_f32(1.5).clamp(FIRST_WAIT, LONGEST_WAIT) };
             let Ok(reporter) = self.reporter() else { continue };
-            // Behind an upload, its round trips would be late.
-            if is_asked || Mailbox::of(&reporter).expects_replies() && self.view.borrow().sending.is_none() {
+            // Behind an upload its round trips may be late, so it then asks only as often as it must.
+            let is_timely = self.view.borrow().sending.is_none() || due <= Instant::now();
+            if is_asked || Mailbox::of(&reporter).expects_replies() && is_timely {
+                due = Instant::now() + LONGEST_WAIT - FIRST_WAIT;
                 self.collect(&reporter).await;
             } else {
                 wait = FIRST_WAIT;
@@ -151,7 +153,9 @@ impl Office {
 
     async fn collect(&self, reporter: &Reporter) {
         self.show(|view| view.asking.is_under_way = true);
-        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, self).await {
+        self.look();
+        let host = UnderPolicy(self, Avoided::of(reporter.settings.policy.as_ref()));
+        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, &host).await {
             Ok(mut collected) => {
                 if !collected.new.is_empty() {
                     // An editor who replies has fetched the item.
@@ -163,13 +167,39 @@ impl Office {
             Err(why) => (Some(why), 0),
         };
         self.look();
+        let is_outdated = host.is_outdated(&self.view.borrow());
+        is_outdated.then(|| self.ask_now.notify_one());
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.show(|View { asking, .. }| {
             asking.is_under_way = false;
             asking.answered_ms = trouble.is_none().then_some(now_ms).or(asking.answered_ms);
             asking.unproved_round_trips += unproved;
-            asking.trouble = trouble.map(|why| format!("{why:#}"));
+            asking.trouble = trouble.filter(|_| !is_outdated).map(|why| format!("{why:#}"));
         });
+    }
+}
+
+/// For work under her saved policy, which must stop when she changes that.
+struct UnderPolicy<'a>(&'a Office, Avoided);
+
+impl UnderPolicy<'_> {
+    fn is_outdated(&self, view: &View) -> bool {
+        view.home.as_ref().is_some_and(|home| home.policy != self.1)
+    }
+}
+
+impl Host for UnderPolicy<'_> {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        self.0.connect(reporter, profile).await
+    }
+
+    async fn stopped(&self) {
+        let mut view = self.0.view.subscribe();
+        self.0.closing.run_until_cancelled(view.wait_for(|view| self.is_outdated(view))).await;
+    }
+
+    fn tell(&self, item: &Item, news: News<'_>) {
+        self.0.tell(item, news);
     }
 }
 

@@ -39,8 +39,8 @@ pub struct Letter {
     message: String,
     /// As the page showed them when she posted, whatever another tab or a command has saved since.
     never: BTreeSet<Country>,
-    /// Each one's path and size.
-    files: Vec<(String, u64)>,
+    /// For each file or folder that she added, its files' paths and sizes.
+    files: Vec<Vec<(String, u64)>>,
 }
 
 /// The items that are being sealed, by ticket.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use alibi_base::BadInput;
 use alibi_client::mail::{Mailbox, Outbox};
 use alibi_client::{Town, passphrase};
-use alibi_places::{countries, locate};
-use alibi_proof::Country;
+use alibi_places::{countries, locate, parse_countries};
+use alibi_proof::{Country, Policy};
 use alibi_protocol::Invitation;
 use alibi_protocol::advice::LastMile;
 use alibi_protocol::mail::ItemId;
@@ -44,7 +44,7 @@ const PAGE: [(&str, &str); 9] = [
 pub fn all(door: Arc<Door>) -> Router {
     Router::new()
         .route("/live", live(door.view.subscribe()))
-        .route("/countries", get(async || Json(BTreeMap::from_iter(countries()))))
+        .route("/countries", get(async || Json(BTreeMap::from_iter(countries()))).post(read_countries))
         .route("/join", post(join))
         .route("/unlock", post(unlock))
         .route("/lock", post(async |door: State| Answer::Ok(door.lock()?)))
@@ -117,11 +117,23 @@ async fn set_town(door: State, Json(typed): Json<String>) -> Answer<()> {
     .await
 }
 
-async fn avoid(door: State, Json(never): Json<BTreeSet<Country>>) -> Answer<()> {
+async fn read_countries(Json(typed): Json<String>) -> Answer<Json<BTreeSet<Country>>> {
+    Ok(Json(parse_countries(&typed)?))
+}
+
+#[derive(Deserialize)]
+struct Change {
+    countries: BTreeSet<Country>,
+    avoids: bool,
+}
+
+async fn avoid(door: State, Json(Change { countries, avoids }): Json<Change>) -> Answer<()> {
     blocking(move || {
         let office = door.office()?;
         office.reporter()?.change_settings(|saved| {
-            let settings = avoiding(never, saved);
+            let before = saved.policy.clone().unwrap_or_default().never;
+            let mut settings = avoiding(if avoids { &before | &countries } else { &before - &countries }, saved);
+            settings.policy.take_if(|policy| *policy == Policy::default());
             settings.policy.iter().try_for_each(|policy| policy.check().map(drop)).map_err(BadInput::new)?;
             Ok(settings)
         })?;

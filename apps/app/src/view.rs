@@ -44,14 +44,16 @@ pub struct Stored {
     key: String,
     town: Option<String>,
     has_passphrase: bool,
-    policy: Avoided,
+    pub policy: Avoided,
     pub items: Vec<Posted>,
     replies: Vec<Reply>,
+    /// Items whose entries cannot be read, each with why.
+    unreadable: Vec<(ItemId, String)>,
     damaged: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
-struct Avoided {
+pub struct Avoided {
     never: BTreeSet<Country>,
     /// The parts that only a command can set, in words.
     more: String,
@@ -69,6 +71,7 @@ pub struct Posted {
     state: State,
     /// Whether it waits because nothing answered.
     is_offline: bool,
+    has_left: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -93,7 +96,7 @@ pub struct Asking {
 }
 
 impl Avoided {
-    fn of(policy: Option<&Policy>) -> Self {
+    pub fn of(policy: Option<&Policy>) -> Self {
         let mut rest = policy.cloned().unwrap_or_default();
         Self { never: std::mem::take(&mut rest.never), more: describe(&rest) }
     }
@@ -113,6 +116,7 @@ impl Posted {
             policy: Avoided::of(item.policy()),
             state,
             is_offline,
+            has_left: item.has_left(),
         }
     }
 }
@@ -124,8 +128,7 @@ impl Stored {
         let (items, mut replies) = last.map(|last| (last.items, last.replies)).unwrap_or_default();
         let mut openings = BTreeMap::from_iter(items.into_iter().map(|item| (item.id, item.opening)));
         let listing = outbox.list()?;
-        let mut damaged = Vec::from_iter(listing.damaged.iter().map(ToString::to_string));
-        damaged.extend(reporter.damage());
+        let mut damaged = Vec::from_iter(reporter.damage());
         if BTreeSet::from_iter(mailbox.ids()?) != replies.iter().map(|reply| reply.id).collect() {
             match mailbox.replies() {
                 Ok(all) => replies = all,
@@ -142,6 +145,7 @@ impl Stored {
             policy: Avoided::of(reporter.settings.policy.as_ref()),
             items: listing.items.iter().map(posted).collect(),
             replies,
+            unreadable: listing.damaged.iter().map(|why| (why.id, why.to_string())).collect(),
             damaged,
         })
     }

@@ -8,13 +8,13 @@ import { showWatch } from "./watch.js";
  * @typedef {import("./item.js").Item} Item
  * @typedef {{id: string, story: string, sender: string | null, bureau: string, day: string, absence: string}} Absent
  * @typedef {{items: Item[], absent: Absent[], unfetched: [string, string][], for_others: number, troubles: string[],
- *   stranded: Record<string, string>, is_fetching: boolean, checked_ms: number | null}} List
+ *   stranded: Record<string, string>, stories: [string, string][], is_fetching: boolean, checked_ms: number | null}} List
  */
 
 const PAGE_ROWS = 200;
 const story = byId("story", HTMLSelectElement);
-/** @type {{items: Item[], chosen: string | null, rows: number, drawn: string}} */
-const view = { items: [], chosen: null, rows: PAGE_ROWS, drawn: "" };
+/** @type {{items: Item[], absent: Absent[], unfetched: [string, string][], keys: Map<string, string>, chosen: string | null, rows: number, drawn: string}} */
+const view = { items: [], absent: [], unfetched: [], keys: new Map(), chosen: null, rows: PAGE_ROWS, drawn: "" };
 
 /** @param {List} list */
 function show({ is_fetching, checked_ms, troubles, ...content }) {
@@ -26,9 +26,9 @@ function show({ is_fetching, checked_ms, troubles, ...content }) {
   const { items, absent, unfetched, for_others, stranded } = content;
   items.forEach((item) => (item.stranded = stranded[item.id]));
   view.items = items.sort((one, other) => other.written_ms - one.written_ms);
-  const stories = [...new Set(items.map((item) => item.story))].sort();
+  Object.assign(view, { absent, unfetched, keys: new Map(content.stories) });
+  const stories = [...new Set(view.keys.values())].sort();
   story.replaceChildren(new Option("All stories", ""), ...stories.map((label) => new Option(label, label, false, label === story.value)));
-  byId("missing", HTMLElement).replaceChildren(...absent.map(absence), ...unfetched.map(([id, why]) => trouble(id, "Not fetched", "bad", why)));
   const others = for_others ? `${count(for_others, "item")} came before you edited the story, and you cannot open those.` : "";
   byId("aside", HTMLElement).textContent = others || (items.length ? "" : "No item has come yet.");
   items.filter((item) => item.id === view.chosen).forEach(refresh);
@@ -36,7 +36,11 @@ function show({ is_fetching, checked_ms, troubles, ...content }) {
 }
 
 function drawItems() {
-  const matching = view.items.filter((item) => !story.value || item.story === story.value);
+  const matches = (/** @type {Item | Absent} */ item) => !story.value || view.keys.get(item.story) === story.value;
+  // Which story an unfetched item is of, only its seal says.
+  const unfetched = view.unfetched.map(([id, why]) => trouble(id, "Not fetched", "bad", why));
+  byId("missing", HTMLElement).replaceChildren(...view.absent.filter(matches).map(absence), ...unfetched);
+  const matching = view.items.filter(matches);
   byId("items", HTMLElement).replaceChildren(...matching.slice(0, view.rows).map(row));
   byId("older", HTMLElement).hidden = matching.length <= view.rows;
 }

@@ -1,6 +1,6 @@
 // One item: reading it, verifying its files, and replying.
 
-import { byId, call, count, el, size, when } from "../../web/page/web.js";
+import { byId, call, count, el, isAsPicked, size, when } from "../../web/page/web.js";
 
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
@@ -124,13 +124,28 @@ function showDraft(item) {
   say("sent", draft.tone, draft.note);
   reply.oninput = attach.onchange = () => Object.assign(draft, { message: reply.value, files: [...(attach.files ?? [])] });
   send.onclick = async () => {
+    // The second click of two may find the form emptied by the first.
+    if (draft.isSending || (!draft.message && !draft.files.length)) return;
     Object.assign(draft, { isSending: true, tone: "", note: "Sealing and sending…" });
     showDraft(item);
-    const head = JSON.stringify({ message: draft.message, files: draft.files.map((file) => [file.name, file.size]) });
-    const outcome = await call(`items/${item.id}/reply`, new Blob([head, "\n", ...draft.files])).then(
+    const outcome = await sendReply(item, draft.message, draft.files).then(
       ({ bureau }) => ({ message: "", files: [], tone: "good", note: `Your reply is sealed, and stored at ${bureau} for the reporter to fetch.` }),
-      (why) => ({ tone: "bad", note: `The reply failed: ${why.message}.` }));
+      (why) => ({ tone: "bad", note: `Not confirmed: ${why.message}.` }));
     Object.assign(draft, outcome, { isSending: false });
     showDraft(item);
   };
 }
+
+/** @type {(item: Item, message: string, files: File[]) => Promise<{bureau: string}>} */
+async function sendReply(item, message, files) {
+  const changed = new Error("an attachment has changed since you picked it, or cannot be read. Pick it again");
+  for (const file of files) if (!(await isAsPicked(file))) throw changed;
+  const head = JSON.stringify({ message, files: files.map((file) => [file.name, file.size]) });
+  return call(`items/${item.id}/reply`, new Blob([head, "\n", ...files])).catch((why) => {
+    throw why instanceof TypeError && files.length ? changed : why;
+  });
+}
+
+window.onbeforeunload = (event) => {
+  if ([...drafts.values()].some((draft) => draft.message || draft.files.length)) event.preventDefault();
+};

@@ -22,18 +22,24 @@ pub struct Dropped<R> {
 }
 
 impl<R> Dropped<R> {
-    /// Takes each file's path and size, in the order of their `bytes`. None is read yet.
-    pub fn new(message: String, listed: &[(String, u64)], bytes: R, home: &Home) -> Result<Self, BadInput> {
+    /// Takes the paths and sizes of what each added file or folder holds, in the order of their `bytes`. None is read yet.
+    pub fn new(message: String, added: &[Vec<(String, u64)>], bytes: R, home: &Home) -> Result<Self, BadInput> {
         check_message(message.as_bytes())?;
-        if message.is_empty() && listed.is_empty() {
+        if message.is_empty() && added.iter().all(Vec::is_empty) {
             return Err(nothing_given());
         }
-        if listed.iter().fold(0, |sum, (_, size)| size.saturating_add(sum)) > MAX_FILES_BYTES {
+        if added.iter().flatten().fold(0, |sum, (_, size)| size.saturating_add(sum)) > MAX_FILES_BYTES {
             return Err(too_large());
         }
-        let mut tree = Tree::default();
-        let files = listed.iter().map(|(path, size)| Ok((tree.place(path)?, *size)));
-        let files = files.collect::<Result<Vec<_>, BadInput>>()?;
+        let (mut tree, mut files) = (Tree::default(), Vec::new());
+        for listed in added {
+            // Two folders that she added may have one name.
+            tree.folders.clear();
+            tree.taken.retain(|folder, _| folder.is_empty());
+            for (path, size) in listed {
+                files.push((tree.place(path)?, *size));
+            }
+        }
         if names::folders_for(files.iter().map(|(path, _)| path.as_str())).is_none() {
             return Err(BadInput::new("the files' paths are too long; pack their folder into an archive"));
         }

@@ -43,7 +43,7 @@ pub fn dropped(files: &Files) -> anyhow::Result<Vec<u8>> {
     let folder = tempfile::tempdir().unwrap();
     let home = Home::new(folder.path());
     fs::write(home.identity_path(), person(1).key_file()).unwrap();
-    let contents = pack(Dropped::new(String::new(), &listed, &bytes[..], &home)?, "story", &person(1), &mut parcel)?;
+    let contents = pack(Dropped::new(String::new(), &[listed], &bytes[..], &home)?, "story", &person(1), &mut parcel)?;
     let cover = Cover { contents, recipients: vec![person(2).public()], heading: Heading::Unaddressed };
     parcel.extend(cover.seal(&person(1)).unwrap());
     open(&parcel).unwrap();

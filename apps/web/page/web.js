@@ -77,12 +77,27 @@ export function live(route, show) {
   connect(null);
 }
 
-/** Only what she was writing stays, so that she can copy it. */
+/**
+ * The tab leaves the program's address, since a reload would ask whoever has taken its port.
+ * Only what she was writing goes along, so that she can copy it.
+ */
 function showStopped() {
+  if (document.getElementById("stopped")) return;
   const drafts = [...document.querySelectorAll("textarea")].filter((draft) => draft.value && draft.checkVisibility());
-  const unsent = drafts.map(({ value }) => el("label", {}, "What you were writing", el("textarea", { value, rows: 8 })));
-  const card = el("div", { className: "card" }, el("p", { id: "stopped" }, STOPPED), ...unsent);
-  document.body.replaceChildren(el("main", { className: "narrow" }, card));
+  const unsent = drafts.map(({ value }) => el("label", {}, el("p", {}, "What you were writing"), el("textarea", { rows: 8, cols: 80 }, value)));
+  document.head.replaceChildren(el("title", {}, document.title), el("link", { rel: "icon", href: "data:," }));
+  document.body.replaceChildren(el("p", { id: "stopped" }, STOPPED), ...unsent);
+  window.onbeforeunload = null;
+  location.replace(URL.createObjectURL(new Blob([document.documentElement.outerHTML], { type: "text/html;charset=utf-8" })));
+}
+
+/**
+ * A browser refuses to send a file that has changed since she picked it, unless it was empty then.
+ * @param {File} file
+ * @param {() => Promise<File>} again Gives a dropped file as it is now.
+ */
+export async function isAsPicked(file, again = async () => file) {
+  return file.size > 0 || again().then(async (now) => !now.size && !(await now.text())).catch(() => false);
 }
 
 /** @param {number} bytes */

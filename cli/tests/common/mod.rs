@@ -354,3 +354,10 @@ impl Drop for Network {
         }
     }
 }
+
+/// Builds `syncs.c` in this folder.
+pub fn sync_teller(folder: &Path) -> PathBuf {
+    let (source, preload) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restore/syncs.c"), folder.join("syncs.so"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
+    preload
+}

@@ -1,9 +1,20 @@
 //! `alibi desk app`, in a browser.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use alibi_base::{Home, Identity};
+use alibi_records::Network;
+use rustix::process::Signal;
+use serde_json::json;
 
 use crate::browser::{Browser, Running};
 use crate::common::eventually;
+use crate::pages::Page;
 use crate::{Newsroom, files_under, noise};
 
 const NAME: &str = "<img src=x> 100% #1?.html";
@@ -75,6 +86,100 @@ fn an_item_that_its_bureau_has_lost_is_shown_as_missing_until_she_dismisses_it()
     let mut page = Browser::open(&running.url());
     page.shows("#missing", "Missing");
     page.shows("#missing", "ana delivered an item of harbour to paris");
+    page.eval("document.getElementById('story').add(new Option('sport'))");
+    page.fill("#story", "sport");
+    assert_eq!(page.eval("document.getElementById('missing').children.length"), 0);
+    page.fill("#story", "harbour");
     page.click("#missing button");
     page.until("document.getElementById('missing').children.length === 0");
+}
+
+/// Passes connections on to the inbox. While the result is set, its word that it has stored a reply is lost.
+fn lose_answers(listed: &str, inbox: String) -> Arc<AtomicBool> {
+    let (listener, loses) = (TcpListener::bind(listed).unwrap(), Arc::new(AtomicBool::new(true)));
+    let pass = |mut from: TcpStream, mut to: TcpStream, loses: Arc<AtomicBool>| {
+        let mut bytes = [0; 1 << 16];
+        while let Ok(count @ 1..) = from.read(&mut bytes)
+            && !(loses.load(Relaxed) && bytes[..count].windows(6).any(|it| it == b"reply-"))
+            && to.write_all(&bytes[..count]).is_ok()
+        {}
+        to.shutdown(Shutdown::Write).ok();
+    };
+    let shared = loses.clone();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&inbox) else { continue };
+            for ends in [[&near, &far], [&far, &near]] {
+                let ([from, to], loses) = (ends.map(|end| end.try_clone().unwrap()), shared.clone());
+                std::thread::spawn(move || pass(from, to, loses));
+            }
+        }
+    });
+    loses
+}
+
+#[test]
+fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
+    let mut room = Newsroom::start();
+    room.seal("--message news");
+    room.tend_outbox();
+    let listed = room.move_inbox();
+    let loses = lose_answers(&listed, room.inbox.clone());
+    let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let page = &mut edna.tab;
+    page.click("#items button");
+    page.fill("#reply", "first");
+    page.click("#send");
+    page.shows("#sent.bad", "may have arrived");
+    loses.store(false, Relaxed);
+    eventually("the reply is stored", || {
+        page.click("#send");
+        let told = page.text("#sent.good, #sent.bad");
+        told.contains("is sealed").then_some(()).ok_or(told)
+    });
+    page.click("#send");
+    assert!(page.text("#sent").contains("is sealed"));
+    page.shows("#replied", "You replied on");
+
+    fs::write(room.path("map"), "draft").unwrap();
+    let input = page.call("Runtime.evaluate", json!({"expression": "document.getElementById('attach')"}));
+    page.call("DOM.setFileInputFiles", json!({"files": [room.path("map")], "objectId": input["result"]["objectId"]}));
+    page.until("document.getElementById('attach').files[0]?.size");
+    fs::remove_file(room.path("map")).unwrap();
+    page.click("#send");
+    page.shows("#sent.bad", "an attachment has changed");
+
+    page.choose("#attach", "map", "final");
+    page.fill("#reply", "second");
+    room.network.signal("inbox", Signal::STOP);
+    page.click("#send");
+    let kept = || alibi_parcel::ids_in(&room.path("edna/data/desk/replies"), "").unwrap().len();
+    eventually("it is sealed", || (kept() == 2).then_some(()).ok_or_else(kept));
+    assert_eq!(page.eval("dispatchEvent(new Event('beforeunload', { cancelable: true }))"), false);
+    page.eval("window.onbeforeunload = null");
+    page.go(&edna.url);
+    room.network.signal("inbox", Signal::CONT);
+    page.click("#items button");
+    page.until("/^You replied on [^;]*;/.test(document.getElementById('replied').textContent)");
+    assert_eq!(room.replies(), ["first", "second"]);
+}
+
+#[test]
+fn a_running_desk_takes_a_new_network_file_and_lists_two_spellings_of_a_story_as_one() {
+    let room = Newsroom::start();
+    room.add_editor("nina", "caf\u{e9}");
+    for story in ["caf\u{e9}", "cafe\u{301}"] {
+        room.run(&format!("post --home ana --later --message news --story {story}")).ok();
+    }
+    room.tend_outbox();
+    let (path, network) = (room.path("nina/network.toml"), Network::of(&Home::new(room.path("nina"))).unwrap());
+    let (current, other) = (fs::read_to_string(&path).unwrap(), || Identity::generate().public().to_string());
+    let outdated =
+        network.snapshot_keys.iter().fold(current.clone(), |text, key| text.replace(&key.to_string(), &other()));
+    fs::write(&path, outdated).unwrap();
+    let mut nina = Page::open(&mut room.network.command(&["desk", "app", "--home", "nina"]));
+    nina.tab.shows("#troubles", "You may not have every item");
+    alibi_base::files::write_durably(&path, current.as_bytes()).unwrap();
+    nina.tab.until("document.querySelectorAll('#items button').length === 2");
+    assert_eq!(nina.tab.eval("document.getElementById('story').length"), 2);
 }

@@ -6,6 +6,7 @@ mod bureaus;
 mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
+mod composing;
 mod desk_page;
 mod editors;
 mod link;
@@ -52,6 +53,14 @@ impl Newsroom {
         self.network
             .spawn("inbox", &["inbox", "--folder", "site/a", "--stores", "stores.toml", "--listen", &self.inbox]);
         eventually("the inbox listens", || TcpStream::connect(&self.inbox));
+    }
+
+    /// Returns the address that the bureau lists, where something else can then stand.
+    fn move_inbox(&mut self) -> String {
+        self.network.kill("inbox");
+        let listed = std::mem::replace(&mut self.inbox, format!("{}:7802", own_ip()));
+        self.start_inbox();
+        listed
     }
 
     fn path(&self, name: &str) -> PathBuf {

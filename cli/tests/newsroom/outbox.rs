@@ -6,7 +6,7 @@ use alibi_base::Home;
 use alibi_parcel::Parcel;
 
 use crate::common::gate::Gate;
-use crate::common::own_ip;
+use crate::common::sync_teller;
 use crate::losses::damage;
 use crate::{Newsroom, STORY, files_under, ids, noise};
 
@@ -22,19 +22,21 @@ fn no_slip_changes_an_item_and_no_damaged_item_is_delivered() {
 
     fs::write(room.path("film"), noise(1, 100_000)).unwrap();
     let ruined = room.seal("film");
-    let copies = files_under(&room.path("ana/outbox").join(ruined));
+    let copies = files_under(&room.path("ana/outbox").join(&ruined));
     damage(copies.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap());
     let told = room.until("outbox --home ana", |told| told["ok"] == true || told.to_string().contains("is damaged"));
     assert_eq!(told["ok"], false);
     assert_eq!(room.fetch_all("edna"), [sound]);
+
+    let mut remove = room.network.command(&["outbox", "--home", "ana", "--remove", &ruined]);
+    let ran = crate::Ran::from(remove.env("LD_PRELOAD", sync_teller(&room.path(""))).output().unwrap());
+    assert!(ran.err.contains("ana/outbox\nRemoved"), "a power cut could bring it back: {ran:?}");
 }
 
 #[test]
 fn an_item_is_sealed_afresh_when_its_editors_change_during_a_break() {
     let mut room = Newsroom::start();
-    room.network.kill("inbox");
-    let listed = std::mem::replace(&mut room.inbox, format!("{}:7802", own_ip()));
-    room.start_inbox();
+    let listed = room.move_inbox();
     let gate = Gate::start(&listed, room.inbox.clone());
     fs::write(room.path("film"), noise(1, 300_000)).unwrap();
     let item = room.seal("film");

@@ -10,20 +10,20 @@ use crate::{Newsroom, STORY, files_under, noise};
 
 const MARKUP: &str = "secret-<img src=x onerror=\"window.broken=1\"></p> &amp; é";
 
-struct Page {
-    tab: Browser,
-    url: String,
+pub struct Page {
+    pub tab: Browser,
+    pub url: String,
     _program: Running,
 }
 
 impl Page {
-    fn open(command: &mut Command) -> Self {
+    pub fn open(command: &mut Command) -> Self {
         let mut program = Running::start(command.env_remove("DISPLAY").env_remove("WAYLAND_DISPLAY"));
         let url = program.url();
         Self { tab: Browser::open(&url), url, _program: program }
     }
 
-    fn assert_clean(&mut self) {
+    pub fn assert_clean(&mut self) {
         assert_eq!(self.tab.eval("document.querySelector('img[src=x]') === null && !('broken' in window)"), true);
         assert_eq!(self.tab.eval("document.body.spellcheck || document.body.translate"), false);
         self.tab.assert_clean(&self.url);
@@ -72,9 +72,9 @@ fn photos_posted_offline_reach_the_editor_over_a_lossy_link_and_her_reply_only_t
     tab.fill("#message", MARKUP);
     tab.drop_on("#drop", &[&room.path("secret-photos")]);
     tab.shows("#attached", "secret-photos · 40 files · 4.0 MB");
-    tab.fill("#country", "USA");
+    tab.fill("#country", "Atlantis");
     tab.click("#post");
-    tab.shows("#compose [role=alert]", "Nothing was posted: “USA” is not among your countries");
+    tab.shows("#compose [role=alert]", "Nothing was posted: “Atlantis” is not among your countries");
     tab.fill("#country", "");
     tab.click("#post");
     tab.shows("#items .standing", "Waiting");
@@ -151,7 +151,7 @@ fn a_locked_page_shows_nothing_and_gives_no_command_her_key() {
     assert!(again.url() == ana.url && again.child.wait().unwrap().success());
     let tab = &mut ana.tab;
     tab.shows("#items", "has no editor");
-    tab.click("#lock");
+    tab.click("#show-settings");
     for field in ["#new-passphrase", "#same-passphrase"] {
         tab.fill(field, "caf\u{e9} by the old crane");
     }
@@ -177,10 +177,11 @@ fn a_locked_page_shows_nothing_and_gives_no_command_her_key() {
     tab.until("document.getElementById('message').value === 'secret-words'");
     tab.click("#items .remove");
     tab.shows("#no-items", "");
-    tab.click("#quit");
-    tab.shows("#stopped", "Alibi has stopped");
-    assert!(files_under(&room.path("ana/outbox")).is_empty());
     ana.assert_clean();
+    ana.tab.click_and_load("#quit");
+    ana.tab.shows("#stopped", "Alibi has stopped");
+    assert_eq!(ana.tab.eval("location.protocol"), "blob:", "a reload would ask whoever has taken the port");
+    assert!(files_under(&room.path("ana/outbox")).is_empty());
 }
 
 #[test]

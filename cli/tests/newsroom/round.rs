@@ -71,6 +71,7 @@ fn replies_are_asked_for_under_the_policy_of_her_latest_item() {
     // The bureau is in France.
     let item = post("NZ,FR");
     room.run("replies --home bea").fails(1, "FR");
+    room.run("replies --home bea --never-twice --bureau ,").fails(2, "NZ");
 
     // Release 0.7.0 did not note it.
     let [noted, aside] = ["bea/mailbox/latest-policy.toml", "aside"].map(|name| room.path(name));

@@ -1,13 +1,7 @@
 //! What must be on a disk before a node answers, or a command exits.
 
+use super::common::sync_teller;
 use super::*;
-
-/// Builds `syncs.c` in this folder.
-fn sync_teller(folder: &std::path::Path) -> std::path::PathBuf {
-    let (source, preload) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restore/syncs.c"), folder.join("syncs.so"));
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
-    preload
-}
 
 #[test]
 fn a_node_syncs_its_whole_home_before_it_reads_any_of_it() {

@@ -1,9 +1,11 @@
 //! The page's list of items, which fetches keep up to date.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use alibi_protocol::mail::ItemId;
+use alibi_records::receipts::story_key;
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::sync::watch::Sender;
@@ -30,6 +32,8 @@ pub struct List {
     unfetched: Vec<(ItemId, String)>,
     for_others: usize,
     stranded: Stranded,
+    /// Each label that has been listed, with what its other spellings share.
+    stories: BTreeSet<(String, String)>,
     /// Each has the page look at her replies again.
     pub replies_ended: u64,
     troubles: Vec<String>,
@@ -47,6 +51,7 @@ impl Inbox {
             Some(Fetched::new(item, folder, false, facts))
         });
         let list = Sender::new(List { items: items.collect(), ..List::default() });
+        list.send_modify(List::note_stories);
         Ok(Self { desk: desk.clone(), out, list })
     }
 
@@ -66,6 +71,12 @@ impl List {
     fn add(&mut self, new: &Fetched) {
         self.items.retain(|known| known.item.id != new.item.id);
         self.items.push(new.clone());
+        self.note_stories();
+    }
+
+    fn note_stories(&mut self) {
+        let labels = self.items.iter().map(|it| &it.item.story).chain(self.absent.iter().map(|it| &it.story));
+        self.stories.extend(BTreeSet::from_iter(labels).into_iter().map(|it| (it.clone(), story_key(it).into())));
     }
 
     fn take(&mut self, report: anyhow::Result<Report>) {
@@ -75,6 +86,7 @@ impl List {
             Err(why) => return self.troubles = vec![format!("{why:#}")],
         };
         (self.items, self.absent, self.for_others, self.stranded) = (items, absent, for_others, stranded);
+        self.note_stories();
         self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
         self.troubles = troubles.iter().map(|why| format!("{why:#}")).collect();
         self.checked_ms = troubles.is_empty().then(|| unix_ms(SystemTime::now())).or(self.checked_ms);
