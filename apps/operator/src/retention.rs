@@ -36,7 +36,7 @@ impl Session {
     pub async fn retention(&self) -> anyhow::Result<Retention<'_>> {
         let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1));
         // A shard starts only once it is listed, so these are read first.
-        let mut started = started(&self.registers().await?);
+        let mut started = started(&self.witnesses()?.read_all(CALL_TIME).await.context("cannot read the witnesses")?);
         let (listed, is_by_directory) =
             match timeout(if known.is_empty() { CALL_TIME } else { DIRECTORY_TIME }, self.log_groups()).await {
                 Ok(Ok(listed)) => (listed, true),

@@ -6,6 +6,7 @@ mod closing;
 mod common;
 mod copied;
 mod crowd;
+mod damaged;
 mod dates;
 mod doubting;
 mod forgetting;

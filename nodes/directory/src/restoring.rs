@@ -2,7 +2,7 @@
 
 mod forks;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -80,6 +80,8 @@ pub struct Restoring<'a> {
     /// Its roster replaces the source's if that is older, or lacks an order.
     seen: &'a Seen,
     legacy: Legacy,
+    /// Whether she has seen every order that was confirmed in the source's epoch.
+    has_seen_all: bool,
     /// How many of the source's orders are left out, since the directory went on without them.
     pub dropped_orders: usize,
 }
@@ -89,8 +91,8 @@ impl<'a> Restoring<'a> {
     pub fn new(source: &Path, seen: &'a Seen, register: &Held) -> io::Result<Self> {
         let (mut source, mut dropped_orders) = (Source::read(source)?, 0);
         let head = source.last_value(register).and_then(|value| codec::decode::<Head>(&value.head).ok());
-        // She has then seen every order that was confirmed in the source's epoch.
-        if head.and_then(|head| head.last_order).is_some_and(|last| seen.orders.contains(&last)) {
+        let has_seen_all = head.and_then(|head| head.last_order).is_some_and(|last| seen.orders.contains(&last));
+        if has_seen_all {
             source.omit::<State>(register, |command, doubt| {
                 let Command::Order(order, _) = command else { return false };
                 let is_empty = order.enrolled.is_empty() && order.removed.is_empty();
@@ -99,7 +101,14 @@ impl<'a> Restoring<'a> {
                 is_dropped
             });
         }
-        Ok(Self { copy: source.replay(&())?, source, seen, legacy: Legacy::of(register)?, dropped_orders })
+        Ok(Self {
+            copy: source.replay(&())?,
+            source,
+            seen,
+            legacy: Legacy::of(register)?,
+            has_seen_all,
+            dropped_orders,
+        })
     }
 
     /// Whether the register names an order or a joining that neither the source nor the operator's folder has.
@@ -114,12 +123,15 @@ impl<'a> Restoring<'a> {
 
     /// Whether the directory will be [closed](State::is_closed), since nothing shows that it has every order.
     pub fn closes(&self) -> bool {
-        self.legacy.reached.is_none() || self.legacy.is_closed || self.lacks_orders()
+        self.legacy.reached.is_none()
+            || self.legacy.is_closed
+            || self.lacks_orders()
+            || self.roster().may_lack_a_revocation
     }
 
     /// The names of the members on whom the two sides of a fork differ. Each gets the stricter word.
     pub fn disputed(&self) -> BTreeSet<String> {
-        self.roster().1
+        self.roster().disputed
     }
 
     /// Whether the copy lacks an order that she saw. None of its own is then known to be later than hers.
@@ -127,34 +139,15 @@ impl<'a> Restoring<'a> {
         !self.seen.orders.is_subset(&self.copy.ledger.done)
     }
 
-    /// The members to recall, and the [disputed](Self::disputed) ones' names.
-    fn roster(&self) -> (Vec<Member>, BTreeSet<String>) {
-        let Self { copy, seen, legacy, .. } = self;
-        let mut members = BTreeMap::from_iter(seen.members.iter().map(|member| (member.key, member.clone())));
-        let mut disputed = BTreeSet::new();
-        let is_copy_last =
-            legacy.last_order.is_some_and(|id| !seen.orders.contains(&id) && copy.ledger.done.contains(&id));
-        let has_parted = self.has_parted();
-        for key in copy.ledger.changed_beyond(&seen.orders).filter(|_| has_parted) {
-            let (hers, its) = (members.remove(&key), copy.member(&key));
-            disputed.extend(
-                hers.iter().chain(&its).filter(|_| hers != its).map(|it| format!("{} ({key:.12})", it.name)).next(),
-            );
-            let agreed = if is_copy_last { forks::stricter(its, hers) } else { forks::stricter(hers, its) };
-            members.extend(agreed.map(|member| (key, member)));
-        }
-        (members.into_values().collect(), disputed)
-    }
-
     /// Formats one replica. Snapshots and positions count on from `start`, which must be above all that were ever used.
     pub async fn fill(&self, data: &Path, replicas: &[Peer], epoch: Epoch, start: u64) -> io::Result<()> {
-        let (Self { source, copy, seen, legacy, .. }, (members, _)) = (self, self.roster());
+        let (Self { source, copy, seen, legacy, .. }, members) = (self, self.roster().members);
         if legacy.reached >= Some(start) {
             return Err(io::Error::other(format!("the directory has already counted past {start}")));
         }
         let recall = |part| {
             let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
-            part.members = members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
+            part.members = members.values().filter(|member| part.covers(&member.key)).cloned().collect();
             Command::Recall(part)
         };
         // After a fork, that roster has taken account of the copy's orders too.

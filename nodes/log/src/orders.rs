@@ -67,12 +67,15 @@ impl Orders {
     /// Takes in the holds of a copy that is being restored. Returns the names of those that stand although one side
     /// lacks them or has released them, since nothing shows which word is the later.
     ///
-    /// Versions show that only along one history. A copy from before an earlier restore `may_have_forked`.
-    pub(crate) fn join(&mut self, copy: BTreeMap<String, Hold>, may_have_forked: bool) -> BTreeSet<String> {
+    /// Versions show that only along one history. A copy from before an earlier restore `may_have_forked`. If changes were
+    /// ever `lost`, even its lower versions may be ones that the orders never had.
+    pub(crate) fn join(&mut self, copy: BTreeMap<String, Hold>, may_have_forked: bool, lost: bool) -> BTreeSet<String> {
         let (mut kept, mut displaced) = (BTreeSet::new(), Vec::new());
         for (name, theirs) in copy {
             let own = self.holds.entry(name.clone()).or_insert_with(|| theirs.clone());
             if theirs.version < own.version {
+                let unseen = theirs.filter.filter(|it| may_have_forked && lost && own.filter.as_ref() != Some(it));
+                displaced.extend(unseen.map(|filter| (name, filter)));
                 continue;
             }
             if own.filter == theirs.filter || theirs.version > own.version && !may_have_forked {
@@ -116,16 +119,20 @@ mod tests {
             ((1, Some(1)), (2, None), true, &[1]),
             ((2, Some(1)), (2, None), false, &[1]),
             ((2, None), (1, Some(1)), true, &[]),
+            ((3, Some(2)), (1, Some(1)), true, &[2]),
             ((1, Some(1)), (3, Some(2)), false, &[2]),
             ((1, Some(1)), (3, Some(2)), true, &[1, 2]),
             ((1, Some(1)), (1, Some(2)), false, &[1, 2]),
         ] {
             let mut orders = Orders { holds: holds(folder), pruned: Vec::new() };
-            orders.join(holds(copy), may_have_forked);
+            orders.join(holds(copy), may_have_forked, false);
             assert!(orders.holds["case"].version > copy.0 || orders.holds == holds(copy));
             let days = orders.holds.into_values().filter_map(|hold| Some(hold.filter?.to?.0));
             assert_eq!(Vec::from_iter(days), standing, "{folder:?} {copy:?}");
         }
+        let mut orders = Orders { holds: holds((3, Some(2))), pruned: Vec::new() };
+        assert_eq!(orders.join(holds((1, Some(1))), true, true), ["case-2".to_owned()].into());
+        assert_eq!(orders.holds["case-2"].filter, Some(filter(1)));
     }
 
     #[test]

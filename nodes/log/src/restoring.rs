@@ -81,6 +81,8 @@ pub struct Restoring<'a> {
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
     pub orders: &'a Orders,
+    /// Whether an earlier restore [lacked a hold](Plan::lacks_a_hold).
+    pub has_lost_holds: bool,
     /// The register, after the move to the new epoch.
     pub moved: &'a Held,
 }
@@ -132,13 +134,13 @@ impl Restoring<'_> {
         let (spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
         let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
         let (stores, own_key) = self.own_archive().map_err(io::Error::other)?.unzip();
-        let (absent_on, epoch) = (self.absent_on, self.moved.epoch);
+        let (absent_on, epoch, has_lost_holds) = (self.absent_on, self.moved.epoch, self.has_lost_holds);
         spawn_blocking(move || {
             let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
             let mut known = orders.clone();
             known.learn(&[Retained { holds: copy.holds(), ..Retained::default() }]);
             let lacks_a_hold = known.holds.values().map(|hold| hold.version).sum::<u64>() < hold_changes;
-            kept_holds.extend(orders.join(copy.holds(), may_have_forked));
+            kept_holds.extend(orders.join(copy.holds(), may_have_forked, has_lost_holds));
             let live = stores.as_ref().map_or(0, Vec::len);
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);

@@ -304,10 +304,12 @@ impl Folder {
                     home: &own[0],
                     shard,
                     absent_on: *absent_on,
+                    has_lost_holds: self.has_lost_holds()?,
                     orders: &orders.log,
                     moved,
                 };
                 let plan = restoring.plan().await?;
+                self.note_lost_holds(&plan)?;
                 shard::notes(&plan).for_each(|note| tell(format!("{group} {note}")));
                 for home in &own {
                     plan.fill(&fresh(home), &group.members, start).await?;

@@ -1,7 +1,26 @@
-//! What the operator is told of a shard's restore.
+//! What the operator is told of a shard's restore, and what her folder keeps of it.
 
 use alibi_base::plural::counted;
 use alibi_log::Plan;
+
+use crate::Folder;
+
+/// An empty file. It says that some copy of a shard may have a hold which this folder never knew.
+const LOST_HOLDS: &str = "lost-holds";
+
+impl Folder {
+    pub(super) fn has_lost_holds(&self) -> std::io::Result<bool> {
+        self.home().path().join(LOST_HOLDS).try_exists()
+    }
+
+    pub(super) fn note_lost_holds(&self, plan: &Plan) -> std::io::Result<()> {
+        if plan.lacks_a_hold {
+            alibi_base::files::write_durably(&self.home().path().join(LOST_HOLDS), &[])
+        } else {
+            Ok(())
+        }
+    }
+}
 
 /// Each follows the shard's name.
 pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {

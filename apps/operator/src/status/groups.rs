@@ -120,6 +120,15 @@ impl Session {
             if cause.is_none() && !own.reaches_witnesses {
                 faults.push((Cause::CutOffFromWitnesses, "no quorum of the witnesses answers it".into()));
             }
+            if own.failed_reads > 0
+                && let Ok(Some(file)) = self.node.call(peer, &alibi_replica::GetDamage, 3 * TIMEOUT).await
+            {
+                let advice = "start any that is down, or else restore the group from a backup";
+                faults.push((
+                    Cause::DiskFull,
+                    format!("its file {file} is damaged, and no other replica can repair it: {advice}"),
+                ));
+            }
             let full = (Cause::DiskFull, "DISK FULL OR FAILING".to_owned());
             let cut_off =
                 (Cause::CutOffFromDirectory, "cut off from the directory, so it leaves the lead to others".to_owned());

@@ -100,3 +100,38 @@ async fn orders_that_were_given_up_undo_none_that_were_given_since() {
 async fn a_node_that_came_and_went_since_the_copy_stays_revoked() {
     assert!(restored(&[], 0, vec![order(1, landmark(true)), order(2, None)]).await.listing.is_revoked(&KEY));
 }
+
+fn empty_order(id: u64) -> Command {
+    Command::Order(Order { id, turn: None, enrolled: Vec::new(), removed: Vec::new() }, Vec::new())
+}
+
+#[tokio::test]
+async fn an_invitation_that_either_side_of_a_fork_has_spent_stays_spent() {
+    let logged = [order(1, Some(Role::Invitation)), Command::Join { invitation: KEY, client: PublicKey([8; 32]) }];
+    let state = restored(&logged, 1, vec![order(1, Some(Role::Invitation)), empty_order(3)]).await;
+    assert_eq!(state.member(&KEY), None);
+}
+
+#[tokio::test]
+async fn a_replica_that_a_lost_order_added_is_listed_again_unless_she_has_removed_it() {
+    let replica = Some(Role::Log { shard: 0, address: ([192, 0, 2, 1], 1).into(), full: false, started: true });
+    let logged = [order(1, replica.clone())];
+    assert!(restored(&logged, 1, vec![empty_order(2)]).await.member(&KEY).is_some());
+    assert!(restored(&logged, 1, vec![order(2, replica), order(3, None)]).await.member(&KEY).is_none());
+}
+
+#[tokio::test]
+async fn lost_orders_count_although_they_came_to_the_copy_through_a_restore() {
+    let recalled = |first, role: Option<Role>| {
+        let members = Vec::from_iter(role.map(|role| Member { key: KEY, name: "it".into(), role }));
+        let part = RosterPart { position: 9, part: KEY.0[0] % PARTS, members, unlisted: Vec::new() };
+        [order(1, first), Command::RecallOrders(vec![1, 2]), Command::Recall(part), Command::ReleasedLeap(100)]
+    };
+    for lost in [Some(Role::Disowned { from: Day(1) }), None] {
+        let state =
+            restored(&recalled(landmark(true), lost.clone()), 1, vec![order(1, landmark(true)), empty_order(3)]).await;
+        assert_eq!((state.member(&KEY).map(|member| member.role), state.is_closed), (lost, false));
+    }
+    let editor = Some(Role::auditor(None));
+    assert!(restored(&recalled(editor.clone(), None), 1, vec![order(1, editor), empty_order(3)]).await.is_closed);
+}

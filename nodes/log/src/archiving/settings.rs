@@ -11,8 +11,8 @@ use serde::Deserialize;
 pub const COPIES: usize = 2;
 const MOST_STORES: usize = 8;
 const MOST_CHECK_DAYS: f64 = 3650.0;
-/// Linux writes out what nobody syncs after about 35 s.
-const BUCKET_SETTLE_S: u16 = 120;
+/// Linux writes out what nobody syncs after about 35 s, and hosts that are tuned to save power after 10 minutes.
+const BUCKET_SETTLE_S: u16 = 900;
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]

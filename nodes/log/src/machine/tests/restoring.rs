@@ -26,6 +26,7 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (L
         home: &alibi_base::Home::new(folder.path()),
         shard: 0,
         absent_on: None,
+        has_lost_holds: false,
         orders,
         moved,
     };
@@ -75,6 +76,44 @@ async fn a_release_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed
             let (log, plan) = restored(&logged, witnessed, &orders).await;
             assert_eq!(log.holds()["case"].filter.is_none(), is_committed, "{witnessed:?}");
             assert_eq!(plan.kept_holds.is_empty(), is_committed);
+        }
+    }
+}
+
+/// `SEEDS` makes it longer.
+#[tokio::test]
+async fn a_survivor_of_any_moment_is_restored_to_the_live_shards_holds_and_all_its_receipts_of_that_moment() {
+    for seed in 0..std::env::var("SEEDS").map_or(3, |seeds| seeds.parse().unwrap()) {
+        let (mut live, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(seed));
+        let (mut logged, mut survivors, mut day) = (Vec::new(), Vec::new(), Day(2));
+        for _ in 0..40 {
+            day.0 += u16::from(rng.random_bool(0.4));
+            let (name, context) = (rng.random_range(0..2).to_string(), context(rng.random_range(0..4), 0));
+            let old = live.holds().remove(&name).unwrap_or(Hold { version: 0, filter: None });
+            let from = rng.random_bool(0.5).then(|| Day(rng.random_range(0..day.0)));
+            let filter = old.filter.is_none().then(|| Filter { from, ..story(rng.random_range(0..4)) });
+            let is_placed = filter.is_some();
+            let (command, may_fail) = match (rng.random_range(0..4), prunable(&live, day).pop()) {
+                (0, _) => (Command::Hold { name, hold: Hold { version: old.version + 1, filter } }, !is_placed),
+                (1, Some(doomed)) => (order_to_prune(doomed), true),
+                _ => (append(&live, day, &[(context.clone(), run(&context, &mut rng))]), false),
+            };
+            // Its leader dies, and the next one drops it.
+            if may_fail && rng.random_bool(0.3) {
+                survivors.push(([&logged[..], &[command]].concat(), live.tree().size));
+                continue;
+            }
+            live.apply(command.clone()).unwrap();
+            logged.push(command);
+            survivors.extend(rng.random_bool(0.1).then(|| (logged.clone(), live.tree().size)));
+        }
+        let (mut orders, witnessed) = (Orders::default(), EntryId { term: START + 1, index: START + 99 });
+        orders.learn(&[Retained { holds: live.holds(), pruned: live.prunings(0), ..Retained::default() }]);
+        for (logged, leaves) in survivors {
+            let (log, mut kept) =
+                (restored(&logged, witnessed, &orders).await.0, read(&live, &Filter::default(), live.tree()));
+            kept.retain(|(leaf, ..)| *leaf < leaves);
+            assert!(log.holds() == live.holds() && read(&log, &Filter::default(), log.tree()) == kept, "seed {seed}");
         }
     }
 }
