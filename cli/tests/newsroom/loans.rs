@@ -88,7 +88,7 @@ fn a_damaged_ledger_is_told_of_although_it_is_the_app_that_finds_it() {
     std::fs::write(room.path("ana/data/0123.commits"), [0; 100]).unwrap();
     for command in ["send note", "doctor"] {
         let ran = room.run(&format!("{command} --home ana"));
-        assert!(format!("{}{}", ran.out, ran.err).contains("0123.damaged"), "{ran:?}");
+        assert!(format!("{}{}", ran.out, ran.err).contains("0123.commits is damaged"), "{ran:?}");
     }
 }
 

@@ -161,9 +161,10 @@ impl Ledger {
 
 fn notice_of_damage(path: &Path) -> String {
     format!(
-        "A file of receipts is damaged, perhaps by a failing disk or a power cut. Its sound records are used, and it is kept \
+        "{} is damaged, perhaps by a failing disk or a power cut. Its sound records are used, and it is kept \
          as {} until you delete it. If the damaged part held a receipt that was not yet saved, that receipt is lost, and \
          its story's audit can fail.",
+        path.display(),
         path.with_extension(DAMAGED).display(),
     )
 }
@@ -176,7 +177,11 @@ pub fn damage(folder: &Path) -> io::Result<BTreeSet<String>> {
         for (path, mut file) in open_all(folder, false)? {
             notices.extend(replay(&path, &mut file)?.filter(|it| it.is_damaged).map(|_| notice_of_damage(&path)));
         }
-        notices.extend(names(folder, &[DAMAGED])?.iter().map(|name| notice_of_damage(&folder.join(name))));
+        notices.extend(
+            names(folder, &[DAMAGED])?
+                .iter()
+                .map(|name| notice_of_damage(&folder.join(name).with_extension(EXTENSION))),
+        );
     }
     Ok(notices)
 }
