@@ -45,7 +45,7 @@ pub struct State {
     kept: Kept,
     stories: Stories,
     names: BTreeMap<PublicKey, String>,
-    /// When each shard that answers was last read to its end. If that was a moment ago, what it tells of next is new.
+    /// When each shard that answers was last asked, and read to its end. If that was a moment ago, what it tells of next is new.
     current: BTreeMap<u16, u64>,
     troubles: BTreeMap<Part, String>,
 }
@@ -131,12 +131,13 @@ impl Watch {
         loop {
             let (began, read) = (Instant::now(), self.state.borrow().kept.read.get(&shard).cloned());
             let from = read.filter(|(read_in, _)| *read_in == epoch).map(|(_, from)| from);
+            let asked_ms = unix_ms(SystemTime::now());
             let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from, since })).await;
             let told = told.unwrap_or_else(|_| Err(anyhow!("log shard {shard} does not answer")));
             match self.note(Part::Shard(shard), told.context("Alerts will be late")) {
                 Some(activity) => {
                     self.learn_names(shards, &activity).await;
-                    self.take(shard, &epoch, &activity);
+                    self.take(shard, &epoch, &activity, asked_ms);
                     if !activity.is_last {
                         continue;
                     }
@@ -157,7 +158,7 @@ impl Watch {
         }
     }
 
-    fn take(&self, shard: u16, epoch: &str, activity: &Activity) {
+    fn take(&self, shard: u16, epoch: &str, activity: &Activity, asked_ms: u64) {
         let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), false);
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
@@ -174,7 +175,7 @@ impl Watch {
                     stories.show(story, Reporter::new(name(key), context, times_us, &self.geometry, now_ms));
                 }
             }
-            current.extend(activity.is_last.then_some((shard, now_ms)));
+            current.extend(activity.is_last.then_some((shard, asked_ms)));
             if let Some(today) = activity.today.filter(|_| activity.is_last) {
                 has_news |= kept.read_on.insert(shard, today) != Some(today);
             }

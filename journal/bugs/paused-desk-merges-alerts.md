@@ -1,0 +1,13 @@
+# A paused desk could still merge the shifts that it had missed
+
+Case: `v-proof/paused-desk-merges-alerts`. The independent test of the fixes to proofs and certificates found it.
+
+**How it showed.** One of eight paused desks, in 2 runs of 6, raised one alert for two diversions.
+
+**Cause.** A reply from before the pause was handled after it, and so made the next one pass for live.
+
+**Fix.** A reading is dated when it is asked for.
+
+**Test.** None of its own: it takes a pause between a reply and its handling. `shifts_that_a_desk_missed_are_each_an_alert_since_they_may_be_hours_apart` covers the merging.
+
+**Cost.** None.
