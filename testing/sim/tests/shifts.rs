@@ -73,6 +73,15 @@ fn a_diversion_is_in_the_log_in_time_for_an_alert() {
     }
 }
 
+/// About one seed in twenty has a miss.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_every_diversion_on_a_mobile_link_reaches_the_log() {
+    for seed in 1_000..1_300 {
+        assert!(divert(seed, mobile(), true).iter().all(|took_s| took_s.is_finite()), "a known issue: seed {seed}");
+    }
+}
+
 #[test]
 fn an_hour_of_wifi_stalls_is_no_shift() {
     let (too_slow, shifts) = stall_for_an_hour(0, wifi());
