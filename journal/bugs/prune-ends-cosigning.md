@@ -12,4 +12,4 @@ Case: `core/prune-ends-cosigning`. A later record of 0.7.0 under faults found it
 
 **Cost.** For each cosigner, a replica reads one tile a second and keeps a file of 2 kB. That has the hashes of up to 64 pruned records until its next offer is signed.
 
-**Left.** If the one replica that made the last offer loses its home, and that tree is then pruned, the cosigner is stranded. Keeping every pruned leaf's hash would end that, at 32 bytes a record for ever.
+**Left.** If the one replica that made the last offer loses its home, and that tree is then pruned, the cosigner is stranded. So is one whose last answer was lost, and which then stays away until the prune. Keeping every pruned leaf's hash would end that, at 32 bytes a record for ever.

@@ -5,7 +5,10 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use alibi_base::{Hash, Identity};
+use alibi_base::{Hash, Home, Identity};
+use alibi_client::transfer::Line;
+use alibi_client::transfer::upload::Upload;
+use alibi_client::{Client, Reporter};
 use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -125,11 +128,24 @@ fn a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_
     send();
     room.seal("note");
     room.tend_outbox();
+    let (runtime, ana) =
+        (tokio::runtime::Runtime::new().unwrap(), Reporter::open(Home::new(room.path("ana"))).unwrap());
+    let mut profile = ana.profile(Default::default(), Some("under way".into())).unwrap();
+    let upload = Upload::prepare(&[room.path("note")], &ana, &mut profile, "inbox".into()).unwrap();
+    let line = runtime.block_on(async {
+        let line = Line::new(Client::start(&ana, profile).unwrap());
+        upload.send(&line, |_| {}).await.unwrap();
+        line.tally().wait_for(|tally| tally.proved.trips > 0).await.unwrap();
+        line
+    });
     room.run("admin resurvey paris").ok();
     room.run("admin disown tower --from 2020-01-01").ok();
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
     let again = send();
     assert!(again["ok"] == false && again["content"] == "not_proved", "{again}");
+    let told =
+        crate::common::eventually("the log's count", || runtime.block_on(upload.other_attempts(&line)).ok_or(()));
+    assert!(told.is_exposed && told.unproved > 0, "the attempt in hand counts too: {told:?}");
 }
 
 /// Signs a checkpoint that extends the last. The log's own tests use a real one.

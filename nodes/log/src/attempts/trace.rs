@@ -104,6 +104,13 @@ impl Trace {
         self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
     }
 
+    /// Whether a silent shard seems to have claims of a session that is still running.
+    pub fn awaits_claims_of(&self, session: SessionId) -> bool {
+        let has_no_gap = |it: &Claimed| it.saved.last().is_some_and(|last| *last.end() < members(&it.saved));
+        self.is_unanswered
+            && !self.sessions.get(&session).is_some_and(|it| !it.is_lost && (it.saved.is_empty() || has_no_gap(it)))
+    }
+
     /// If any proof rests on an anchor that is disowned, none counts as one: a trace does not say which.
     pub fn total_if_disowned(&self, roster: &Roster) -> Option<Attempts> {
         let (Evidence { rests_on, days, .. }, total) = (&self.evidence, self.total());

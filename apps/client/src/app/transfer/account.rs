@@ -76,6 +76,10 @@ impl Account {
             content: Content::NotKnown,
             unproved_trips: tally.unproved.trips.saturating_add(unproved),
         };
+        // So the log tells of a disowned anchor, which may have timed this attempt too.
+        if matches!(earlier, Some(Attempts { is_exposed: true, proved: 0, .. })) {
+            account.proved = 0;
+        }
         // A release up to 0.6.0 gave its pieces no keys, and keys are no help under never-twice.
         let is_exposed = earlier.is_some_and(|it| it.is_exposed)
             || tally.is_overruled
