@@ -221,10 +221,12 @@ impl Reporter {
         policy.check().map_err(BadInput::new)?;
         let bureaus = bureau.map_or(Ok(Bureaus::Any), |text| Bureaus::parse(&text, &self.bureaus()))?;
         story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
+        // She may have taken her word back since this process read it.
+        let is_steady = steady == Some(true) && self.saved_settings()?.steady != Some(false);
         Ok(Profile {
             identity: self.identity.clone(),
             hint: self.town()?.map(|town| town.place),
-            timing: crate::timing(steady == Some(true)),
+            timing: crate::timing(is_steady),
             bureaus,
             contacts: self.first_contacts(),
             policy,
@@ -288,6 +290,21 @@ mod tests {
     use alibi_base::Peer;
 
     use super::*;
+
+    #[test]
+    fn a_process_that_runs_on_heeds_a_word_that_was_taken_back() {
+        let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+        let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, contacts) = Default::default();
+        let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+        let policy = Some(Policy::new(["RU".parse().unwrap()], false));
+        let settings = Settings { steady: Some(true), policy, ..Settings::default() };
+        let running = Reporter { home: Home::new(folder.path()), identity, network, contacts, settings };
+        let timing = || running.profile(Settings::default(), None).unwrap().timing;
+        running.save_settings().unwrap();
+        assert_eq!(timing(), crate::timing(true));
+        running.clone().change_settings(|saved| Ok(Settings { steady: Some(false), ..saved.clone() })).unwrap();
+        assert_eq!(timing(), crate::timing(false));
+    }
 
     #[test]
     fn a_relay_that_was_only_guessed_to_be_a_volunteer_is_no_entry() {
