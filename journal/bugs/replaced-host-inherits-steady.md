@@ -14,6 +14,10 @@ A restore may have lost a change of machines, so it leaves none steady until it 
 
 The same record mends a second fault. A copy at the surveyed machine's own address got the surveyed place at a bare `resurvey`, which now refuses it until she gives `--at`.
 
+The test of the first fix found two gaps, each with false proofs. After a restore from a backup that was older than the anchor, a bare `resurvey` made any machine at its address steady.
+Where nothing can be compared, she must now state that again. And two machines with an empty `/etc/machine-id` passed for one, so a machine without an id is another at each boot.
+Their tests are `a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey` and `only_a_machine_with_an_id_is_known_again_after_a_reboot`.
+
 **Tests.** `steadiness_outlasts_a_reboot_but_passes_to_no_other_machine`, `after_a_restore_no_machine_is_steady_until_it_is_surveyed`, and `another_machine_at_an_anchors_address_gets_neither_its_steadiness_nor_its_place`.
 
 **Cost.** A reboot that changes the address or `/etc/machine-id` needs the operator. The directory's state and two calls have a new form.

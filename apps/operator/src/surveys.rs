@@ -272,10 +272,12 @@ impl Session {
             let own = peers.iter().zip(&answers).filter(|(peer, _)| peer.key == *key);
             let heard = Vec::from_iter(own.filter_map(|(peer, &answer)| Some((peer.address, answer?))));
             let given = heard.iter().map(|(address, _)| address).find(|it| at.contains(it)).or(named.get(key));
-            let likeness = |boot: Boot, address| match surveys.likeness(key, boot, address) {
-                Likeness::Unknown if given != named.get(key) => Likeness::Other,
-                Likeness::Unknown if hosts.get(key).is_some_and(|host| boot.host() != Some(*host)) => Likeness::Other,
-                likeness => likeness,
+            let likeness = |boot: Boot, address| match (surveys.likeness(key, boot, address), hosts.get(key)) {
+                (sure @ (Likeness::Same | Likeness::Other), _) => sure,
+                _ if given != named.get(key) => Likeness::Other,
+                (_, Some(host)) if boot.host() != Some(*host) => Likeness::Other,
+                (_, Some(_)) => Likeness::SameAsRestored,
+                (likeness, None) => likeness,
             };
             all.push(found(name, given.copied(), &Vec::from_iter(runs_of(key)), &heard, likeness)?);
         }
@@ -338,6 +340,7 @@ impl Resurvey {
                 ensure!(self.at.contains(&address), "{} Nothing was recorded.", on_another_machine(&member, address));
                 is_steady = false;
             }
+            Found::Running(.., Likeness::Unknown) => is_steady = false,
             Found::Running(..) => {}
             // She may mean a machine that is to take the place of the last.
             _ => ensure!(
@@ -365,9 +368,9 @@ pub(crate) fn why_unsteady(member: &Member, surveys: &Surveys) -> Option<String>
             "{name} is not stated steady, so it carries no payload. If nothing pauses, migrates or moves its machine{at}, \
              or has since it booted, say so with `alibi admin resurvey {key:?} --steady true`."
         )),
-        Some((Likeness::Unknown, _)) if surveys.place(key).is_ok() => Some(format!(
+        Some((Likeness::Unknown | Likeness::SameAsRestored, _)) if surveys.place(key).is_ok() => Some(format!(
             "{name} ({key:?}) carries no payload, since nothing shows that the machine{at} is the one that you stated \
-             steady. If it is, check its place and run `alibi admin resurvey {key:?}`."
+             steady. Check its place, and run `alibi admin resurvey {key:?}`."
         )),
         _ => None,
     }

@@ -182,7 +182,8 @@ fn a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey() {
     network.await_suspended(&["mast", "paris", "tower"]);
     network.survey(&ANCHORS);
     network.await_status("has a proved disc");
-    network.run(&["admin", "resurvey", "mast"]).ok();
+    // Nothing shows that this is the machine of which its layout spoke.
+    network.run(&["admin", "resurvey", "mast"]).fails(0, "mast is not stated steady");
     eventually("its surveyed disc", || {
         (!network.await_status("2 landmarks").contains("proved disc")).then_some(()).ok_or(())
     });

@@ -39,7 +39,7 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub(crate) struct Append(pub AppendEntriesRequest<Types>);
 
 impl Call for Append {
-    const NAME: &'static str = "replica.append.3";
+    const NAME: &'static str = "replica.append.4";
     const MAX_REQUEST: usize = MAX_COMMAND + 2 * BATCH_BYTES as usize;
     type Reply = Result<StreamAppendResult<Types>, Unavailable>;
 }
@@ -53,7 +53,7 @@ pub(crate) struct Canvass {
 }
 
 impl Call for Canvass {
-    const NAME: &'static str = "replica.canvass.3";
+    const NAME: &'static str = "replica.canvass.4";
     type Reply = Result<VoteResponse<Types>, Unavailable>;
 }
 
@@ -62,7 +62,7 @@ impl Call for Canvass {
 pub(crate) struct Install(pub Vote, pub Arc<Manifest>);
 
 impl Call for Install {
-    const NAME: &'static str = "replica.install.3";
+    const NAME: &'static str = "replica.install.4";
     const MAX_REQUEST: usize = MAX_MANIFEST;
     type Reply = Result<SnapshotResponse<Types>, Unavailable>;
 }
@@ -71,7 +71,7 @@ impl Call for Install {
 pub(crate) struct HandOver(pub TransferLeaderRequest<Types>);
 
 impl Call for HandOver {
-    const NAME: &'static str = "replica.hand-over.3";
+    const NAME: &'static str = "replica.hand-over.4";
     type Reply = Result<TransferLeaderResponse<Types>, Unavailable>;
 }
 

@@ -30,7 +30,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 pub(crate) struct Rejoin;
 
 impl Call for Rejoin {
-    const NAME: &'static str = "replica.rejoin.3";
+    const NAME: &'static str = "replica.rejoin.4";
     type Reply = Result<(LogId, Report), Unavailable>;
 }
 

@@ -14,7 +14,7 @@ use crate::raft::{LogId, Members};
 pub(crate) struct Ask;
 
 impl Call for Ask {
-    const NAME: &'static str = "replica.report.3";
+    const NAME: &'static str = "replica.report.4";
     type Reply = Report;
 }
 

@@ -19,7 +19,7 @@ use crate::raft::{self, LogId, Members};
 /// Version 1 is [`released`].
 const VERSION: u32 = 2;
 /// A release raises this if it changes what any machine does with a command that an earlier one could log.
-pub const RULES: u32 = 3;
+pub const RULES: u32 = 4;
 /// The most bytes that a manifest may take on the wire.
 pub const MAX_MANIFEST: usize = 512 << 20;
 

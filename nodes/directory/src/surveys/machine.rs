@@ -38,7 +38,9 @@ pub struct Machine {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Likeness {
     Same,
-    /// Nothing says that it is not, but only her word can say that it is.
+    /// It is the one that a restored directory knows of, which she may have replaced since.
+    SameAsRestored,
+    /// There is nothing to compare it with.
     Unknown,
     Other,
 }
@@ -86,7 +88,11 @@ impl Machine {
             return Likeness::Other;
         }
         let is_comparable = self.address.and(self.boot.host()).and(boot.host()).is_some();
-        if self.is_in_doubt || has_rebooted && !is_comparable { Likeness::Unknown } else { Likeness::Same }
+        match self.is_in_doubt {
+            _ if has_rebooted && !is_comparable => Likeness::Unknown,
+            true => Likeness::SameAsRestored,
+            false => Likeness::Same,
+        }
     }
 }
 
