@@ -3,6 +3,7 @@
 use alibi_base::Hash;
 use alibi_places::cities;
 use alibi_proof::{Borders, Point, Policy};
+use rayon::prelude::*;
 
 fn holds(code: &str, point: Point) -> bool {
     Borders::current().regions(&Policy::new([code.parse().unwrap()], false)).unwrap().touches(point.into())
@@ -155,18 +156,14 @@ fn drawn_boxes_lie_in_their_region() {
 }
 
 #[test]
-#[ignore = "needs ALIBI_OUTLYING_LAND, a CSV file of iso_a2,lat,lon,km_outside"]
+#[ignore = "needs ALIBI_OUTLYING_LAND, a CSV file of iso_a2,lat,lon, as tools/borders/check makes"]
 fn outlying_land_is_in_its_country() {
     let table = std::fs::read_to_string(std::env::var("ALIBI_OUTLYING_LAND").unwrap()).unwrap();
-    let mut errors = 0;
-    for row in table.lines().skip(1) {
-        let [code, lat, lon, _] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
-        let point = format!("{lat},{lon}").parse().unwrap();
-        if !holds(code, point) {
-            // The table gives some of Lesotho's interior to South Africa.
-            assert!(code == "ZA" && holds("LS", point), "{row}");
-            errors += 1;
-        }
-    }
-    println!("{} points, of which {errors} are inside Lesotho", table.lines().count() - 1);
+    let is_outside = |row: &&str| {
+        let [code, lat, lon, ..] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
+        !holds(code, Point::from_degrees(lat.parse().unwrap(), lon.parse().unwrap()).unwrap())
+    };
+    let rows = Vec::from_iter(table.lines().skip(1));
+    assert!(rows.len() > 10_000);
+    assert_eq!(rows.into_par_iter().filter(is_outside).collect::<Vec<_>>(), [""; 0]);
 }

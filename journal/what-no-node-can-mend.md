@@ -1,0 +1,56 @@
+# Faults that no node can mend
+
+Each of these was a known issue of 0.7.0. Each argument gives two histories that look alike to every node, of which one must get through. A rule that stops the other stops both.
+
+## A steady anchor is paused or migrated
+
+A stage's time is one anchor's interval less the next anchor's hold. Take a sound run, and a second in which one cell's way is longer by `d`, while the clock that spans it stands still for `d`.
+The clock then runs fast until it has caught up, as a hypervisor's does. Every reading in the receipt is the same in both.
+
+Other clocks do see `d`. But they see just the same when a queue adds `d` outside that stage, which is sound, and which [the rules of 0.6.0](surveys-name-a-boot.md) could not tell apart.
+Taking the time from the next clock out moves the trust there. Asking that every enclosing clock rule out the detour by itself is the proof without stages, which cannot go around a country or give never-twice.
+Under `echo` the first anchor has no clock outside it at all.
+
+What could be mended is who counts as steady: [only the machine that the operator named](bugs/replaced-host-inherits-steady.md).
+
+## An anchor is surveyed at a slightly wrong place, or is moved while it runs
+
+Times bound distances only from above, and real routes are longer than straight fibre. Move an anchor by less than that excess, and give its routes the same lengths as before. No packet arrives at another time.
+Listing only proved discs needs a survey at the root of each, of which the same holds. The operator's own doubt has a place in the proof: `radius_m`.
+
+## A client's hypervisor hides itself, or her memory is resumed twice
+
+A hypervisor answers every instruction and every file, so it can replay a physical machine. The only test left is time, read on the clock that it controls.
+
+Timing everyone by `echo` would end the trust in her clock. That is a choice of design and no impossibility: it takes twice the packets, and [fewer round trips prove](echo.md).
+It would not end the trust in her machine, since a hypervisor that sets out to hide can also read her key, and sign any times. One that does not hide is recognised.
+
+Two copies of her memory have the same keys, and each does what one alone would. A cell that the second sends again is a copied packet, which no timing sees.
+A cell that it makes anew reuses a number, so the entry drops it, or has taken it in place of the first copy's. That copy's receipt is then about the wrong bytes.
+Only the machine can say that it was resumed, and it may be copied between that check and the sending.
+
+## A detour goes by radio or hollow-core fibre
+
+The brief sets the speed at about two-thirds of c. A detour that is 45% longer and 45% faster takes the same time as a way in fibre that must prove. A reporter who fears one sets `--margin 45`.
+
+Land that the borders lack is another matter, since maps can be compared. `tools/borders/check` does that in CI.
+
+## An anchor whose clock stands still gets others stopped
+
+It reports answers that came too soon, from several anchors. So does a sound anchor toward which those others have moved, and stopping only the witness [gave false proofs](bugs/two-sites-outvote-their-witness.md).
+The others' own times do not settle it, since anyone on the path can delay those. Stopping both costs only refusals.
+
+## A paused bureau serves a revoked reporter for up to 30 s more
+
+To a bureau that is cut off from the directory, an hour's pause and no pause read alike, and it has no other clock: the reporter is the one who would lie.
+Only a confirmed read for each request would end it, which is a lease of no length, and would stop all payload at every election. Nothing false is Proved by it, since the log refuses her claims.
+
+## Two reporters keep `status` failing with `faster_than_light`
+
+Two liars send what two honest reporters would, whose volunteer has a straighter way than the anchors' own. Stamps are authenticated by keys that she shares, so she could forge any evidence that she passed on.
+A higher count only asks for more liars, and hides a true alarm. Signed stamps would settle it, at a signature for each cell at each landmark. That was not tried.
+
+## A relay's month under a wrong date
+
+Its two expected failures in `month.rs` each say which other history shows the relay the same dates, and wants the opposite. Nothing on its machine tells them apart.
+A date from the directory would, in most cases. That was not tried.
