@@ -64,6 +64,8 @@ fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used
     assert_eq!(status(&network, "mine")["key"], key);
 
     network.run(&["admin", "ban", key.as_str().unwrap()]).ok();
+    network.await_status("1 banned");
+    network.run(&["relay", "status", "--home", "mine"]).fails(1, "banned");
     restart(&mut network, "mine", &[]);
     await_words(&network, "mine", 1, "banned");
     network.await_log("mine", "not in use: not listed: the network's operator banned it");

@@ -129,7 +129,7 @@ fn delay_does_not_hide_a_moved_endpoint() {
     let world = moved_endpoint(15.0);
     let simulated = simulate(&world, "");
     assert_eq!(broken(&simulated), [""; 0]);
-    assert!(simulated["refusal_reasons"]["EndpointInside"].as_u64() > Some(0), "it did not come back");
+    assert!(simulated["refusal_reasons"]["UnsurveyedEndpoint"].as_u64() > Some(0), "it did not come back");
     for report in [simulated, run_honestly(&world)] {
         assert_eq!(report["proved_saved_by_second"][7], 0);
     }

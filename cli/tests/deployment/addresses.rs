@@ -22,6 +22,16 @@ fn the_directory_sends_no_reporter_to_a_strangers_address() {
     }
     let counted = internet.shell(2, "nft list table ip6 t");
     assert!(counted.contains("packets 0 "), "{counted}");
+
+    // The directory's own host reaches it by no router.
+    let home = "add table ip t; add chain ip t c { type nat hook output priority -100; }; \
+                add rule ip t c ip daddr 198.51.100.1 udp sport 7500 dnat to 10.0.1.2; \
+                add chain ip t d { type filter hook output priority 0; }; \
+                add rule ip t d ip daddr != 10.0.1.2 udp sport 7500 drop";
+    internet.shell(1, &format!("nft '{home}'"));
+    let relay = ["relay", "--home", "inner", "--network", "alibi-network/network.toml", "--place", PLACE];
+    internet.on(1).spawn("inner", &[&relay[..], &["--listen", "0.0.0.0:7500"]].concat());
+    internet.network.await_log("inner", "private address");
 }
 
 /// The directory stays at its host, behind NAT, since a planner has its address from there.

@@ -33,6 +33,9 @@ const LONGEST_RETRY: Duration = Duration::from_secs(5);
 const NEGLECT: Duration = Duration::from_secs(20);
 /// How often a node that is being challenged confirms its standing anyway.
 const REFRESH: Duration = Duration::from_secs(300);
+/// The same for an anchor. Behind a router, only this shows the directory that its address has changed.
+const ANCHOR_REFRESH: Duration = Duration::from_secs(15);
+const INQUIRY_MARK: &[u8] = b"alibi standing?";
 
 /// What a node says of itself. Its IP address is the one that its registration comes from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +137,23 @@ impl Request {
     }
 }
 
+/// Asks for a node's standing, and changes nothing. A relay that is dropped is not told, and registering would list it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub nonce: u64,
+    pub key: PublicKey,
+}
+
+impl Inquiry {
+    pub fn encode(&self) -> Vec<u8> {
+        [INQUIRY_MARK, &codec::encode(self)].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes.strip_prefix(INQUIRY_MARK)?).ok()
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Ticket {
@@ -183,6 +203,8 @@ pub enum Standing {
     Unchecked,
     /// It was a landmark or endpoint, and its host is the cooperative's.
     Revoked,
+    /// A volunteer registers from an address that would lead into each reporter's own network.
+    PrivateAddress,
 }
 
 impl Standing {
@@ -209,6 +231,7 @@ impl std::fmt::Display for Standing {
             Self::Unheard => "listed as a volunteer relay, but not heard from since the directory was restored",
             Self::Unchecked => "not listed: it is enrolled as an anchor, and has yet to check its place",
             Self::Revoked => "not listed: the network's operator revoked it, so stop it",
+            Self::PrivateAddress => "not listed: it reaches the directory from a private address, which others cannot use",
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => {
                 "not listed: too many relays are registered, in all or at this address, or those at this address have \
@@ -231,6 +254,8 @@ pub struct Registrar {
     /// Until then it ignores reminders.
     reminded: Stamp,
     retry: Duration,
+    /// How long a volunteer's standing lasts. It starts short, since a second address may be slow to come up.
+    refresh: Duration,
     /// When the latest standing came; `None` while a registration is under way.
     settled: Option<Stamp>,
     standing: Option<Standing>,
@@ -259,6 +284,7 @@ impl Registrar {
             due,
             reminded: due,
             retry: FIRST_RETRY,
+            refresh: NEGLECT / 2,
             settled: None,
             standing: None,
             asking: false,
@@ -319,7 +345,8 @@ impl Registrar {
         }
         // An anchor follows the directory, and so can see when it has been dropped.
         let content = self.confirmation.as_ref().is_some_and(Confirmation::is_listed)
-            && self.settled.is_some_and(|settled| now < settled + REFRESH);
+            && self.standing.is_some_and(Standing::is_listed)
+            && self.settled.is_some_and(|settled| now < settled + ANCHOR_REFRESH);
         if content {
             self.due = now + HOLD_POLL;
             return Vec::new();
@@ -357,6 +384,7 @@ impl Registrar {
                     tracing::error!("this node is {standing}");
                 }
                 (self.standing, self.settled) = (Some(standing), Some(now));
+                self.refresh = REFRESH.min(2 * self.refresh);
                 self.tried.clear();
                 let wait = if self.confirmation.is_some() { ANCHOR_RETRY } else { NEGLECT };
                 (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
@@ -384,7 +412,7 @@ impl Registrar {
     pub fn challenged(&mut self, now: Stamp) {
         let listed_volunteer = self.confirmation.is_none() && self.standing.is_some_and(Standing::is_listed);
         if let Some(settled) = self.settled.filter(|_| listed_volunteer) {
-            self.due = (now + NEGLECT).min(settled + REFRESH).max(self.due);
+            self.due = (now + NEGLECT).min(settled + self.refresh).max(self.due);
         }
     }
 }
@@ -405,8 +433,7 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_replica_that_gives_tickets_and_no_standing_is_passed_over() {
+    fn registrar() -> Registrar {
         let (node, claimed) = (Identity::from_seed([1; 32]), "1,2".parse().unwrap());
         let (circuit_key, endorsement) = (CircuitKey([7; 32]), Endorsement::new(&node, &node.public()));
         let descriptor = Descriptor { port: 1, ipv6: None, circuit_key, claimed, capacity: 9, endorsement };
@@ -425,7 +452,39 @@ mod tests {
             directory,
             witnesses: None,
         };
-        let mut registrar = Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1));
+        Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1))
+    }
+
+    /// Answers its registration, and returns how many seconds pass until the next, while it is being challenged.
+    fn next_after(registrar: &mut Registrar, standing: Standing) -> u64 {
+        let (answer, start) = (Answer::Standing { nonce: registrar.nonce, standing }, registrar.deadline());
+        registrar.handle(registrar.registries[0], &codec::encode(&answer), start);
+        let asks = |&second: &u64| {
+            let now = start + Duration::from_secs(second);
+            registrar.challenged(now);
+            !registrar.poll(now).is_empty()
+        };
+        (1..).find(asks).unwrap()
+    }
+
+    #[test]
+    fn a_listed_anchor_learns_its_standing_at_once_and_keeps_showing_its_address() {
+        let mut registrar = registrar();
+        registrar.hold().confirmation.set_listed(true);
+        assert!(next_after(&mut registrar, Standing::Unchecked) <= 3);
+        assert_eq!(next_after(&mut registrar, Standing::Landmark), 15);
+    }
+
+    #[test]
+    fn a_new_volunteer_soon_offers_its_second_address_again() {
+        let mut registrar = registrar();
+        let waits = [(); 6].map(|()| next_after(&mut registrar, Standing::Volunteer));
+        assert!(waits[0] <= 30 && waits[1..] == [40, 80, 160, 300, 300], "{waits:?}");
+    }
+
+    #[test]
+    fn a_replica_that_gives_tickets_and_no_standing_is_passed_over() {
+        let mut registrar = registrar();
         // They answer in the order of their ports, but for the last, which is dead.
         let attempt = |_| {
             let now = registrar.deadline();

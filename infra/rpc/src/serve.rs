@@ -57,8 +57,8 @@ pub(crate) struct Routes {
     pub fellows: RwLock<Option<Arc<Fellows>>>,
     pub inquirer: RwLock<Option<Arc<Inquirer>>>,
     pub many_calls: RwLock<Option<Allow>>,
-    /// The newest connection from each key.
-    callers: Mutex<HashMap<PublicKey, Connection>>,
+    /// The connections from each key, the newest last.
+    callers: Mutex<HashMap<PublicKey, Vec<Connection>>>,
 }
 
 impl Routes {
@@ -87,7 +87,7 @@ impl Routes {
     }
 
     pub fn caller(&self, key: PublicKey) -> Option<Peer> {
-        self.callers.lock().get(&key).map(|connection| Peer { key, address: connection.remote_address() })
+        self.callers.lock().get(&key)?.last().map(|connection| Peer { key, address: connection.remote_address() })
     }
 
     /// Whether a key may finish its handshake.
@@ -173,12 +173,14 @@ async fn serve_connection(incoming: Incoming, handshake: OwnedSemaphorePermit, r
     if routes.many_calls.read().as_ref().is_some_and(|from| from(&caller)) {
         connection.set_max_concurrent_bi_streams(crate::transport::CALLS_PER_CONNECTION.into());
     }
-    routes.callers.lock().insert(caller, connection.clone());
+    routes.callers.lock().entry(caller).or_default().push(connection.clone());
     while let Ok((reply, request)) = connection.accept_bi().await {
         tokio::spawn(serve_call(routes.clone(), caller, request, reply));
     }
     let mut callers = routes.callers.lock();
-    if callers.get(&caller).is_some_and(|newest| newest.stable_id() == connection.stable_id()) {
+    let others = callers.entry(caller).or_default();
+    others.retain(|other| other.stable_id() != connection.stable_id());
+    if others.is_empty() {
         callers.remove(&caller);
     }
 }

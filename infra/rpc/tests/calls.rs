@@ -210,3 +210,18 @@ async fn only_the_named_callers_may_have_many_calls_under_way() {
     assert_eq!(from_busy, 100);
     assert!(tokio::time::timeout(Duration::from_millis(100), polls.recv()).await.is_err());
 }
+
+#[tokio::test]
+async fn a_key_is_still_connected_once_a_later_connection_of_its_own_has_ended() {
+    let (server, original, copy) = (node(1), node(2), node(2));
+    serve_fill(&server, |_| true);
+    for caller in [&original, &copy] {
+        caller.call(server.peer(), &Fill(1), PATIENCE).await.unwrap();
+    }
+    let last = copy.peer();
+    copy.close();
+    while server.connected(last.key) == Some(last) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(server.connected(last.key), Some(original.peer()));
+}

@@ -136,7 +136,7 @@ mod tests {
 
     use super::*;
     use crate::listing::{Application, Listing};
-    use crate::node::allowance::Allowances;
+    use crate::node::allowance::{Allowances, Change};
     use crate::state::Command;
     use crate::state::tests::{Lone, until};
     use crate::{Event, Fault, Finding, View};
@@ -157,7 +157,9 @@ mod tests {
             let (circuit_key, claimed) = (CircuitKey([run as u8; 32]), "48.86,2.35".parse().unwrap());
             let (ip, now, before) = ([192, 0, 2, 1].into(), start + Duration::from_secs(second), listing.position());
             let mut listed = Vec::new();
-            for &(key, endorsement) in relays.iter().filter(|it| !is_limited || allowances.spend(ip, it.0, now)) {
+            for &(key, endorsement) in
+                relays.iter().filter(|it| !is_limited || allowances.spend(ip, it.0, Change::Restart, now))
+            {
                 let descriptor = Descriptor { port: 7500, ipv6: None, circuit_key, claimed, capacity: 1, endorsement };
                 listing.register(Application { key, ip, descriptor, ticket_position: before }, &Default::default());
                 listed.push(Finding { key, circuit_key, fault: Fault::Silent });

@@ -139,9 +139,20 @@ impl Listing {
             return Some(Standing::Revoked);
         }
         let record = self.records.get(&application.key)?;
-        let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
+        let same = self.is_as_recorded(application)?;
         let heard = !record.is_absent() && !self.unheard.contains(&application.key);
         (same && heard).then(|| self.standing(&application.key, record, roster))
+    }
+
+    /// `None` if its key has no record.
+    pub(crate) fn is_as_recorded(&self, application: &Application) -> Option<bool> {
+        let record = self.records.get(&application.key)?;
+        Some((record.ip, &record.descriptor) == (application.ip, &application.descriptor))
+    }
+
+    pub(crate) fn standing_of(&self, key: &PublicKey, roster: &Roster) -> Option<Standing> {
+        let recorded = || Some(self.standing(key, self.records.get(key)?, roster));
+        self.is_revoked(key).then_some(Standing::Revoked).or_else(recorded)
     }
 
     /// `None` if the ticket is older than what is on record, and the node must ask again.

@@ -16,8 +16,8 @@ use alibi_base::{Hash, Identity, codec};
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_onion::survey::sign;
 use alibi_protocol::signpost::bureau_sign;
-use alibi_records::addresses;
-use alibi_records::registration::{Answer, Request, Standing, Ticket};
+use alibi_records::registration::{Answer, Inquiry, Request, Standing, Ticket};
+use alibi_records::{Scope, addresses};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
 use parking_lot::Mutex;
@@ -78,6 +78,7 @@ impl Sealer {
 }
 
 struct Registry {
+    scope: Scope,
     sealer: Sealer,
     replica: Replica<State>,
     waiting: mpsc::Sender<Waiting>,
@@ -150,7 +151,7 @@ pub fn start(
     let is_listed =
         move |it: &Application| listing.local(|state| state.listing.has_second_address(it)).unwrap_or(false);
     let unchecked = second_address::start(is_listed, move |it| drop(checked.try_send(it)))?;
-    let registry = Registry { sealer, replica, waiting, unchecked };
+    let registry = Registry { scope: Scope::of(address.ip()), sealer, replica, waiting, unchecked };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         let mut listed = Addresses { snapshot: 0, log: addresses::Log::new(rand::random()) };
@@ -169,6 +170,17 @@ pub fn start(
                     && let Ok(Some(sign)) = registry.replica.local(|state| point(state, question, datagram.peer.ip()))
                 {
                     outbox.push(datagram.peer, datagram.local, 0, &sign);
+                }
+                if let Some(Inquiry { nonce, key }) = Inquiry::decode(datagram.bytes)
+                    && let Ok(Some(standing)) =
+                        registry.replica.local(|it| it.listing.standing_of(&key, &it.view.roster))
+                {
+                    outbox.push(
+                        datagram.peer,
+                        datagram.local,
+                        0,
+                        &codec::encode(&Answer::Standing { nonce, standing }),
+                    );
                 }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
@@ -207,6 +219,9 @@ impl Registry {
         let is_anchor = self.replica.local(|state| state.view.roster.surveyed(&registration.key).is_some()).ok()?;
         if is_anchor && !registration.checks_place {
             return registration.is_signed().then_some(Answer::Standing { nonce, standing: Standing::Unchecked });
+        }
+        if !is_anchor && !self.scope.allows(from) {
+            return Some(Answer::Standing { nonce, standing: Standing::PrivateAddress });
         }
         let checks_place = registration.checks_place;
         let descriptor = registration.descriptor.clone();

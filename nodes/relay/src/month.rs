@@ -1,20 +1,22 @@
 //! The monthly cap: a count of bytes that no crash can lower.
 //!
 //! The file always holds a little more than has been used. It is rewritten when the true count catches up with it,
-//! which is about a thousand times a month, and a restart goes on from the file's figure.
+//! which is a few thousand times a month at most, and a restart goes on from the file's figure.
 //!
 //! Any date may be wrong. So the relay follows the date both ways, and remembers the counts of the months that it left.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use alibi_base::files;
+use alibi_base::{Hash, files};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u32 = 1;
 const WRITES_PER_CAP: u64 = 1000;
 const LEAST_ADVANCE_BYTES: u64 = 16 << 10;
+/// The cap may be lowered, so the file is no further ahead than this, or than the same part of the count.
+const AMPLE_ADVANCE_BYTES: u64 = 100_000_000;
 const MONTHS_KEPT: usize = 12;
 /// A relay that runs through midnight sees the new month within this long.
 const NOTICED_WITHIN: Duration = Duration::from_secs(300);
@@ -45,6 +47,8 @@ struct Record {
     /// Whether the date fell back to this month, and did not just go on here after a leap ahead.
     #[serde(default)]
     fell: bool,
+    /// Of all the rest. Releases up to 0.7 wrote none.
+    checksum: Option<Hash>,
 }
 
 pub struct Month {
@@ -61,9 +65,12 @@ impl Month {
     pub fn open(data: &Path, cap_gb: f64, wall: Duration) -> anyhow::Result<Self> {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         let path = data.join("month.toml");
-        let saved = if path.exists() { files::read_toml(&path)? } else { Record::at(wall)? };
+        let saved = if path.try_exists()? { files::read_toml(&path)? } else { Record::at(wall)? };
         if saved.format != FORMAT {
             return Err(files::blame(&path, format!("format {} is not {FORMAT}", saved.format)).into());
+        }
+        if saved.checksum.is_some_and(|checksum| checksum != saved.sum()) {
+            return Err(files::blame(&path, "it is damaged; delete it, which clears this month's count").into());
         }
         let (starts, ends) = saved.span().map_err(|why| files::blame(&path, why))?;
         let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes: saved.bytes, saved, starts, ends };
@@ -84,7 +91,10 @@ impl Month {
         self.saved.seen_s = wall.as_secs();
         self.used_bytes += if self.is_spent() { 0 } else { bytes };
         if turns || self.used_bytes > self.saved.bytes {
-            self.saved.bytes = self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).max(LEAST_ADVANCE_BYTES);
+            let most_bytes = AMPLE_ADVANCE_BYTES.max(self.used_bytes / WRITES_PER_CAP);
+            self.saved.bytes =
+                self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).clamp(LEAST_ADVANCE_BYTES, most_bytes);
+            self.saved.checksum = Some(self.saved.sum());
             files::write_toml(&self.path, &self.saved)
                 .with_context(|| format!("cannot keep the monthly cap without writing {}", self.path.display()))?;
         }
@@ -125,6 +135,10 @@ impl Record {
             arrived_s: wall.as_secs(),
             ..Self::default()
         })
+    }
+
+    fn sum(&self) -> Hash {
+        Hash::of("alibi month 1", &Self { checksum: None, ..self.clone() })
     }
 
     fn span(&self) -> Result<(Duration, Duration), jiff::Error> {
@@ -273,15 +287,20 @@ mod tests {
         assert!(error.contains("month.toml: format 2 is not 1"), "{error}");
     }
 
-    /// The file has no checksum.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_flipped_bit_does_not_lower_the_count() {
+    fn a_lower_cap_is_not_charged_for_the_higher_one() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), at("2031-12-15T00:00:00Z"));
+        Month::open(folder.path(), 500_000.0, now).unwrap().count(5_000, now).unwrap();
+        assert!(Month::open(folder.path(), 500.0, now).unwrap().used_bytes <= 500_005_000);
+    }
+
+    #[test]
+    fn a_flipped_bit_does_not_lower_the_count() {
         let (folder, now) = (tempfile::tempdir().unwrap(), at("2031-12-15T00:00:00Z"));
         Month::open(folder.path(), 1.0, now).unwrap().count(900_000_000, now).unwrap();
         let path = folder.path().join("month.toml");
         std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("bytes = 9", "bytes = 1")).unwrap();
         let is_lower = Month::open(folder.path(), 1.0, now).is_ok_and(|month| month.used_bytes < 900_000_000);
-        assert!(!is_lower, "a known issue");
+        assert!(!is_lower);
     }
 }

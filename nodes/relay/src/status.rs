@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use alibi_base::{Hash, Home, Identity, PublicKey, codec};
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_records::registration::Standing;
+use alibi_records::Network;
+use alibi_records::registration::{Answer, Inquiry, Standing};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
@@ -57,24 +58,47 @@ pub(crate) fn query(identity: &Identity) -> [u8; QUERY_BYTES] {
     query
 }
 
+/// The first answer that `read` takes.
+fn exchange<T>(
+    socket: &Socket,
+    peers: &[SocketAddr],
+    question: &[u8],
+    attempts: usize,
+    read: impl Fn(SocketAddr, &[u8]) -> Option<T>,
+) -> std::io::Result<Option<T>> {
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    for _ in 0..attempts {
+        peers.iter().for_each(|peer| outbox.push(*peer, None, 0, question));
+        socket.send(&mut outbox);
+        socket.receive(&mut inbox, Some(QUERY_TIMEOUT))?;
+        if let Some(answer) = inbox.datagrams().find_map(|answer| read(answer.peer, answer.bytes)) {
+            return Ok(Some(answer));
+        }
+    }
+    Ok(None)
+}
+
 impl Status {
-    /// Asks the relay of a home. `None` means that it is not running.
+    /// Asks the relay of a home, and the directory whether it is still listed. `None` means that it is not running.
     pub fn ask(home: &Home) -> anyhow::Result<Option<Self>> {
         let (mut relay, query) = (Config::of(home)?.listen, query(&home.identity()?));
         let socket = Socket::bind(SocketAddr::new(relay.ip(), 0))?;
         if socket.local_addr().ip().is_unspecified() {
             relay.set_ip(if relay.is_ipv4() { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Ipv6Addr::LOCALHOST.into() });
         }
-        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
-        for _ in 0..QUERY_ATTEMPTS {
-            outbox.push(relay, None, 0, &query);
-            socket.send(&mut outbox);
-            socket.receive(&mut inbox, Some(QUERY_TIMEOUT))?;
-            if let Some(answer) = inbox.datagrams().find(|answer| answer.peer == relay) {
-                return codec::decode(answer.bytes).map(Some).context("the relay runs another release; restart it");
-            }
+        let from_relay = |from, bytes: &[u8]| (from == relay).then(|| codec::decode::<Self>(bytes));
+        let Some(status) = exchange(&socket, &[relay], &query, QUERY_ATTEMPTS, from_relay)? else { return Ok(None) };
+        let mut status = status.context("the relay runs another release; restart it")?;
+        if status.standing.is_some_and(Standing::is_listed) {
+            let inquiry = Inquiry { nonce: rand::random(), key: status.key };
+            let standing = |_, bytes: &[u8]| match codec::decode(bytes) {
+                Ok(Answer::Standing { nonce, standing }) if nonce == inquiry.nonce => Some(standing),
+                _ => None,
+            };
+            let registries = Network::of(home)?.registries();
+            status.standing = exchange(&socket, &registries, &inquiry.encode(), 1, standing)?.or(status.standing);
         }
-        Ok(None)
+        Ok(Some(status))
     }
 
     pub fn is_resting(&self) -> bool {
@@ -97,7 +121,7 @@ impl Status {
                     "no surveyor has reached it lately: open UDP port {port} in the firewall, and forward it at the router"
                 )
             }
-            Some(Standing::Silent) => Standing::Silent.to_string(),
+            Some(silent @ Standing::Silent) => format!("{silent}; check that outgoing UDP is allowed to every address"),
             Some(_) if !self.knows_next_hops => {
                 "the directory has not told it where the other nodes are, so it forwards nothing: check that its line \
                  passes UDP packets of 1,200 bytes, and that you run the operator's release"

@@ -238,7 +238,8 @@ impl Prospects {
     /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
     pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
         // These say nothing of another instance, even in the same place.
-        let is_its_own = matches!(refusal.cause, Cause::UnknownEndpoint | Cause::UnsteadyEndpoint);
+        let is_its_own =
+            matches!(refusal.cause, Cause::UnknownEndpoint | Cause::UnsteadyEndpoint | Cause::UnsurveyedEndpoint);
         let is_general = matches!(
             refusal.cause,
             Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_) | Cause::NoPlanner | Cause::OverShare

@@ -63,6 +63,8 @@ pub enum Cause {
     TownInside(Vec<Country>),
     /// Her session has stopped every circuit that could prove, and never uses one of those again.
     AllStopped,
+    /// The endpoint has only a proved disc, which the policy rules out. That says little of where it is.
+    UnsurveyedEndpoint,
 }
 
 impl Cause {
@@ -113,6 +115,7 @@ impl Cause {
                 "restart the command to try them afresh, or tell the operator that more relays are needed"
             }
             Self::UnsteadyEndpoint => "tell the operator",
+            Self::UnsurveyedEndpoint => "ask the operator to survey it again",
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
             Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
@@ -197,6 +200,10 @@ impl fmt::Display for Cause {
             Self::UnsteadyEndpoint => {
                 write!(out, "that bureau's host is not stated to be steady, so no proof may rest on its clock")
             }
+            Self::UnsurveyedEndpoint => write!(
+                out,
+                "that bureau has not been surveyed since it rebooted, so its place is too uncertain for this policy"
+            ),
             Self::Unplaced => write!(out, "no relay answered your pings, so the planner cannot tell where you are"),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => {

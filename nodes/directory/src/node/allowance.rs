@@ -2,7 +2,7 @@
 //!
 //! Only the leader counts, in memory. A new one starts afresh, which a volunteer cannot bring about.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,8 @@ use crate::state::{Command, State};
 const EARNED_EVERY: Duration = Duration::from_secs(60);
 /// It can save up enough for the most relays that it may have to restart three times, and the reserve.
 const MOST: usize = 256;
-/// The last of these are for relays that have made few of the others, so one that keeps restarting shuts out no neighbour.
+/// The last of these are for known relays that have made few of the others, so one that keeps restarting, or making keys,
+/// shuts out no neighbour.
 const RESERVE: usize = 64;
 /// Few is less than this many, or than this part of another relay's.
 const FEW: usize = 4;
@@ -33,6 +34,17 @@ struct Debt {
     changes: Vec<PublicKey>,
     /// When it began to earn the oldest.
     since: Instant,
+    /// Those whose returns its last charge for one has covered.
+    returned: HashSet<PublicKey>,
+}
+
+/// How a registration differs from what is on record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    NewKey,
+    Restart,
+    /// The same run is back from a silence. A line that fails silences all at its address, so they share one charge.
+    Return,
 }
 
 /// A volunteer whose address has changed too often is told that it is full, and asks again later.
@@ -41,12 +53,16 @@ pub async fn register(
     allowances: &Mutex<Allowances>,
     all: Vec<Application>,
 ) -> Result<Vec<Option<Standing>>, Unavailable> {
-    let is_free = |state: &State, it: &Application| {
-        state.view.roster.is_node(&it.key) || state.listing.settled(it, &state.view.roster).is_some()
+    let change = |state: &State, it: &Application| match state.listing.is_as_recorded(it) {
+        _ if state.view.roster.is_node(&it.key) || state.listing.settled(it, &state.view.roster).is_some() => None,
+        None => Some(Change::NewKey),
+        Some(false) => Some(Change::Restart),
+        Some(true) => Some(Change::Return),
     };
-    let free = replica.local(|state| Vec::from_iter(all.iter().map(|it| is_free(state, it))))?;
-    let spend = |it: &Application| allowances.lock().spend(it.ip, it.key, Instant::now());
-    let allowed = Vec::from_iter(all.iter().zip(&free).map(|(it, &is_free)| is_free || spend(it)));
+    let changes = replica.local(|state| Vec::from_iter(all.iter().map(|it| change(state, it))))?;
+    let spend = |it: &Application, change| allowances.lock().spend(it.ip, it.key, change, Instant::now());
+    let allowed = Vec::from_iter(all.iter().zip(&changes).map(|(it, change)| change.is_none_or(|own| spend(it, own))));
+    let free = changes.iter().map(|change| matches!(change, None | Some(Change::Return)));
     let taken = all.iter().zip(&allowed).filter(|(_, allowed)| **allowed).map(|(it, _)| it.clone());
     let outcome = replica.propose(&Command::Register(taken.collect())).await;
     let mut standings = outcome.iter().flatten().copied();
@@ -63,11 +79,15 @@ pub async fn register(
 
 impl Allowances {
     /// Counts a change, unless the address has none to spare.
-    pub fn spend(&mut self, ip: IpAddr, relay: PublicKey, now: Instant) -> bool {
+    pub fn spend(&mut self, ip: IpAddr, relay: PublicKey, change: Change, now: Instant) -> bool {
         if self.0.len() >= MOST_ADDRESSES {
             self.0.clear();
         }
-        let Debt { changes, since } = self.0.entry(ip).or_insert(Debt { changes: Vec::new(), since: now });
+        let Debt { changes, since, returned } =
+            self.0.entry(ip).or_insert(Debt { changes: Vec::new(), since: now, returned: HashSet::new() });
+        if change == Change::Return && (1..MOST).contains(&returned.len()) && returned.insert(relay) {
+            return true;
+        }
         let earned = (now.duration_since(*since).as_secs() / EARNED_EVERY.as_secs()).min(changes.len() as u64);
         changes.drain(..earned as usize);
         *since = if changes.is_empty() { now } else { *since + EARNED_EVERY * earned as u32 };
@@ -76,8 +96,12 @@ impl Allowances {
             changes.iter().for_each(|key| *counts.entry(key).or_default() += 1);
             counts.get(&relay).is_none_or(|&own| own < FEW || counts.values().any(|&other| FEW * own < other))
         };
-        let allowed = changes.len() < MOST - RESERVE || changes.len() < MOST && has_made_few();
+        let allowed =
+            changes.len() < MOST - RESERVE || changes.len() < MOST && change != Change::NewKey && has_made_few();
         changes.extend(allowed.then_some(relay));
+        if allowed && change == Change::Return {
+            *returned = [relay].into();
+        }
         allowed
     }
 
@@ -125,7 +149,12 @@ mod tests {
     fn a_relay_that_keeps_restarting_shuts_out_only_itself() {
         let (mut allowances, start) = (Allowances::default(), Instant::now());
         let mut spend = |host: u8, relay: u8, second: u64| {
-            allowances.spend([192, 0, 2, host].into(), PublicKey([relay; 32]), start + Duration::from_secs(second))
+            allowances.spend(
+                [192, 0, 2, host].into(),
+                PublicKey([relay; 32]),
+                Change::Restart,
+                start + Duration::from_secs(second),
+            )
         };
         assert_eq!((0..3600).filter(|&second| spend(1, 0, second)).count(), MOST - RESERVE + 59);
         assert!((0..63).all(|change| spend(1, 1 + change / 21, 3599)));
@@ -134,12 +163,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_relay_that_keeps_making_new_keys_shuts_out_no_neighbour() {
+    fn a_relay_that_keeps_making_new_keys_shuts_out_no_neighbour() {
         let (mut allowances, ip, now) = (Allowances::default(), [192, 0, 2, 1].into(), Instant::now());
         for key in 0..2 * MOST {
-            allowances.spend(ip, PublicKey(std::array::from_fn(|at| key.to_le_bytes()[at % 2])), now);
+            allowances.spend(ip, PublicKey(std::array::from_fn(|at| key.to_le_bytes()[at % 2])), Change::NewKey, now);
         }
-        assert!(allowances.spend(ip, PublicKey([255; 32]), now), "a known issue");
+        assert!(allowances.spend(ip, PublicKey([255; 32]), Change::Restart, now));
+    }
+
+    #[test]
+    fn an_outage_costs_its_address_one_change_however_many_relays_it_silenced() {
+        let (mut allowances, ip, now) = (Allowances::default(), [192, 0, 2, 1].into(), Instant::now());
+        let mut all_return = || (0..64).all(|relay| allowances.spend(ip, PublicKey([relay; 32]), Change::Return, now));
+        assert_eq!((0..MOST).take_while(|_| all_return()).count(), MOST - RESERVE);
     }
 }

@@ -39,6 +39,9 @@ const WITNESSES: usize = 2;
 /// How long they must have missed it. Dropping an anchor ends every circuit through it, so that waits longer.
 const VOLUNTEER_GRACE_S: u32 = 5;
 const ANCHOR_GRACE_S: u32 = 45;
+/// Any answer clears a node, and a watcher asks several times within this. So after this much longer one surveyor's word is
+/// enough: the others are not reporting, or there are none.
+const UNCONTRADICTED_S: u32 = 60;
 /// A relay with more delay than this says nothing useful about its links.
 const CLEAN_DELAY_US: f32 = 1_000.0;
 
@@ -209,9 +212,12 @@ impl Map {
                 (WITNESSES.min(surveyors), VOLUNTEER_GRACE_S)
             };
             let last_needed = witnesses.checked_sub(1).and_then(|index| node.missed_by.get(index));
-            if last_needed.is_some_and(|&(_, since_s)| self.now_s - since_s >= grace_s) {
+            let has_lasted = |miss: Option<&(_, u32)>, wait_s| miss.is_some_and(|miss| self.now_s - miss.1 >= wait_s);
+            let is_uncontradicted = has_lasted(node.missed_by.first(), grace_s + UNCONTRADICTED_S);
+            if has_lasted(last_needed, grace_s) || is_uncontradicted {
                 // If the report is lost, the surveyors say so again.
-                node.missed_by.truncate(witnesses - 1);
+                node.missed_by.truncate(witnesses.saturating_sub(1));
+                node.missed_by.iter_mut().for_each(|(_, since_s)| *since_s = self.now_s);
                 silent.push(node.entry.clone());
             }
             if is_stale {

@@ -25,7 +25,7 @@ impl Planning {
             return cause(request.goal.policy.countries_touched(disc));
         }
         if her.surely(|disc| bounds.is_beside_bureau(disc)).is_some() {
-            return Cause::SameCountry;
+            return search.scene.setting.if_surveyed(Cause::SameCountry);
         }
         let mut would_do = |shunned, ipv6_only, least| {
             let works = |search: &Search| search.promise() >= least && !search.routes(least, random).is_empty();

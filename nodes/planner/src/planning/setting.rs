@@ -97,9 +97,14 @@ impl<'a> Setting<'a> {
     pub fn hopeless(&self) -> Option<Cause> {
         let (policy, endpoint) = (&self.request.goal.policy, disc(self.endpoint));
         if self.bounds.forbids(endpoint) {
-            return Some(Cause::EndpointInside(policy.countries_touched(endpoint)));
+            return Some(self.if_surveyed(Cause::EndpointInside(policy.countries_touched(endpoint))));
         }
         (!self.endpoint.entry.is_steady()).then_some(Cause::UnsteadyEndpoint)
+    }
+
+    /// For a cause that says where the bureau is.
+    pub fn if_surveyed(&self, cause: Cause) -> Cause {
+        if self.endpoint.entry.root().is_none() { cause } else { Cause::UnsurveyedEndpoint }
     }
 
     pub fn is_twice(&self) -> bool {

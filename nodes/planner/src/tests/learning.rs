@@ -100,8 +100,17 @@ fn it_takes_two_surveyors_to_have_a_relay_dropped() {
     network.map.surveyed(&key(5), &silence);
     assert_eq!(dropped(&mut network.map), []);
     assert_eq!(network.share_of(0..2), 0.0);
-    network.map.surveyed(&key(ENDPOINT), &silence[..1]);
+    network.map.surveyed(&key(ENDPOINT), &[silence[0], Timing { node: id(1), heard: Heard::Far { rtt_us: 20_000 } }]);
     assert_eq!(dropped(&mut network.map), [key(0)]);
+}
+
+#[test]
+fn one_surveyors_word_is_enough_once_nobody_has_contradicted_it_for_a_minute() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&landmark(200, MADRID));
+    network.map.surveyed(&key(ENDPOINT), &[0, 1].map(|number| Timing { node: id(number), heard: Heard::Nothing }));
+    network.map.surveyed(&key(200), &[Timing { node: id(1), heard: Heard::Far { rtt_us: 9_000 } }]);
+    assert_eq!(Vec::from_iter((0..65).flat_map(|_| network.map.tick()).map(|entry| entry.key)), [key(0)]);
 }
 
 #[test]
@@ -309,4 +318,16 @@ fn one_clients_reports_on_circuits_that_nobody_built_get_no_honest_relay_shunned
     (0..50).for_each(|_| network.map.heard(&Report::new(&key(0), slander)));
     let share = network.share_of(0..3);
     assert!(share > 0.01, "their share of 3% fell to {share}");
+}
+
+#[test]
+fn a_bureau_whose_proved_disc_reaches_a_country_is_not_said_to_be_there() {
+    let mut network = Iberia::new(|_, _| {});
+    let mut bureau = endpoint(300, "madrid", MADRID);
+    let Kind::Endpoint { surveyed, root, .. } = &mut bureau.kind else { unreachable!() };
+    surveyed.radius_m = 900_000;
+    *root = Some(alibi_records::snapshot::Root { anchor: key(ENDPOINT), survey: 1, timers: Vec::new() }.into());
+    network.map.list(&bureau);
+    let refused = refusal(network.answer(&Request::new(Goal { endpoint: key(300), ..goal(LISBON, &["FR"], false) })));
+    assert_eq!(refused.cause, Cause::UnsurveyedEndpoint);
 }
