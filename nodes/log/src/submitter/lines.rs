@@ -114,7 +114,7 @@ impl Lines {
             };
             let other = tokio::select! {
                 biased;
-                outcomes = line.save(batch) => return outcomes,
+                outcomes = line.save(batch) => return line.mind_lag(batch, outcomes),
                 other = other => other,
             };
             line = other;
@@ -210,6 +210,19 @@ impl Line {
     ) -> Result<(), NotSaved> {
         let trial = Trial { snapshot: self.directory.view().snapshot(), client, opening };
         self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
+    }
+
+    /// A shard that is cut off from the directory answers at once, and saves nothing under a newer snapshot.
+    fn mind_lag(
+        self: &Arc<Self>,
+        batch: &[Waiting],
+        outcomes: Vec<Result<Saved, NotSaved>>,
+    ) -> Vec<Result<Saved, NotSaved>> {
+        let mut lagging = batch.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Err(NotSaved::Lagging)));
+        if lagging.any(|(waiting, _)| waiting.since.elapsed() >= SHARD_SILENCE) && self.put_on_trial() {
+            tracing::warn!(self.shard, "a log shard lags the directory; its runs go to another, if there is one");
+        }
+        outcomes
     }
 
     /// Ends once the shard has answered nothing for [`SHARD_SILENCE`] from now on. It is then down.

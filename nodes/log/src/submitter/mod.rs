@@ -67,6 +67,8 @@ struct Waiting {
     context: Arc<Context>,
     credential: Credential,
     run: Run,
+    /// When it was first submitted.
+    since: Instant,
     answer: oneshot::Sender<Result<Saved, NotSaved>>,
 }
 
@@ -119,12 +121,12 @@ impl Submitter {
         // Full runs come so fast that waiting would fill her outbox.
         let mut patience = if run.claims().len() < MAX_CLAIMS { patience.min(LEISURE) } else { Duration::ZERO };
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
-        let mut lag_waits = LAG_WAITS_MS.into_iter();
+        let (mut lag_waits, since) = (LAG_WAITS_MS.into_iter(), Instant::now());
         loop {
             // A shard that is cut off from the directory would not know of her revocation.
             let credential = self.credential(context.session.client).await?;
             let (answer, answered) = oneshot::channel();
-            let waiting = Waiting { context: context.clone(), credential, run: run.clone(), answer };
+            let waiting = Waiting { context: context.clone(), credential, run: run.clone(), since, answer };
             queue.runs.push_patient(waiting, 1, std::mem::take(&mut patience));
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
                 (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,

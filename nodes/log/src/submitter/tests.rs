@@ -97,7 +97,12 @@ async fn another_shard_saves_the_runs_of_one_that_is_down_within_three_seconds()
         node.serve(|_| true, |_, _: Open| pending());
         node.serve(|_| true, |_, _: Trial| pending());
     };
-    for fail in [Node::close, hang] {
+    let lag = |node: &Node| {
+        node.serve(|_| true, |_, call: Submit| ready(Ok(vec![Err(NotSaved::Lagging); call.runs.len()])));
+        // Only the trial that vouches for a claim is an opening, and that names no snapshot.
+        node.serve(|_| true, |_, trial: Trial| ready(Ok(trial.opening.then_some(()).ok_or(NotSaved::Lagging))));
+    };
+    for fail in [Node::close, hang, lag] {
         let (client, shards) =
             (Identity::generate(), [(); 2].map(|()| [(); 3].map(|()| saving_replica(&Arc::default()))));
         let ((_directory, submitter), context) =
