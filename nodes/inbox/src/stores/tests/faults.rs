@@ -1,5 +1,8 @@
 use std::time::Duration;
 
+use alibi_base::Hash;
+use alibi_protocol::upload::{Answer, Manifest};
+
 use super::disk::Mode;
 use super::{Item, Site};
 use crate::item::{ADOPTED, MESSAGES};
@@ -203,4 +206,39 @@ fn a_copy_that_arrives_after_its_removal_does_not_stay() {
     let item = site.message(1).unwrap();
     site.remove(&item).unwrap();
     assert!(site.message(1).is_err() && !site.disks.iter().any(|disk| disk.has(&item)));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_inbox_whose_only_folder_is_dead_takes_a_file_for_its_buckets() {
+    let (mut stores, in_the_way) = (Site::new(3).inbox, tempfile::NamedTempFile::new().unwrap());
+    stores.0[0] = crate::stores::in_folder(in_the_way.path()).unwrap();
+    let manifest = Manifest { name: "a".into(), size: 1, sha256: Hash::ZERO };
+    let answer = crate::uploads::Uploads::new(stores).offer(manifest.id(&Hash::ZERO), manifest, &Default::default());
+    assert!(matches!(answer, Answer::Missing { .. }), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_message_that_only_buckets_took_survives_their_losing_what_they_had_not_synced() {
+    let site = Site::new(3);
+    site.disks[0].0.lock().is_folder = true;
+    site.disks[0].set(Mode::Full);
+    let Ok(item) = site.message(1) else { return };
+    site.disks[1..].iter().for_each(|bucket| bucket.spoil(&item.path, Some(&[0; 9])));
+    site.tend();
+    assert!(site.misses(&item));
+    assert!(site.disks.iter().any(|disk| disk.has(&item)), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left_is_down() {
+    let site = Site::new(3);
+    let item = site.message(1).unwrap();
+    site.disks[..2].iter().for_each(|disk| disk.0.lock().objects.clear());
+    site.disks[2].set(Mode::Down);
+    site.refill();
+    assert!(site.misses(&item));
+    assert!(site.command().back_up().is_err(), "a known issue");
 }
