@@ -10,6 +10,6 @@ Case: `record/cut-off-instance-blames-planners`.
 
 **Fix.** Unless she has a plan left, she takes the instance that asked for ailing, and tries up to three others.
 
-**Tests.** `she_hears_that_no_planner_answers_only_once_another_instance_has_said_so_too`.
+**Tests.** `she_is_not_told_at_once_that_no_planner_answers_if_another_instance_may_reach_one`.
 
 **Cost.** With every planner down, the refusal comes later.

@@ -101,18 +101,19 @@ fn a_refusal_that_names_a_bureau_newer_than_her_contacts_waits_for_them_but_not_
 }
 
 #[test]
-fn she_hears_that_no_planner_answers_only_once_another_instance_has_said_so_too() {
-    let mut sim = Sim::new(1, |_| {});
-    let hers = sim.bureau.listed[ENDPOINT].clone();
-    let other = Entry { key: Identity::from_seed([77; 32]).public(), ..hers.clone() };
-    sim.bureau.listed.push(other.clone());
-    sim.bureau.planner_down = true;
-    sim.core.dialer.cache(Contacts::sample(sim.bureau.listed.iter(), 0));
-    sim.core.list_bureaus();
-    (0..3).for_each(|_| sim.core.prospects.failed(other.key));
-    let offer = sim.offer();
-    while sim.bureau.plans_asked == 0 || sim.core.progress.goal().is_none_or(|goal| goal.endpoint == hers.key) {
-        sim.run(super::LINK);
-        assert!(sim.history().get(&offer).is_none_or(|trip| trip.refused.is_none()));
+fn she_is_not_told_at_once_that_no_planner_answers_if_another_instance_may_reach_one() {
+    for has_another in [false, true] {
+        let mut sim = Sim::new(1, |_| {});
+        let other = Entry { key: Identity::from_seed([77; 32]).public(), ..sim.bureau.listed[ENDPOINT].clone() };
+        sim.bureau.listed.extend(has_another.then_some(other));
+        sim.bureau.planner_down = true;
+        sim.core.dialer.cache(Contacts::sample(sim.bureau.listed.iter(), 0));
+        sim.core.list_bureaus();
+        let offer = sim.offer();
+        while sim.bureau.plans_asked == 0 {
+            sim.run(super::LINK);
+        }
+        sim.run(10 * super::LINK);
+        assert_eq!(sim.history().get(&offer).is_none_or(|trip| trip.refused.is_none()), has_another);
     }
 }
