@@ -24,6 +24,8 @@ use crate::{Folder, Session};
 
 /// Is there from the start of a change until the operator has been told of it.
 const CHANGING: &str = "changing-keys.toml";
+/// Is there from a restore that had to put earlier keys back to use until the next change.
+const PUT_BACK: &str = "keys/put-back";
 /// A new network's keys, and their spares.
 const FIRST_PAIRS: usize = 2;
 /// For those who may be down.
@@ -95,6 +97,7 @@ impl Session {
                 }
             })?;
         }
+        let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
         self.present_keys().await?;
         tell(resumed);
         // Nothing may follow that could fail, or take long enough to be interrupted.
@@ -122,9 +125,23 @@ impl Folder {
             }
         };
         let lists = [&self.network.snapshot_keys, &self.network.log_keys];
-        let keys = lists.into_iter().filter_map(|keys| keys.iter().nth_back(usize::from(only_spares)));
         let held = |key: &PublicKey| Identity::read(&self.key_path(key)).is_ok_and(|secret| secret.public() == *key);
-        keys.map(|key| held(key).then_some(*key).ok_or_else(|| files::blame(&self.key_path(key), advice))).collect()
+        let may_be_earlier = only_spares && self.home().path().join(PUT_BACK).exists();
+        let to_use = |keys: &Vec<PublicKey>| {
+            let mut older = keys.iter().rev().skip(usize::from(only_spares)).copied();
+            let key = older.next()?;
+            let found = Some(key).filter(held).or_else(|| older.find(held).filter(|_| may_be_earlier));
+            Some(found.ok_or_else(|| files::blame(&self.key_path(&key), advice)))
+        };
+        lists.into_iter().filter_map(to_use).collect()
+    }
+
+    /// For a restore by a folder that lacks the keys in use. Returns what to tell the operator.
+    pub(crate) fn put_back_keys(&self) -> std::io::Result<String> {
+        files::write_durably(&self.home().path().join(PUT_BACK), &[])?;
+        Ok("This folder lacks the signing keys in use, so these replicas keep their earlier ones. To retire those again, run \
+            `alibi admin change-keys --only-spares`, hand out network.toml, and run `alibi admin change-keys`."
+            .into())
     }
 
     /// One for snapshots and one for checkpoints.

@@ -185,3 +185,14 @@ fn a_witness_refuses_any_setting() {
     network.start_node(WITNESS);
     network.await_log(WITNESS, "`listen`");
 }
+
+#[test]
+fn an_audit_outlasts_the_last_witness_that_her_file_names() {
+    let (mut network, runtime) = (Network::start(), tokio::runtime::Runtime::new().unwrap());
+    network.add_editor("eve");
+    let (file, key) = (network.keys(), alibi_base::Home::new(network.path("eve")).identity().unwrap());
+    network.grow_witnesses();
+    let shards = runtime.block_on(alibi_log::Shards::find(&file, &key)).unwrap();
+    network.kill(WITNESS);
+    assert_eq!(runtime.block_on(shards.registers_now()).unwrap().len(), 2);
+}

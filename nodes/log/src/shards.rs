@@ -88,7 +88,8 @@ impl Shards {
 
     /// Every register once more, as of now.
     pub async fn registers_now(&self) -> anyhow::Result<BTreeMap<GroupName, Held>> {
-        Ok(read_registers(&self.node, &self.network).await?.groups())
+        let witnesses = Some(self.witnesses.clone().knowing(self.witnesses.generation));
+        Ok(read_registers(&self.node, &Network { witnesses, ..self.network.clone() }).await?.groups())
     }
 
     /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.
