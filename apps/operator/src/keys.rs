@@ -20,6 +20,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::session::UNREAD;
+use crate::unfinished::sync_folder;
 use crate::{Folder, Session};
 
 /// Is there from the start of a change until the operator has been told of it.
@@ -100,8 +101,8 @@ impl Session {
         let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
         self.present_keys().await?;
         tell(resumed);
-        // Nothing may follow that could fail, or take long enough to be interrupted.
-        Ok(fs::remove_file(mark)?)
+        // She has been told, so from here on the same command is a new order.
+        Ok(fs::remove_file(mark).and_then(|()| sync_folder(folder.home().path()))?)
     }
 }
 

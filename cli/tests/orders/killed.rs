@@ -110,12 +110,21 @@ fn init_and_change_keys() {
         killed
     });
     [WITNESS, "directory-7000"].iter().for_each(|name| network.start_node(name));
+    let mut kills_in_the_last_sync = 0;
     network.at_each_write(|write| {
         let before = network.keys().log_keys.len();
-        let killed = network.survives(write, "admin change-keys", None);
+        let first = Ran::from(network.killed_at(write, "admin change-keys").output().unwrap());
+        let is_marked = network.path(FOLDER).join("changing-keys.toml").exists();
+        let (killed, is_over) = (first.code.is_none(), first.out.contains("before the next change") && !is_marked);
+        assert!(killed || first.code == Some(0) && is_over, "{first:?}");
+        kills_in_the_last_sync += usize::from(killed && is_over);
+        if !is_over {
+            network.say("admin change-keys").ok();
+        }
         assert_eq!((network.check_homes().len(), network.keys().log_keys.len()), (5, before + 1), "write {write}");
         killed
     });
+    assert_eq!(kills_in_the_last_sync, 1, "a power cut could bring the mark back");
 }
 
 #[test]
@@ -231,9 +240,12 @@ fn replacements_of_witnesses_that_overlap_each_take_effect_once() {
                     network.start_node(&name);
                 }
             }
-            if ran.out.contains("have changed") {
+            let is_marked = |key| network.path(FOLDER).join(format!("pending/witness-{key}")).exists();
+            if ran.out.contains("have changed") && (ran.code.is_some() || !listed.is_some_and(is_marked)) {
                 assert!(network.keys().witnesses.unwrap().has(&listed.unwrap()));
-                (old != new).then(|| network.kill(&format!("witness-{old}")));
+                if old != new && network.names().contains(&format!("witness-{old}")) {
+                    network.kill(&format!("witness-{old}"));
+                }
                 orders.remove(which);
             }
         }

@@ -61,6 +61,16 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
     let told = network.say(&format!("admin restore backup --group directory --home {copy}")).ok();
     let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
     assert!(alibi_records::Network::of(&Home::new(network.path(home))).unwrap() == network.keys());
+
+    // The keys that it had to put back can be retired again.
+    for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
+        network.spawn(home.rsplit('/').next().unwrap(), &["directory", "--home", home]);
+    }
+    eventually("the directory", || network.say(&format!("admin members --home {copy}")).out.find("tower").ok_or(()));
+    [" --only-spares", ""]
+        .iter()
+        .for_each(|it| drop(network.say(&format!("admin change-keys{it} --home {copy}")).ok()));
+    assert!(!network.keys().snapshot_keys.contains(&Home::new(network.path(home)).signing_key().unwrap().public()));
 }
 
 #[test]
@@ -121,4 +131,19 @@ fn keys_are_changed_again_after_the_folder_with_the_spares_was_lost() {
     change("").ok();
     assert_eq!(Some(&keys().1), listed.last());
     assert!(!network.keys().log_keys.contains(&keys().1));
+}
+
+#[test]
+fn a_folder_that_missed_a_new_replica_of_a_shard_fills_no_home_of_the_removed_one() {
+    let mut network = Network::start();
+    let (copy, address) = (network.copy_folder(), network.address(7102));
+    network.kill("log-7102");
+    let replace = format!("admin replace-replica {address} --new {address} --wait-s");
+    network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+    network.start_node("log-7102");
+    network.say(&format!("{replace} 60")).ok();
+    network.say("admin backup backup").ok();
+    network.kill_replicas();
+    let restore = format!("admin restore backup --group directory --group log-0 --home {copy}");
+    network.say(&restore).fails(2, "from before log-0 changed its replicas");
 }

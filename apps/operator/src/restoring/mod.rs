@@ -69,7 +69,7 @@ impl Session {
     pub async fn restore(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
         let _still = hold_still(&asked.source)?;
         let registers = self.registers().await?.groups();
-        self.learn_of_voters(&registers).await?;
+        let is_current = self.learn_of_voters(&registers).await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
@@ -92,6 +92,9 @@ impl Session {
         self.folder.keys_unless_outdated(&legacy_in(register)?.key_changes)?;
         self.check_keys_by(directory.or(backed_up.as_deref()), &heard.answering()).await?;
         directory.map(|copy| self.folder.check_directory(copy, register, asked)).transpose()?;
+        if !is_current {
+            self.folder.check_shards(&copies, directory, &registers)?;
+        }
         let now = choose_time(&copies, &heard, &tell)?;
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
@@ -115,7 +118,7 @@ impl Session {
             }
         }
         if !folder.has_keys_in_use() {
-            tell("This folder lacks the signing keys in use, so these replicas keep their earlier ones.".into());
+            tell(folder.put_back_keys()?);
         }
         let mut moves = Vec::new();
         for copy in &copies {
@@ -150,17 +153,14 @@ impl Session {
         folder.fill_homes(&copies, &moves, archive.as_deref(), start + rand::random_range(0..SPREAD), tell).await
     }
 
-    /// A folder that lacks a shard's voter is old, and must not move the shard to replicas that were removed. Only a
-    /// directory that runs can bring it up to date.
-    async fn learn_of_voters(&self, registers: &BTreeMap<GroupName, Held>) -> anyhow::Result<()> {
-        let is_old = |group: &Group| {
-            let voters = registers.get(&group.name()).map(Held::voters).unwrap_or_default();
-            group.shard.is_some() && voters.iter().any(|voter| !group.members.contains(voter))
+    /// A folder that differs from a shard's voters may be old, and must not move the shard to replicas that were removed.
+    /// Only a directory that runs can bring it up to date. Returns whether it is sure to be.
+    async fn learn_of_voters(&self, registers: &BTreeMap<GroupName, Held>) -> anyhow::Result<bool> {
+        let differs = |group: &Group| {
+            let voters = registers.get(&group.name()).filter(|_| group.shard.is_some()).map(Held::voters);
+            voters.is_some_and(|voters| BTreeSet::from_iter(&voters) != BTreeSet::from_iter(&group.members))
         };
-        if self.folder.groups()?.iter().any(is_old) {
-            let _ = self.view().await;
-        }
-        Ok(())
+        Ok(!self.folder.groups()?.iter().any(differs) || self.view().await.is_ok())
     }
 
     /// Begins the group's next epoch, with the replicas that the folder has homes for. Its register then says how far
@@ -261,6 +261,26 @@ fn choose_time(copies: &[Copy], heard: &Heard, tell: impl Fn(String)) -> Result<
 }
 
 impl Folder {
+    /// Refuses to fill a replica that the directory may not list, once it runs or is restored from this copy.
+    fn check_shards(
+        &self,
+        copies: &[Copy],
+        directory: Option<&Path>,
+        registers: &BTreeMap<GroupName, Held>,
+    ) -> anyhow::Result<()> {
+        let (view, seen) = (directory.map(alibi_directory::view_in).transpose()?, self.orders()?.directory.position);
+        for Copy { group, .. } in copies.iter().filter(|copy| copy.group.shard.is_some()) {
+            let is_old = match &view {
+                Some(view) => view.position > seen && group.members.iter().any(|it| !view.roster.is_node(&it.key)),
+                None => self.unknown_voter(group, registers).is_some(),
+            };
+            let advice = "restore and start the directory first, and then restore the shard, with --replace for each replica \
+                          whose home this folder lacks";
+            ensure!(!is_old, BadInput(format!("this folder is from before {group} changed its replicas: {advice}")));
+        }
+        Ok(())
+    }
+
     fn homes_of(&self, group: &Group) -> anyhow::Result<Vec<Home>> {
         ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
         let home = |peer: &Peer| {
