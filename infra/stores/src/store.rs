@@ -235,6 +235,19 @@ mod tests {
 
     use super::*;
 
+    /// Nothing is sent here.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_two_names_of_one_server_are_one_ground() {
+        let ground = |host: &str, name: &str| {
+            let text =
+                format!("endpoint = 'http://{host}:9'\nname = '{name}'\naccess_key_id = 'a'\nsecret_access_key = 's'");
+            Store::in_bucket(&toml::from_str(&text).unwrap()).unwrap().ground().unwrap()
+        };
+        assert_eq!(ground("localhost", "one"), ground("localhost", "two"));
+        assert_eq!(ground("localhost", "one"), ground("127.0.0.1", "two"), "a known issue");
+    }
+
     #[test]
     fn a_bucket_is_read_for_as_long_as_its_bytes_keep_coming() {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

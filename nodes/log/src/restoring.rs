@@ -1,5 +1,6 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
+mod lost;
 pub(crate) mod taking_back;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use self::lost::Lost;
 use self::taking_back::{TakenBack, take_back};
 use crate::archiving::Settings;
 use crate::calls::Retained;
@@ -131,7 +133,7 @@ impl Restoring<'_> {
         let last = with_heads.max_by_key(|register| (register.epoch, register.committed));
         let may_have_forked = last.is_none_or(|last| last.epoch != source.epoch());
         let head = last.and_then(|last| Head::decode(&last.head));
-        let (spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
+        let (mut spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
         let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
         let (stores, own_key) = self.own_archive().map_err(io::Error::other)?.unzip();
         let (absent_on, epoch, has_lost_holds) = (self.absent_on, self.moved.epoch, self.has_lost_holds);
@@ -146,9 +148,17 @@ impl Restoring<'_> {
             let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
             let last_pruned =
                 pruned.clone().map(|gone| gone.day).chain(copy.prunings(shard).iter().map(|it| it.record.day)).max();
-            // Only the spans could show that the stores' segments are of two forks.
-            let key = own_key.map(|own| copy.catalogue().map_or(own, |it| it.key)).filter(|_| !spans.is_empty());
+            let key = own_key.map(|own| copy.catalogue().map_or(own, |it| it.key));
+            let first = copy.segments().last().map_or(Day(0), |last| last.day);
             let mut taken_back = key.map(|key| take_back(&mut copy, &archive, live, key, last_pruned)).transpose()?;
+            // Without the witnesses' spans, nothing shows that what was taken back makes any day whole.
+            if spans.is_empty() && taken_back.as_ref().is_some_and(|taken| !taken.commands.is_empty()) {
+                spans.extend(copy.segments().iter().map(|it| it.day).max().map(|last| Span {
+                    first,
+                    last,
+                    tree: None,
+                }));
+            }
             let mut commands = Vec::from_iter(absent_on.map(Command::Date));
             taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
             commands.extend(carry_out(&mut copy, Some(archive), &orders, shard, spans)?);
@@ -196,13 +206,21 @@ pub(crate) fn carry_out(
             apply(copy, Command::Archive(Archival::Spare(segment.leaves.start, spared)))?;
         }
         if *forked {
-            forks.extend((!may_be_held(&files, &segment, &holds)).then(|| Command::PruneAgain(record.clone())));
+            let shared = copy.shared_leaves(&Vec::from_iter(branches.iter().copied()));
+            if !may_be_held(&files, &segment, &holds) {
+                forks.push((record, None));
+            } else if (segment.leaves.start + 1..segment.leaves.end).contains(&shared) {
+                // The prune took its first records, and never saw the rest.
+                forks.extend(Lost::read((files.clone(), segment), shared).map(|rest| (record, Some(rest))));
+            }
             apply(copy, Command::PruneShared(record.clone(), branches.iter().copied().collect()))?;
         } else {
             apply(copy, Command::PruneAgain(record.clone()))?;
         }
     }
     apply(copy, Command::Restored { orders: FirstOrders::default(), today: Loss::UNDATED })?;
-    forks.into_iter().chain([Command::Compare(spans)]).try_for_each(|command| apply(copy, command))?;
+    forks.iter().try_for_each(|&(record, _)| apply(copy, Command::PruneAgain(record.clone())))?;
+    apply(copy, Command::Compare(spans))?;
+    forks.iter().flat_map(|(_, rest)| rest).try_for_each(|rest| rest.save(copy, &mut done))?;
     Ok(done)
 }

@@ -44,10 +44,11 @@ impl Log {
         self.state.lineage.sources.iter().copied().chain(own)
     }
 
-    /// Whether its first so many leaves are those of another log, which has had these `branches`.
-    pub(super) fn shares(&self, leaves: u64, branches: &[Branch]) -> bool {
-        let is_shared =
-            |own: Branch| branches.iter().any(|it| it.name == own.name && leaves <= it.leaves.min(own.leaves));
-        self.branches().any(is_shared)
+    /// How many of its first leaves are known to be those of another log, which has had these `branches`.
+    pub fn shared_leaves(&self, branches: &[Branch]) -> u64 {
+        let shared = |own: Branch| {
+            branches.iter().filter(move |it| it.name == own.name).map(move |it| it.leaves.min(own.leaves))
+        };
+        self.branches().flat_map(shared).max().unwrap_or(0)
     }
 }

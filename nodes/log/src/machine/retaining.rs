@@ -89,7 +89,7 @@ impl Log {
 
     /// The same, if this copy's segment has no receipt but those that were deleted.
     pub(super) fn prune_shared(&mut self, gone: &Pruned, branches: &[Branch]) -> io::Result<()> {
-        let is_shared = |number: usize| self.shares(self.state.segments[number].leaves.end, branches);
+        let is_shared = |number: usize| self.state.segments[number].leaves.end <= self.shared_leaves(branches);
         if self.still_has(gone).is_some_and(is_shared) { self.prune_again(gone) } else { Ok(()) }
     }
 

@@ -260,6 +260,62 @@ async fn a_restore_takes_back_what_the_archive_has_and_fails_only_the_days_after
 }
 
 #[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_restore_takes_back_what_was_archived_after_a_pruned_day() {
+    let mut copy = log_of_days(&[]).await;
+    with_archived_days(&[(1, 1), (2, 2), (9, 9)], move |log, stores, _| {
+        let key = log.catalogue().unwrap().key;
+        crate::restoring::taking_back::take_back(&mut copy, &stores.open(), 2, key, Some(Day(1))).unwrap();
+        assert_eq!(days_left(&copy), [2], "a known issue");
+    })
+    .await;
+}
+
+/// Such a copy reads back as any other does.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_copy_does_not_count_while_its_server_has_yet_to_sync_it() {
+    const WAIT: Duration = Duration::from_secs(900);
+    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
+    let (stores, settling) = (Stores::given_to(&mut log), Settling::new(WAIT));
+    add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
+    aside(|| stores.copy(&log)).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    let (archive, catalogue) = (stores.open(), log.catalogue().unwrap().clone());
+    let keyed = catalogue.keyed(catalogue.in_custody(Custody::Copied).next().unwrap());
+    tokio::time::pause();
+    aside(|| settling.ask_about_new(&archive, &catalogue));
+    advance(WAIT).await;
+    if aside(|| BOTH.iter().all(|&store| settling.counts(&archive, &keyed, store, Instant::now()))) {
+        log.apply(Command::Archive(Archival::Drop(keyed.object.clone()))).unwrap();
+    }
+    BOTH.iter().for_each(|&store| fs::remove_file(stores.chunk(store, &log, &keyed.object)).unwrap());
+    assert!(aside(|| stores.view(&log).page(&story(1), log.tree().size, Cursor::default()).is_ok()), "a known issue");
+}
+
+#[tokio::test]
+async fn a_restore_with_new_witnesses_takes_back_what_the_archive_has_and_calls_no_day_whole() {
+    let (mut log, signing_key) = (log_of_days(&[(1, 1), (2, 2), (9, 9)]).await, Identity::from_seed([1; 32]));
+    let (stores, moved) = (Stores(tempfile::tempdir().unwrap()), &Default::default());
+    let (home, source) = (&alibi_base::Home::new(stores.0.path()), &stores.0.path().join("source"));
+    let (_witness, network) = alibi_witness::trial(&stores.0.path().join("witness"), &signing_key).await.unwrap();
+    let key = Key::new(network.log_keys.first(), &signing_key, 0);
+    log.apply(Command::Archive(Archival::Begin { key, level: 8 })).unwrap();
+    aside(|| stores.take_all(&mut log));
+    signing_key.write(&home.signing_key_path()).unwrap();
+    alibi_base::files::write_toml(&home.network_path(), &network).unwrap();
+    fs::write(home.path().join("archive.toml"), format!("folders = {:?}", BOTH.map(|it| stores.folder(it)))).unwrap();
+    let replicas = [alibi_base::Peer { key: signing_key.public(), address: ([192, 0, 2, 1], 1).into() }];
+    alibi_replica::create(source, &replicas).unwrap();
+    let (orders, archive, absent_on) = (&Orders::default(), None, None);
+    let restoring =
+        crate::Restoring { source, archive, home, shard: 0, absent_on, orders, has_lost_holds: false, moved };
+    restoring.plan().await.unwrap().fill(&home.data(), &replicas, 0).await.unwrap();
+    let restored: Log = alibi_replica::replay(&home.data(), &Limits::FORMAT_1).unwrap();
+    assert_eq!(days_left(&restored), [1, 2]);
+    assert!(restored.losses().any(|loss| loss.touches(&Filter { to: Some(Day(1)), ..Filter::default() })));
+}
+
+#[tokio::test]
 async fn the_rest_of_a_held_session_stays_in_the_stores_after_a_restore_has_lost_it() {
     let mut restored = log_of_days(&[(3, 5), (9, 9)]).await;
     with_archived_days(&[(1, 2), (1, 3), (2, 4), (9, 9)], move |_, stores, _| {

@@ -1,0 +1,13 @@
+# A restore kept pruned receipts beside a held one
+
+No case. It was on 0.7.0's list of known issues.
+
+**How it showed.** A segment began with receipts that were pruned, and ended with a held one that an earlier restore had lost. A restore from a copy with that segment kept all of it.
+
+**Cause.** A segment was kept or deleted whole.
+
+**Fix.** The restore prunes the segment, and saves again the records that the prune never saw. It keeps the whole, and says so, only if it cannot read the segment or knows of no record that the prune took.
+
+**Test.** `a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back`, in `nodes/log/src/machine/tests.rs`.
+
+**Cost.** Those records lie at the log's end, so they can be pruned only with the copy's last day.

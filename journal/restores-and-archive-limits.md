@@ -1,0 +1,51 @@
+# What is left of restores, backups and the archive
+
+These were weighed for 0.8.0, and are not mended, or only in part. The mended ones are in `bugs/`.
+
+## A server that syncs later than `settle_s`
+
+This was tried under a power cut. SeaweedFS ran on ext4 in a loop device, on a host that writes out unsynced pages after 600 s. Once the replicas had dropped segments,
+the server was killed, the device kept only what had reached it, and the other store was emptied.
+
+| `settle_s` | Runs | Dropped segments that were gone |
+|---|---|---|
+| 1 | 1 | 11 |
+| 120, the default of 0.7.0 | 2 | 10 and 9. An object of 142 s gave 404. |
+
+The default is now 900, which keeps 15 minutes of receipts on the replicas. No wait covers every server. S3 has no call that syncs, and a copy that is only in a server's memory gives the same answers
+as one on its disk, so the log cannot tell them apart. In each run `status` named the loss, and the audit stopped.
+
+An inbox cannot wait so long before it says that an item is stored. Its servers must sync before they answer. That was not tried under a cut.
+
+## Stores that share a disk or server unseen
+
+[One file system, or one endpoint](bugs/stores-on-one-disk.md), is recognised. Neither a mount nor S3 says what lies beneath it, and one address can front many servers as one server can have many.
+
+## What a restore leaves in the archive
+
+[It takes back](bugs/restore-leaves-archived-receipts.md) only an unbroken row of segments, of up to 1 GiB. Past a gap, the records would take other leaves, which a pruning in the folder could then name by mistake.
+
+## Sound days that fail after a restore from a copy of over 64 days
+
+Older days share a span, which has one hash. Failing only the days from the copy's last would pass a copy from an abandoned fork that ends within the span, and a day that was filed under again.
+Only a hash for each day tells those apart, and a head goes to the witnesses four times a second. More exact days would only move the limit. Nothing was built.
+
+## A backup is in the clear
+
+A backup is a replica's folder, which is checked and extended in place, and read by all the code that reads a replica. Encrypting it takes a new format, a key that outlives the folder, and a migration. It was not tried.
+
+## No election while no disk takes writes
+
+A vote that is not on a disk can be given twice after a restart, so a group with no writable majority cannot safely elect. A majority now [keeps its reserve](bugs/full-followers-block-pruning.md), so the log's own growth cannot bring this about.
+Another program that fills the disks, or their failure, still can. `known_issue_a_group_whose_disks_take_no_write_is_read_after_its_leader_dies` shows it.
+
+Two tests of full disks repeat a round in which the leader was lost. They step around exactly this, and stay as they are. So does the manual's word that reads last while the shard keeps its leader.
+The test of a full shard allows rounds in which it grows, since a full shard is meant to save while no other can. That is no bug.
+
+## A node that another copy of the folder added and revoked
+
+A folder knows the former nodes that it saw come and go. If another copy did both since the backup, a restore with this one lets that key be listed as a volunteer's. The manual says to give orders from one copy. It was not tried.
+
+## Ruled out by reading
+
+Unpacking a parcel ignores errors at close. But each file is opened again and synced before the draft gets its name, and Linux gives a write's error that nobody has seen to the next sync. A network file system may report it only at the close. That was not tried.
