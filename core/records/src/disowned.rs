@@ -4,6 +4,7 @@
 //! list with the time at which it read it. A check against that list is true as of that time, and says so.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use alibi_base::{Identity, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ const PURPOSE: &str = "alibi disowned 1";
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Disowned {
-    /// By the directory's clock. The list has every disowning that was confirmed before then.
+    /// A time that a majority of the directory's clocks had reached. The list has every disowning that was confirmed before then.
     pub as_of: String,
     signature: Signature,
     anchors: Vec<Anchor>,
@@ -34,17 +35,15 @@ struct Anchor {
 }
 
 impl Disowned {
-    /// Call this before the roster is read, and give that to its result.
-    pub fn begin(snapshot_key: &Identity) -> impl FnOnce(&Roster) -> Self {
-        let as_of = jiff::Timestamp::now().strftime("%Y-%m-%d %H:%M:%S UTC").to_string();
-        move |roster| {
-            let disowned = |Member { key, name, role }: &Member| match *role {
-                Role::Disowned { from } => Some(Anchor { key: *key, name: name.clone(), from }),
-                _ => None,
-            };
-            let anchors = Vec::from_iter(roster.members().filter_map(disowned));
-            Self { signature: snapshot_key.sign(PURPOSE, &codec::encode(&(&as_of, &anchors))), as_of, anchors }
-        }
+    /// The roster must have been read after that time.
+    pub fn sign(snapshot_key: &Identity, as_of: SystemTime, roster: &Roster) -> Self {
+        let as_of = jiff::Timestamp::try_from(as_of).unwrap_or_default().strftime("%Y-%m-%d %H:%M:%S UTC").to_string();
+        let disowned = |Member { key, name, role }: &Member| match *role {
+            Role::Disowned { from } => Some(Anchor { key: *key, name: name.clone(), from }),
+            _ => None,
+        };
+        let anchors = Vec::from_iter(roster.members().filter_map(disowned));
+        Self { signature: snapshot_key.sign(PURPOSE, &codec::encode(&(&as_of, &anchors))), as_of, anchors }
     }
 
     /// Where the list is kept that goes with a `network.toml`.

@@ -1,6 +1,7 @@
 //! A directory replica's process: who may ask what, and the leader's publishing.
 
 pub(crate) mod allowance;
+mod disowning;
 mod people;
 
 use std::io;
@@ -10,9 +11,9 @@ use std::time::{Duration, Instant};
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
+use alibi_records::Network;
 use alibi_records::masthead::Masthead;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_records::{Disowned, Network};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::bookmark::Bookmark;
 use crate::calls::{
-    Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetDisowned, GetLedger, GetLogShards, GetOperators,
+    Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators,
     GetReleasedMarks, GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind,
     Report, Resurvey, SetFull, WriteNothing,
 };
@@ -247,6 +248,7 @@ impl Server {
 
     fn serve_all(&self) {
         self.serve_people();
+        self.serve_disowned();
         self.serve(Callers::Followers, Self::follow);
         self.serve(Callers::Historians, |server, caller, GetSnapshot(number)| async move {
             // The log asks in order to judge a claim, and none is Proved on a snapshot that may have been stale.
@@ -267,10 +269,6 @@ impl Server {
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
             server.tell(|state| shards(&state.view.roster)).await
-        });
-        self.serve(Callers::Readers, |server, _, GetDisowned| async move {
-            let sign = Disowned::begin(&server.signing_key);
-            server.replica.read_witnessed(|state| sign(&state.view.roster)).await
         });
         self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
             let masthead =
