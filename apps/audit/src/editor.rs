@@ -19,7 +19,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use crate::pages::{Ahead, Pages, Pinned};
-use crate::{Batch, Entry, Memory, witnessed};
+use crate::{Batch, Entry, Loans, Memory, witnessed};
 
 /// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
 const PAGES_AHEAD: usize = 16;
@@ -35,6 +35,7 @@ pub struct Editor {
     shards: Shards,
     verifier: Arc<Verifier>,
     disowned: Disowned,
+    first_reading: Option<Loans>,
 }
 
 /// One moment of the log, and what of it this key is given.
@@ -87,7 +88,13 @@ impl Editor {
         let shards = Shards::find_within(&network, &identity, DIRECTORY_PATIENCE).await?;
         let disowned = shards.directory.call_any(&GetDisowned, DIRECTORY_PATIENCE).await;
         let disowned = disowned.context("cannot ask the directory which anchors are disowned")?;
-        Ok(Self { disowned, shards, verifier: Arc::new(Verifier::new(network)) })
+        Ok(Self { disowned, shards, first_reading: None, verifier: Arc::new(Verifier::new(network)) })
+    }
+
+    /// Has it read only the sessions that had begun by an audit's first reading. A busy app always has a later one open.
+    #[must_use]
+    pub fn as_of(self, first_reading: Option<Loans>) -> Self {
+        Self { first_reading, ..self }
     }
 
     /// The list to which it holds receipts.
@@ -272,7 +279,7 @@ impl Editor {
             if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
                 tally.fault(Fault::Pruned, || record.pruned.to_string());
             }
-            count(&batch, &self.disowned, tally, show)?;
+            count(&batch, self, tally, show)?;
             // Freeing a page takes a good part of the time that counting it does.
             rayon::spawn(|| drop(batch));
         }
@@ -290,12 +297,14 @@ fn eve(filter: &Filter) -> Option<Day> {
 
 fn count(
     batch: &Batch,
-    disowned: &Disowned,
+    Editor { disowned, first_reading, .. }: &Editor,
     tally: &mut Tally,
     show: &mut impl FnMut(&[Item]) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut items = Vec::new();
-    for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
+    let is_later = |entry: &Entry| first_reading.as_ref().is_some_and(|first| first.precedes(entry));
+    for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate().filter(|(_, it)| !is_later(it))
+    {
         for (claim, verdict) in record.receipts() {
             if batch.lacks_snapshot(claim, verdict) {
                 tally.fault(Fault::NoSnapshot, || ClaimId { session: circuit.session(), seq: claim.seq }.to_string());

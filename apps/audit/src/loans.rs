@@ -2,13 +2,13 @@
 //!
 //! Such a session could send at any moment, so only its count shows that no receipt is missing. That count comes soon.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use alibi_records::receipts::{Body, Day, Filter, LENT_FOR, SessionId};
 use tokio::time::{Instant, sleep};
 
-use crate::{Editor, Item};
+use crate::{Editor, Entry, Item};
 
 /// For a count to reach the log.
 const SAVING: Duration = Duration::from_secs(10);
@@ -20,14 +20,26 @@ pub struct Loans {
     since: Day,
     lent: BTreeSet<SessionId>,
     closed: BTreeSet<SessionId>,
+    /// Every session of the reading.
+    begun: HashSet<SessionId>,
 }
 
 impl Loans {
     pub fn at(now: SystemTime) -> Self {
-        Self { since: Day(Day::of(now).0.saturating_sub(1)), lent: BTreeSet::new(), closed: BTreeSet::new() }
+        Self {
+            since: Day(Day::of(now).0.saturating_sub(1)),
+            lent: BTreeSet::new(),
+            closed: BTreeSet::new(),
+            begun: HashSet::new(),
+        }
     }
 
     pub fn note(&mut self, items: &[Item]) {
+        self.begun.extend(
+            items
+                .chunk_by(|one, next| std::ptr::eq(one.entry(), next.entry()))
+                .map(|run| run[0].entry().circuit.session()),
+        );
         for entry in items.iter().map(Item::entry).filter(|entry| entry.record.day >= self.since) {
             match &entry.record.run.body {
                 Body::Close { .. } => drop(self.closed.insert(entry.circuit.session())),
@@ -36,12 +48,17 @@ impl Loans {
         }
     }
 
+    /// Whether a later reading's record is of a session that began after this one.
+    pub(crate) fn precedes(&self, entry: &Entry) -> bool {
+        entry.record.day >= self.since && !self.begun.contains(&entry.circuit.session())
+    }
+
     pub fn open(&self) -> BTreeSet<SessionId> {
         &self.lent - &self.closed
     }
 
     /// Waits until each has its count, or should have. Returns whether any count has come.
-    pub async fn await_counts(mut self, editor: &Editor, scope: &Filter) -> anyhow::Result<bool> {
+    pub async fn await_counts(&mut self, editor: &Editor, scope: &Filter) -> anyhow::Result<bool> {
         let (awaited, until) = (self.open(), Instant::now() + LENT_FOR + SAVING);
         let theirs = Filter { sessions: Some(awaited.clone()), from: Some(self.since), to: None, ..scope.clone() };
         while !self.open().is_empty() && Instant::now() < until {

@@ -92,6 +92,25 @@ fn a_damaged_ledger_is_told_of_although_it_is_the_app_that_finds_it() {
     }
 }
 
+#[test]
+fn an_audit_gets_every_count_although_she_keeps_sending_by_her_app() {
+    let room = Newsroom::start();
+    let _app = start_app(&room);
+    let send = || room.run(&format!("send note --home ana --story {STORY}"));
+    send();
+    // A stall can keep a count back for longer than one audit waits.
+    eventually("an audit with every count", || {
+        let mut audit =
+            room.network.command(&["audit", "--home", "edna"]).stdout(std::process::Stdio::piped()).spawn().unwrap();
+        while audit.try_wait().unwrap().is_none() {
+            send();
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
+        let told = String::from_utf8(audit.wait_with_output().unwrap().stdout).unwrap();
+        (told.contains("Proved") && !told.contains("no closing count")).then_some(()).ok_or(told)
+    });
+}
+
 fn start_app(room: &Newsroom) -> Running {
     let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
     app.url();
@@ -204,4 +223,22 @@ fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
     let second = room.seal("-m two");
     assert_eq!(room.tend_outbox(), [&*second]);
     assert!(room.run("outbox --home ana --list").ok().contains("as last judged"));
+}
+
+/// A home that has moved finds no standing count, as after a restart of the machine.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_session_at_rest_gets_its_count_after_her_machine_restarts() {
+    let (room, mut stories) = (Newsroom::start(), 0..);
+    room.network.add_editor("chief");
+    let app = start_app(&room);
+    eventually("a send in a new session", || {
+        let ran = room.run(&format!("send note --home ana --story s{}", stories.next().unwrap()));
+        (ran.code == Some(0)).then_some(()).ok_or(ran)
+    });
+    kill(app);
+    std::fs::rename(room.path("ana"), room.path("restarted")).unwrap();
+    room.succeed("doctor --home restarted");
+    let told = room.until("audit --home chief", |told| told["error"].is_null());
+    assert!(told["report"]["faults"]["unclosed"].is_null(), "a known issue");
 }

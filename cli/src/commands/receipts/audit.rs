@@ -1,6 +1,7 @@
 //! `alibi audit`.
 
 use std::io::{self, Write};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -102,21 +103,22 @@ impl Audit {
             return Err(BadInput::new(why).into());
         }
         outputs::check_apart([&self.export, &self.bundle, &self.page].into_iter().flatten())?;
-        let (mut readings, mut may_wait) = (1..READINGS, true);
+        let (mut readings, mut first) = (1..READINGS, None);
         loop {
             let memory = Memory::of(&home)?;
-            match block_on(until_stopped(self.read(&network, &identity, &filter, policy.clone(), memory, may_wait))) {
+            match block_on(until_stopped(self.read(&network, &identity, &filter, policy.clone(), memory, first.take())))
+            {
                 Err(why)
                     if matches!(why.downcast_ref(), Some(Refusal::OutOfRange | Refusal::Pruned(_)))
                         && readings.next().is_some() => {}
                 Err(why) => return Err(why),
-                Ok(None) => may_wait = false,
-                Ok(Some(report)) => return Ok(report),
+                Ok(Continue(loans)) => first = Some(loans),
+                Ok(Break(report)) => return Ok(report),
             }
         }
     }
 
-    /// `None` if counts have come that it waited for, so that the log must be read again.
+    /// It continues if counts have come that it waited for, so that the log must be read again.
     async fn read(
         &self,
         network: &Network,
@@ -124,13 +126,14 @@ impl Audit {
         filter: &Filter,
         policy: Option<Policy>,
         memory: Memory,
-        may_wait: bool,
-    ) -> anyhow::Result<Option<Report>> {
+        first: Option<Loans>,
+    ) -> anyhow::Result<ControlFlow<Report, Loans>> {
         let create = |path: &Option<PathBuf>| path.clone().map(Output::create).transpose();
         let mut page = create(&self.page)?.map(|out| (Page::new(policy.clone()), out));
         let (mut export, bundle) = (create(&self.export)?, create(&self.bundle)?);
 
-        let editor = Editor::connect(network.clone(), identity.clone()).await?;
+        let may_wait = first.is_none();
+        let editor = Editor::connect(network.clone(), identity.clone()).await?.as_of(first);
         let reading = editor.begin(filter).await?;
         if editor.disowned().is_of(network) {
             files::write_toml(&Disowned::path_beside(&Home::new(&self.home).network_path()), editor.disowned())?;
@@ -166,7 +169,7 @@ impl Audit {
         if may_wait && !loans.open().is_empty() {
             eprintln!("Waiting for sessions that a reporter's app has yet to close.");
             if loans.await_counts(&editor, &report.scope).await? {
-                return Ok(None);
+                return Ok(Continue(loans));
             }
         }
 
@@ -182,6 +185,6 @@ impl Audit {
             page.write(&report, &mut out)?;
             eprintln!("Wrote the page {}. Open it in a browser.", out.finish()?.display());
         }
-        Ok(Some(report))
+        Ok(Break(report))
     }
 }
