@@ -10,6 +10,6 @@ Case: `t-clients/resumed-file-ignores-disowning`. A later independent test of 0.
 
 **Test.** `a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_disowned`.
 
-**Cost.** One more round trip for each stored item in each run of the outbox. The log is read for it only on a network that has disowned an anchor. A disowning that is corrected does not restore the outbox's facts.
+**Cost.** One more round trip for each stored item in each run of the outbox. The log is read for it only on a network that has disowned an anchor.
 
 **Left.** An item that an editor has is no longer in her outbox. An offline `verify` can know only of the list that it is given, and says which that is.

@@ -4,6 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use alibi_base::{Hash, Home, files};
+use alibi_client::transfer::Line;
+use alibi_client::transfer::upload::Upload;
 use alibi_client::{Reporter, Settings};
 use alibi_protocol::upload::{Manifest, measure};
 use serde_json::Value;
@@ -275,4 +277,45 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
     network.survey(&ANCHORS);
     await_service(network);
     assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0);
+}
+
+#[test]
+fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_release_gave_it() {
+    let bureau = Bureau::start();
+    let network = &bureau.network;
+    write_files(network, &["note"]);
+    let reporter = Reporter::open(Home::new(network.path(REPORTER))).unwrap();
+    let areas = ["-41,175", "-42,174"].map(|place| alibi_proof::Disc::new(place.parse().unwrap(), 1_000));
+    let sorted = alibi_proof::Policy { areas: areas.into(), ..Default::default() }.canonical();
+    let typed = alibi_proof::Policy { areas: sorted.areas.iter().rev().copied().collect(), ..sorted.clone() };
+    let terms = (reporter.identity.seed(), &typed, None::<String>, measure(&b"note"[..]).unwrap().1);
+    let released = alibi_records::receipts::ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().unwrap());
+    let earlier = async |(policy, item): (&alibi_proof::Policy, _)| {
+        let settings = Settings { policy: Some(policy.clone()), ..Settings::default() };
+        let mut profile = alibi_client::Profile { item, ..reporter.profile(settings, None).unwrap() };
+        let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
+        let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
+        upload.send(&line, |_| {}).await.unwrap();
+        let earlier = upload.other_attempts(&line).await.unwrap();
+        line.close(std::time::Duration::from_secs(60)).await.1.unwrap();
+        earlier.sessions
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let attempts = [(&typed, Some(released)), (&sorted, None), (&typed, None)];
+    assert_eq!(attempts.map(|it| runtime.block_on(earlier(it))), [0, 0, 2]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    write_files(network, &["note"]);
+    copy_home(network, REPORTER, "old");
+    network.run(&["admin", "backup", "backup"]).ok();
+    send(network, REPORTER, "note", &[]);
+
+    restore_log(network);
+    blank_witness(network);
+    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1, "a known issue");
 }

@@ -65,6 +65,17 @@ impl Policy {
         Self { never: never.into_iter().collect(), never_twice, ..Self::default() }
     }
 
+    /// The same for all policies that differ only in the names of their alliances, or in the order of their parts.
+    #[must_use]
+    pub fn canonical(&self) -> Self {
+        let unnamed = |alliance: &Alliance| Alliance { name: String::new(), members: alliance.members.clone() };
+        Self {
+            alliances: Vec::from_iter(BTreeSet::from_iter(self.alliances.iter().map(unnamed))),
+            areas: Vec::from_iter(BTreeSet::from_iter(self.areas.iter().copied())),
+            ..self.clone()
+        }
+    }
+
     /// Whether anything is forbidden outright.
     pub fn never_once(&self) -> bool {
         !self.never.is_empty() || !self.areas.is_empty()

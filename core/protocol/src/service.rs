@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::ItemTag;
+use alibi_records::receipts::{ItemTag, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -26,6 +26,9 @@ pub enum Request {
     Disowned { item: ItemTag },
     /// Asks which bureaus the roster has, whether or not they are running. The reply's body is the set of their names.
     Bureaus,
+    /// Asks the same as [`Up::Attempts`](crate::Up::Attempts), of a tag that her session does not name. The reply is
+    /// [`Reply::Done`] if there is no answer just now.
+    Attempts { item: ItemTag, known: Vec<SessionId> },
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -132,7 +135,11 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } | Self::Masthead { .. } | Self::Disowned { .. } | Self::Bureaus => &[],
+            Self::Stream { .. }
+            | Self::Masthead { .. }
+            | Self::Disowned { .. }
+            | Self::Attempts { .. }
+            | Self::Bureaus => &[],
         }
     }
 }
@@ -212,7 +219,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } | Request::Disowned { .. } | Request::Bureaus => true,
+            Request::Stream { .. } | Request::Disowned { .. } | Request::Attempts { .. } | Request::Bureaus => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

@@ -1,4 +1,4 @@
-//! Telling a reporter who edits a story, and passing editors' asks on to the inbox.
+//! Telling a reporter who edits a story and what became of her attempts, and passing editors' asks on to the inbox.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -8,8 +8,9 @@ use alibi_base::{PublicKey, codec};
 use alibi_directory::Follower;
 use alibi_directory::desk::{AskInbox, GetMasthead};
 use alibi_inbox::Name;
+use alibi_log::{FindAttempts, Submitter};
 use alibi_protocol::mail::{self, Answer, Ask};
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use alibi_records::receipts::check_story;
 use alibi_records::roster::Role;
 use alibi_rpc::Node;
@@ -38,6 +39,15 @@ pub async fn bureaus(directory: Follower) -> Reply {
     let view = directory.view();
     let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
     Reply::Body(codec::encode(&BTreeSet::from_iter(instances.map(|node| &node.name))))
+}
+
+pub async fn attempts(log: Submitter, client: PublicKey, request: Request) -> Reply {
+    let found = match request {
+        Request::Attempts { item, known } => log.attempts(FindAttempts { client, item, own: None }, &known).await,
+        Request::Disowned { item } => log.attempts_if_disowned(client, item).await,
+        _ => return Reply::Failed(Failure::Malformed),
+    };
+    found.map_or(Reply::Done, |attempts| Reply::Body(codec::encode(&attempts)))
 }
 
 /// Answers the directory's replicas, each of which has checked that its caller may ask that.

@@ -27,7 +27,7 @@ use crate::backend::Backend;
 use crate::config::{Protocol, Service};
 use crate::errands::Errands;
 use crate::framed::Framed;
-use crate::newsroom::masthead;
+use crate::newsroom::{attempts, masthead};
 use crate::porch::{Held, Porch};
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
@@ -269,15 +269,9 @@ impl Worker {
             let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
-        if let Request::Disowned { item } = request {
-            let log = self.backend.log.clone();
-            return self.errands.start(async move {
-                let fallen = log.attempts_if_disowned(client, item).await;
-                Done::Reply(
-                    asker,
-                    fallen.map_or(Reply::Done, |attempts| Reply::Body(alibi_base::codec::encode(&attempts))),
-                )
-            });
+        if matches!(request, Request::Disowned { .. } | Request::Attempts { .. }) {
+            let told = attempts(self.backend.log.clone(), client, request);
+            return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
         let (services, bells) = (self.services.clone(), self.bells.clone());
         let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;

@@ -101,6 +101,23 @@ impl Attempts {
         !self.is_partial && !self.is_unanswered && (self.unclosed, self.missing) == (0, 0)
     }
 
+    /// With those at the same bytes under another tag.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            sessions: self.sessions.saturating_add(other.sessions),
+            unclosed: self.unclosed.saturating_add(other.unclosed),
+            lost: self.lost.saturating_add(other.lost),
+            proved: self.proved.saturating_add(other.proved),
+            unproved: self.unproved.saturating_add(other.unproved),
+            missing: self.missing.saturating_add(other.missing),
+            is_exposed: self.is_exposed || other.is_exposed,
+            is_partial: self.is_partial || other.is_partial,
+            is_unanswered: self.is_unanswered || other.is_unanswered,
+            founded: self.founded.max(other.founded),
+        }
+    }
+
     /// Of what they carried.
     pub fn content(&self) -> Content {
         Content::of(self.is_exposed, self.is_counted())

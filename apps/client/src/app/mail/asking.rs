@@ -46,6 +46,15 @@ pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Option<Attem
     Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).ok())
 }
 
+/// Whether the log shows all of an item's attempts, and that none exposed content.
+pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<bool> {
+    let told = codec::decode(line.call(Request::Attempts { item, known: Vec::new() }).await?.cargo());
+    Ok(matches!(
+        told,
+        Ok(Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, is_unanswered: false, .. })
+    ))
+}
+
 /// A connection to a bureau's inbox. All that is read from it came by Proved round trips.
 pub struct Counter {
     pipe: DuplexStream,

@@ -55,6 +55,8 @@ pub struct Item {
     pub(super) begun_at: Option<String>,
     /// The parcel that was last stored. An earlier one has the same label, but may be sealed only to editors who have left.
     pub(super) stored_as: Option<UploadId>,
+    /// Its facts from before an anchor that timed it was disowned, since the operator may correct that.
+    pub(super) undisowned: Option<Facts>,
     /// As they were when she posted it.
     pub(super) terms: Settings,
 }
@@ -175,6 +177,7 @@ impl Entry {
             body_bytes: body.metadata()?.len(),
             begun_at: None,
             stored_as: None,
+            undisowned: None,
             terms: Settings {
                 bureau: Some(profile.bureaus.to_string()),
                 max_unproved: profile.max_unproved,

@@ -12,7 +12,7 @@ use alibi_records::receipts::Attempts;
 use anyhow::Context;
 use foldhash::HashMap;
 
-use super::asking::{CLOSE_PATIENCE, Counter, disowned, masthead};
+use super::asking::{CLOSE_PATIENCE, Counter, disowned, is_cleared, masthead};
 use super::entry::{self, Entry, TURN_POLL};
 use super::sending::{Attempt, Wanted};
 use super::{Facts, Host, Interrupted, Item, News, State, Stuck, pause, roster, unless_stopped};
@@ -52,6 +52,8 @@ struct Standing {
     parcels: BTreeSet<UploadId>,
     orphaned: BTreeSet<ItemId>,
     disowned: HashMap<ItemId, Attempts>,
+    /// Their disowning has been corrected.
+    cleared: BTreeSet<ItemId>,
 }
 
 impl<'a> Outbox<'a> {
@@ -265,6 +267,14 @@ impl<'a> Outbox<'a> {
                 false => News::Lost,
                 true if standing.orphaned.contains(&item.id) => News::Orphaned,
                 true if standing.disowned.contains_key(&item.id) => News::Disowned,
+                true if standing.cleared.contains(&item.id) => {
+                    let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item);
+                    if let Some((mut entry, facts)) = entry.zip(item.undisowned) {
+                        let state = State::Stored { bureau: bureau.into(), facts };
+                        entry.change(|item| (item.state, item.undisowned) = (state, None))?;
+                    }
+                    continue;
+                }
                 true => continue,
             };
             let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
@@ -272,7 +282,11 @@ impl<'a> Outbox<'a> {
                 News::Fetched => entry.remove()?,
                 News::Disowned => {
                     let facts = Facts::of(&standing.disowned[&item.id]);
-                    entry.change(|item| item.state = State::Stored { bureau: bureau.into(), facts })?
+                    entry.change(|item| {
+                        if let State::Stored { facts: shown, .. } = &mut item.state {
+                            item.undisowned.get_or_insert(std::mem::replace(shown, facts));
+                        }
+                    })?
                 }
                 _ => entry.change(|item| item.state = State::Waiting { trouble: None })?,
             }
@@ -297,6 +311,9 @@ impl<'a> Outbox<'a> {
         Counter::visit(line, list).await?;
         for item in items {
             standing.disowned.extend(disowned(line, item.tag).await?.map(|attempts| (item.id, attempts)));
+            if item.undisowned.is_some() && !standing.disowned.contains_key(&item.id) {
+                standing.cleared.extend(is_cleared(line, item.tag).await?.then_some(item.id));
+            }
         }
         for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
             if !editors.contains_key(&item.story) {

@@ -126,7 +126,7 @@ impl<H: Host> Attempt<'_, H> {
         let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
         self.entry.change(|item| {
             item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() };
-            item.stored_as = stored_as;
+            (item.stored_as, item.undisowned) = (stored_as, None);
         })?;
         host.tell(self.entry.item(), News::Stored(&sent));
         Ok(sent)

@@ -11,11 +11,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use alibi_base::Hash;
-use alibi_protocol::service::{Failure, UPLOAD_PORT};
+use alibi_base::{Hash, codec};
+use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
 use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
-use alibi_stream::{PIECE_BYTES, Stream, StreamError};
+use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
@@ -53,6 +53,8 @@ pub struct Upload {
     choice: String,
     never_twice: bool,
     record: Mutex<Record>,
+    /// The tag that release 0.7.0 gave the file, by the policy as it was typed, if that is another.
+    as_typed: Option<(ItemTag, Record)>,
     untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
     held_bytes: OnceLock<u64>,
@@ -84,8 +86,13 @@ impl Upload {
         let mut untagged = untagged.transpose()?.unwrap_or_default();
         // Bytes that were Proved under one policy or story say nothing of another. Under another name, or on their way to
         // another bureau, they were just as exposed.
-        let terms = (seed, &profile.policy, profile.story.as_deref().map(story_key), manifest.sha256);
-        let own = ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"));
+        let [own, as_typed] = [&profile.policy.canonical(), &profile.policy].map(|policy| {
+            let terms = (seed, policy, profile.story.as_deref().map(story_key), manifest.sha256);
+            ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"))
+        });
+        let as_typed = (profile.item.is_none() && as_typed != own)
+            .then(|| Record::open(&reporter.home, as_typed).map(|record| (as_typed, record)))
+            .transpose()?;
         let item = *profile.item.get_or_insert(own);
         let (record, choice) = (Record::open(&reporter.home, item)?, format!("{service} at {}", profile.bureaus));
         let fresh = || (Hash::of("alibi upload secret 2", &(seed, item, &manifest)), None);
@@ -102,6 +109,7 @@ impl Upload {
             choice,
             never_twice,
             record,
+            as_typed,
             untagged,
             held_bytes: OnceLock::new(),
             is_handed_over: false.into(),
@@ -176,8 +184,21 @@ impl Upload {
     /// Asks the log about her other attempts at the file. Call it once the file is stored, so that it also finds those
     /// that a copy of her home made meanwhile, and before the line is closed.
     pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
-        let known = self.record.lock().kept().sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
-        timeout(LOG_PATIENCE, line.client().attempts(known)).await.ok()?
+        let known = |record: &Record| record.kept().sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
+        let own = known(&self.record.lock());
+        let attempts = timeout(LOG_PATIENCE, line.client().attempts(own)).await.ok()??;
+        let Some((item, record)) = &self.as_typed else { return Some(attempts) };
+        let ask = async {
+            loop {
+                match line.call(Request::Attempts { item: *item, known: known(record) }).await.ok()? {
+                    Reply::Done => sleep(FIRST_WAIT).await,
+                    reply => return codec::decode::<Attempts>(reply.cargo()).ok(),
+                }
+            }
+        };
+        let mut released = timeout(LOG_PATIENCE, ask).await.ok()??;
+        released.is_partial |= record.kept().lacks_an_attempt;
+        Some(attempts.and(released))
     }
 
     /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
@@ -403,6 +424,7 @@ mod tests {
             choice: String::new(),
             never_twice: false,
             record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
+            as_typed: None,
             untagged: Mutex::default(),
             held_bytes: OnceLock::new(),
         }

@@ -103,7 +103,7 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } | Request::Disowned { .. } | Request::Bureaus => {
+            Request::Masthead { .. } | Request::Disowned { .. } | Request::Attempts { .. } | Request::Bureaus => {
                 Reply::Failed(Failure::NoDirectory)
             }
         })
