@@ -169,12 +169,10 @@ fn no_one_replicas_date_postdates_the_list_of_disowned_anchors() {
     let home = alibi_base::Home::new(network.path("eve"));
     let fast = alibi_records::Network::of(&home).unwrap().directory_peers()[0];
     switch.step_date(fast.address.port(), 30);
-    let list = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let node = alibi_rpc::Node::caller(&home.identity().unwrap(), fast.address).unwrap();
-        let ask = async || {
-            node.call(fast, &alibi_directory::calls::GetDisowned, std::time::Duration::from_secs(10)).await.ok()?.ok()
-        };
-        alibi_logbench::eventually("its list", ask).await.unwrap()
-    });
-    assert!(list.as_of < in_days(1).to_string(), "{list:?}");
+    // Each asks any replica.
+    for _ in 0..20 {
+        network.run(&["audit", "--home", "eve"]);
+        let list: alibi_records::Disowned = alibi_base::files::read_toml(&network.path("eve/disowned.toml")).unwrap();
+        assert!(list.as_of < in_days(1).to_string(), "{list:?}");
+    }
 }
