@@ -6,8 +6,10 @@ Case: `t-clients/original-of-numbered-file-fails`. A later independent test of 0
 
 **Cause.** Files were matched by their last names alone, and the item calls the second `IMG (2).jpg`.
 
-**Fix.** A file that lies where the item has one must be that very file. Any other may be any of the item's files of its name, numbered or not.
+**Fix.** A file that lies where the item has one must be that very file.
 
-**Test.** `of_files_with_one_name_each_original_passes_and_each_in_the_item_must_be_itself`.
+The original still fails, until it is given any other name. Taking `IMG (2).jpg` for a namesake of `IMG.jpg` was tried and undone: the independent test of the clients' fixes showed that `budget.txt` then passed after it was overwritten with `budget (2025).txt` (`v-client/overwritten-file-verifies`). The signed list does not say which numbers were added, so a fix needs a new format.
+
+**Test.** `a_file_that_was_overwritten_by_one_with_a_like_name_does_not_pass`.
 
 **Cost.** None.

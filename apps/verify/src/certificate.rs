@@ -184,23 +184,13 @@ impl Certified<'_> {
         let is_in_place = files.iter().any(|listed| listed.path.contains('/') && given.ends_with(&listed.path));
         let is_namesake = |Listed { path, .. }: &Listed| match is_in_place {
             true => given.ends_with(path),
-            false => [path, &unnumbered(path)].iter().any(|it| Path::new(it).file_name() == given.file_name()),
+            false => Path::new(path).file_name() == given.file_name(),
         };
         let may_be_renamed = file.0 > 0 && !files.iter().any(is_namesake);
         let mut candidates = files.iter().filter(|listed| may_be_renamed || is_namesake(listed));
         let path = candidates.find(|listed| (listed.size, listed.sha256) == file).map(|listed| listed.path.clone());
         Ok(statement.lists(&files).then_some(path).ok_or(Uncertified::OtherFiles))
     }
-}
-
-/// `photo.jpg` for `photo (2).jpg`, which is what an item calls the second file of that name.
-fn unnumbered(path: &str) -> String {
-    let strip = || {
-        let (stem, rest) = path.rsplit_once(" (")?;
-        let (number, ending) = rest.split_once(')')?;
-        number.parse::<u32>().ok().map(|_| format!("{stem}{ending}"))
-    };
-    strip().unwrap_or_else(|| path.into())
 }
 
 /// Both facts about an item, in a few words.
