@@ -125,7 +125,8 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
         let told = alibi_client::find_hosts(&invited, None, &reporter.network.snapshot_keys).unwrap();
         told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
     });
-    let never_there = alibi_proof::Policy::new(["FR".parse().unwrap()], false);
+    let policy = alibi_proof::Policy::new(["FR".parse().unwrap()], false);
+    let never_there = alibi_client::Hiding { policy, yields: false };
     let hidden = alibi_client::find_hosts(&invited, Some(&never_there), &reporter.network.snapshot_keys);
     assert!(hidden.unwrap_err().to_string().contains("a region that you forbid"));
     let unsigned = alibi_client::find_hosts(&invited, None, &[]).unwrap_err();

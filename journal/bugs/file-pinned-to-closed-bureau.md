@@ -6,8 +6,8 @@ Case: `clients/file-pinned-to-closed-bureau`. The independent test of 0.7.0's cl
 
 **Cause.** A file's record kept its bureau for good.
 
-**Fix.** The record drops it once the file is stored. If an unfinished file cannot reach its bureau, the refusal names that, and `--bureau`.
+**Fix.** If a file cannot reach its bureau, the command asks another for the roster, and goes elsewhere if that bureau has left. Otherwise the refusal names it, and `--bureau`.
 
 **Test.** `a_file_stays_with_the_bureau_that_it_began_at`, in `cli/tests/transfer/bureaus.rs`.
 
-**Cost.** A file that is sent twice may be stored at two bureaus.
+**Cost.** Such a refusal takes longer.

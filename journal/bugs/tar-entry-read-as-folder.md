@@ -10,4 +10,4 @@ The independent test of 0.7.0's clients and connectors found it.
 
 **Test.** `no_header_of_an_archive_reads_as_a_folders`, in `apps/client/src/app/transfer/contents.rs`.
 
-**Cost.** An archive with such a path has a new hash, so attempts that 0.7.0 made at it are not counted.
+**Cost.** Such an archive is [read once more](upgrade-forgets-unproved-folder.md).

@@ -42,6 +42,6 @@ pub use driver::{ClientId, Driver};
 pub use event::{Event, Flow, Offer, Outlook};
 pub use platform::steadiness::timing;
 pub use platform::store::{Kept, Slot};
-pub use profile::{Bureaus, Profile, bureau_names};
+pub use profile::{Bureaus, Hiding, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use routing::chooser;

@@ -23,7 +23,7 @@ pub struct Profile {
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
-    /// Her consent to start through a relay in a forbidden region, which then sees her address. It gets no payload.
+    /// Her consent to start through a relay in a forbidden region, if no other answers. It sees her address, and no payload.
     pub start_anywhere: bool,
     /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
     pub purpose: Purpose,
@@ -47,10 +47,17 @@ pub enum Bureaus {
     Named(BTreeSet<String>),
 }
 
+/// The policy in whose regions no relay may see her address.
+#[derive(Clone)]
+pub struct Hiding {
+    pub policy: Policy,
+    /// One may, if no other that she knows answers.
+    pub yields: bool,
+}
+
 impl Profile {
-    /// The policy in whose regions no relay may see her address.
-    pub fn hidden_from(&self) -> Option<Policy> {
-        (!self.start_anywhere).then(|| self.policy.clone())
+    pub fn hidden_from(&self) -> Hiding {
+        Hiding { policy: self.policy.clone(), yields: self.start_anywhere }
     }
 }
 

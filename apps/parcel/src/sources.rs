@@ -1,6 +1,7 @@
 //! Finding the files that a sender means.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
@@ -19,8 +20,8 @@ pub struct Sources {
     home: Home,
 }
 
-#[derive(Default)]
 struct Walk {
+    as_text: fn(&OsStr) -> String,
     files: Vec<(String, PathBuf)>,
     entries: usize,
     bytes: u64,
@@ -66,14 +67,29 @@ impl Sources {
 
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
     pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
+        Self::gather_by(name_as_text, message, paths, home)
+    }
+
+    /// The same files, with the names that release 0.7.0 gave them.
+    pub fn gather_as_released(paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
+        Self::gather_by(|name| name.to_string_lossy().into(), Vec::new(), paths, home)
+    }
+
+    fn gather_by(
+        as_text: fn(&OsStr) -> String,
+        message: Vec<u8>,
+        paths: &[PathBuf],
+        home: &Home,
+    ) -> Result<Self, BadInput> {
         check_message(&message)?;
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
-        let (mut walk, mut taken) = (Walk::default(), HashSet::new());
+        let (mut walk, mut taken) =
+            (Walk { as_text, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
-            let name = names::take(&name_as_text(named.file_name().unwrap_or_default()), &mut taken);
+            let name = names::take(&as_text(named.file_name().unwrap_or_default()), &mut taken);
             let (about, before) = (path.metadata().map_err(blame)?, walk.files.len());
             walk.add(format!("{FILES}/{name}"), path, &about, about.file_type().is_fifo())?;
             if walk.files.len() == before {
@@ -117,7 +133,7 @@ impl Walk {
         let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         entries.iter().try_for_each(|entry| {
-            let (path, name) = (entry.path(), names::take(&name_as_text(&entry.file_name()), &mut taken));
+            let (path, name) = (entry.path(), names::take(&(self.as_text)(&entry.file_name()), &mut taken));
             let about = entry.metadata().map_err(|why| files::blame(&path, why))?;
             self.add(format!("{inside}/{name}"), &path, &about, false)
         })

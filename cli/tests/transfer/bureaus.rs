@@ -66,6 +66,7 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
     assert!(!bureau.network.path("other/partial").exists());
 
     bureau.network.kill("endpoint-7400");
+    bureau.send("film", "leak").wait().fails(1, "resumes at the bureau paris");
     bureau.network.run(&["admin", "revoke", "paris"]).ok();
     eventually("a file that was stored can go elsewhere", || {
         let again = bureau.send("film", "leak").wait();

@@ -131,9 +131,10 @@ impl Contacts {
         codec::encode(&(self, Vec::from_iter(self.volunteers.iter().map(|(relay, _)| self.operators.get(&relay.key)))))
     }
 
+    /// Whatever follows them is ignored.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (contacts, rest): (Self, _) = codec::decode_prefix(bytes).ok()?;
-        let listed: Vec<Option<u32>> = if rest.is_empty() { Vec::new() } else { codec::decode(rest).ok()? };
+        let listed: Vec<Option<u32>> = if rest.is_empty() { Vec::new() } else { codec::decode_prefix(rest).ok()?.0 };
         let operators =
             contacts.volunteers.iter().zip(listed).filter_map(|((relay, _), it)| Some((relay.key, it?))).collect();
         Some(Self { operators, ..contacts })

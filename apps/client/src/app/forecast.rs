@@ -17,10 +17,10 @@ impl Client {
         client.close(CLOSE_PATIENCE).await.ok();
         match status {
             Status::Forecast(forecast) => Ok(forecast),
-            // She knows that without asking, if she forbids every relay that she knows too.
-            Status::Blocked(Refusal::Plan(ref refusal)) if let Cause::EndpointInside(countries) = &refusal.cause => {
+            // She knows that without asking, if she forbids every relay that she knows too. Only a planner knows what would help.
+            Status::Blocked(Refusal::Plan(ref refusal)) if matches!(refusal.cause, Cause::EndpointInside(_)) => {
                 let bureaus = names.into_iter().map(|bureau| Chance { bureau, spare_us: Err(refusal.cause.clone()) });
-                Ok(Forecast { bureaus: bureaus.collect(), in_the_way: countries.clone() })
+                Ok(Forecast { bureaus: bureaus.collect(), in_the_way: Vec::new() })
             }
             Status::Blocked(cause) => Err(cause.into()),
             _ => Err(Refusal::Closed.into()),

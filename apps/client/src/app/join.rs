@@ -4,13 +4,12 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
-use alibi_proof::Policy;
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use serde::{Deserialize, Serialize};
 
 use super::reporter::{make_folder, read, write};
 use crate::driver::knock;
-use crate::{Refusal, Reporter, Settings};
+use crate::{Hiding, Refusal, Reporter, Settings};
 
 /// Which invitation the home's key was enrolled by. Releases before 0.6.0 did not store it.
 #[derive(Serialize, Deserialize)]
@@ -42,8 +41,8 @@ pub fn join_with(
     } else {
         Settings::default()
     };
-    let settings = change(&saved)?;
-    let hidden_from = settings.hidden_from();
+    let hiding = change(&saved)?.hidden_from();
+    let hidden_from = hiding.as_ref();
     let mut reporter = if home.config_path().exists() {
         join_again(home, key, invitation, hidden_from)?
     } else {
@@ -60,7 +59,7 @@ fn take_new(home: &Home) -> anyhow::Result<File> {
     Ok(files::take_turn(&home.path().join("joining"))?)
 }
 
-fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Policy>) -> anyhow::Result<Reporter> {
+fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
     if !home.identity_path().exists() {
         Identity::generate().write(&home.identity_path())?;
@@ -81,7 +80,7 @@ fn join_again(
     home: Home,
     key: Option<Identity>,
     invitation: &Invitation,
-    hidden_from: Option<&Policy>,
+    hidden_from: Option<&Hiding>,
 ) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
@@ -117,7 +116,7 @@ fn redeem(
     identity: &Identity,
     invitation: &Invitation,
     contacts: &Contacts,
-    hidden_from: Option<&Policy>,
+    hidden_from: Option<&Hiding>,
     sign_keys: &[PublicKey],
 ) -> anyhow::Result<()> {
     let guest = invitation.identity();

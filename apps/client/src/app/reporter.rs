@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::passphrase;
 use crate::platform::store::{self, Slot, Store};
 use crate::routing::memories::Memories;
-use crate::{Bureaus, Profile, Refusal, bureau_names};
+use crate::{Bureaus, Hiding, Profile, Refusal, bureau_names};
 
 const FORMAT: u32 = 1;
 
@@ -48,8 +48,8 @@ pub struct Settings {
 
 impl Settings {
     /// As [`Profile::hidden_from`].
-    pub fn hidden_from(&self) -> Option<&Policy> {
-        self.policy.as_ref().filter(|_| self.start_anywhere != Some(true))
+    pub fn hidden_from(&self) -> Option<Hiding> {
+        self.policy.clone().map(|policy| Hiding { policy, yields: self.start_anywhere == Some(true) })
     }
 
     /// These where they say something, and `saved` elsewhere.

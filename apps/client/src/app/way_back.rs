@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 use alibi_base::PublicKey;
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_proof::Policy;
 use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
@@ -15,7 +14,7 @@ use super::reporter::contacts_path;
 use crate::platform::address;
 use crate::platform::nat64::{self, Prefix};
 use crate::routing::dial::outside;
-use crate::{Refusal, Reporter};
+use crate::{Hiding, Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
 const ROUND: Duration = Duration::from_millis(400);
@@ -26,11 +25,14 @@ const AWAY: Duration = Duration::from_secs(24 * 3600);
 /// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
 pub fn find_hosts(
     contacts: &Contacts,
-    hidden_from: Option<&Policy>,
+    hidden_from: Option<&Hiding>,
     snapshot_keys: &[PublicKey],
 ) -> anyhow::Result<Contacts> {
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
-    let allowed = outside(hidden_from, contacts.landmarks.iter().copied());
+    let mut allowed = outside(hidden_from.map(|hiding| &hiding.policy), contacts.landmarks.iter().copied());
+    if allowed.is_empty() && hidden_from.is_some_and(|hiding| hiding.yields) {
+        allowed.clone_from(&contacts.landmarks);
+    }
     ensure!(
         !allowed.is_empty(),
         "every landmark that you know is in a region that you forbid; ask the operator for a new invitation"
@@ -86,7 +88,7 @@ impl Reporter {
     }
 
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
-    pub fn find_hosts(&self, hidden_from: Option<&Policy>) -> anyhow::Result<()> {
+    pub fn find_hosts(&self, hidden_from: Option<&Hiding>) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
         let found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
         // The landmark may be cut off from the directory, and know less than she does.

@@ -7,25 +7,24 @@ use alibi_base::{Identity, PublicKey};
 use alibi_net::clock;
 use alibi_net::tcp::{self, Heard};
 use alibi_net::udp::Socket;
-use alibi_proof::Policy;
 use alibi_protocol::{Contacts, Redemption};
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::transport::{Came, Transport};
-use crate::Refusal;
 use crate::platform::address;
 use crate::platform::nat64::Prefix;
 use crate::routing::knock::Knock;
 use crate::turn::DriverState;
+use crate::{Hiding, Refusal};
 
 const PATIENCE: Duration = Duration::from_secs(12);
 
 /// Returns whether the key was let in. If her bureaus are silent, she follows volunteers' signs that one of these keys has signed.
 pub fn knock(
     contacts: &Contacts,
-    hidden_from: Option<&Policy>,
+    hidden_from: Option<&Hiding>,
     snapshot_keys: &[PublicKey],
     identity: Identity,
     redemption: Option<Redemption>,

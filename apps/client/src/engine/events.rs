@@ -160,8 +160,8 @@ impl Core {
             }
             Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
-            Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
-                self.take_contacts(contacts, turn)
+            Down::Contacts(contacts) if let Some(operators) = self.dialer.operators_of(&contacts) => {
+                self.take_contacts(Contacts { operators, ..contacts }, turn)
             }
             Down::Contacts(_) if self.dialer.stale => _ = self.dialer.unvouched_since.get_or_insert(turn.now),
             Down::VouchedContacts(sent) => {
@@ -184,7 +184,9 @@ impl Core {
 
     fn take_contacts(&mut self, contacts: Contacts, turn: &mut Turn) {
         if contacts.suffice() {
-            turn.keep(Slot::Contacts, &contacts);
+            // The time sets it apart from the same list as she had it before, which a later invitation may have replaced.
+            let stored = [&contacts.to_bytes()[..], &turn.now.raw_ns.to_le_bytes()].concat();
+            turn.act(super::Action::Write(Slot::Contacts, Some(stored)));
             self.use_contacts(contacts);
         }
     }

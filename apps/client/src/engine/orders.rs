@@ -36,7 +36,7 @@ impl Core {
     pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut DriverState) {
         if policy != self.profile.policy {
             self.profile.policy = policy;
-            self.dialer.hide_from(self.profile.hidden_from());
+            self.dialer.hide_from(Some(self.profile.hidden_from()));
             let turn = &mut Turn::new(now, shared);
             self.start_over(turn);
             // No count of a never-twice session may ever have faded.

@@ -123,7 +123,7 @@ impl Core {
             .get(&Slot::Contacts)
             .and_then(|bytes| alibi_protocol::Contacts::from_bytes(bytes))
             .or_else(|| released::contacts(kept));
-        let mut dialer = Dialer::new(profile.contacts.clone(), cached, profile.hidden_from(), dial::STAGGER);
+        let mut dialer = Dialer::new(profile.contacts.clone(), cached, Some(profile.hidden_from()), dial::STAGGER);
         dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
         if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {

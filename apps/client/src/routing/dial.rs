@@ -18,9 +18,9 @@ use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::roll_call::RollCall;
-use crate::Refusal;
 use crate::routing::chooser::Suspects;
 use crate::turn::Turn;
+use crate::{Hiding, Refusal};
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 const RACERS: usize = 3;
@@ -89,7 +89,9 @@ impl Lane {
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
-    hidden_from: Option<Policy>,
+    hidden_from: Option<Hiding>,
+    /// Whether every door has been silent, since a circuit was last open.
+    are_doors_dead: bool,
     /// The volunteers outside that policy's regions. No packet goes to any other relay.
     doors: Vec<Contact>,
     /// Volunteers of her earlier plans, which stand in for the contacts that her policy takes away.
@@ -125,7 +127,7 @@ impl Dialer {
     pub fn new(
         invited: Arc<Contacts>,
         cached: Option<Contacts>,
-        hidden_from: Option<Policy>,
+        hidden_from: Option<Hiding>,
         stagger: Duration,
     ) -> Self {
         let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
@@ -134,6 +136,7 @@ impl Dialer {
             invited,
             cached,
             hidden_from,
+            are_doors_dead: false,
             doors: Vec::new(),
             spares: None,
             shut_in: None,
@@ -153,8 +156,8 @@ impl Dialer {
         dialer
     }
 
-    pub fn hide_from(&mut self, policy: Option<Policy>) {
-        self.hidden_from = policy;
+    pub fn hide_from(&mut self, hiding: Option<Hiding>) {
+        self.hidden_from = hiding;
         self.lanes.iter_mut().for_each(|lane| lane.roll_call.is_outdated = true);
         self.find_doors();
     }
@@ -168,7 +171,7 @@ impl Dialer {
     }
 
     fn find_doors(&mut self) {
-        let policy = self.hidden_from.as_ref();
+        let policy = self.hidden_from.as_ref().map(|hiding| &hiding.policy);
         let mut doors = outside(policy, self.volunteers());
         for spare in outside(policy, self.spares.iter().flat_map(|it| &it.volunteers).copied()) {
             if !doors.contains(&spare) && self.volunteers().all(|(known, _)| known.key != spare.0.key) {
@@ -176,8 +179,15 @@ impl Dialer {
             }
         }
         doors.truncate(self.volunteers().count());
+        if self.may_yield() && (doors.is_empty() || self.are_doors_dead) {
+            doors = self.volunteers().collect();
+        }
         self.shut_in = policy.filter(|_| doors.is_empty()).map(|policy| self.why_shut_in(policy).into());
         self.doors = doors;
+    }
+
+    fn may_yield(&self) -> bool {
+        self.hidden_from.as_ref().is_some_and(|hiding| hiding.yields)
     }
 
     /// No other relay would help if she forbids every bureau too.
@@ -212,10 +222,6 @@ impl Dialer {
             self.operator(&named.0.key).filter(|_| self.lists().any(|list| list.volunteers.contains(named)))
         };
         contacts.volunteers.iter().map(|named| Some((named.0.key, known(named)?))).collect()
-    }
-
-    pub fn knows_volunteers_of(&self, contacts: &Contacts) -> bool {
-        self.operators_of(contacts).is_some()
     }
 
     fn lists(&self) -> impl Iterator<Item = &Contacts> {
@@ -283,6 +289,15 @@ impl Dialer {
         racing: impl Iterator<Item = &'a [PublicKey]>,
         turn: &mut Turn,
     ) -> Option<Route> {
+        let calls = &self.lanes[link as usize].roll_call;
+        if self.may_yield()
+            && !self.are_doors_dead
+            && calls.has_tried(turn.now)
+            && !self.lanes.iter().any(|lane| lane.roll_call.is_answered())
+        {
+            self.are_doors_dead = true;
+            self.hide_from(self.hidden_from.clone());
+        }
         let volunteers = of_family(self.doors.iter().copied(), call.ipv6_only);
         let (cached, lane) = (&self.cached, &mut self.lanes[link as usize]);
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
@@ -373,6 +388,9 @@ impl Dialer {
             lane.attempts = 0;
         }
         (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
+        if std::mem::take(&mut self.are_doors_dead) {
+            self.find_doors();
+        }
     }
 
     /// Whether an endpoint has turned her key away, which it does only on the directory's word.

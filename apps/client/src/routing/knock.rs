@@ -13,8 +13,8 @@ use alibi_records::receipts::Link;
 use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer};
 use super::way::UDP_PATIENCE;
-use crate::Refusal;
 use crate::turn::{DriverState, Turn};
+use crate::{Hiding, Refusal};
 
 const STAGGER: Duration = Duration::from_millis(300);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ impl Knock {
     pub fn new(
         identity: Identity,
         contacts: Arc<Contacts>,
-        hidden_from: Option<Policy>,
+        hidden_from: Option<Hiding>,
         redemption: Option<Redemption>,
         ipv6_only: bool,
         until: Stamp,

@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use alibi_client::Outlook;
 use alibi_client::transfer::upload::{Progress, Upload};
 use alibi_client::transfer::{Account, Estimate, Line};
+use alibi_client::{Bureaus, Outlook, Profile, Reporter};
 use alibi_records::receipts::{Attempts, Content};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
@@ -51,22 +51,36 @@ impl Accept {
     }
 }
 
+/// To the bureau at which the file began, or if that has left the network, to any that she has `chosen`.
+async fn connect(
+    reporter: &Reporter,
+    profile: Profile,
+    chosen: &Bureaus,
+    upload: &Upload,
+) -> anyhow::Result<(Line, Outlook)> {
+    let connected = running::connect(reporter, profile.clone()).await;
+    let (Err(_), Some(bureau), false) = (&connected, upload.begun_at(), chosen.is_one()) else { return connected };
+    let free = Profile { bureaus: chosen.clone(), ..profile };
+    if let Ok((line, _)) = running::connect(reporter, Profile { story: None, item: None, ..free.clone() }).await {
+        let roster = alibi_client::mail::ask_for_roster(&line).await;
+        running::close(&line).await;
+        if roster.is_ok_and(|roster| !roster.contains(&bureau)) {
+            upload.begin_elsewhere()?;
+            return running::connect(reporter, free).await;
+        }
+    }
+    connected.context(format!("the file resumes at the bureau {bureau}, unless --bureau names another"))
+}
+
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile_for(&asked.paths)?;
-    let has_choice = !profile.bureaus.is_one();
+    let chosen = profile.bureaus.clone();
     let upload = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
     let (json, manifest) = (&asked.json, upload.manifest());
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
-    let connected = asked.session.way_in.enter(reporter, profile, running::connect).await;
-    let (line, outlook) = connected
-        .map_err(|why| match upload.begun_at().filter(|_| has_choice) {
-            Some(bureau) => {
-                why.context(format!("the file resumes at the bureau {bureau}, unless --bureau names another"))
-            }
-            None => why,
-        })
-        .map_err(nothing_sent)?;
+    let connect = async |reporter: &Reporter, profile| connect(reporter, profile, &chosen, &upload).await;
+    let (line, outlook) = asked.session.way_in.enter(reporter, profile, connect).await.map_err(nothing_sent)?;
     forecast(&upload, &outlook);
     let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
     json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));

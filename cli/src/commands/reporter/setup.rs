@@ -59,7 +59,7 @@ pub struct Defaults {
     /// Take that statement back
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
-    /// Let a relay in a forbidden region see your address, if you know no other to start from. It gets no payload
+    /// Let a relay in a forbidden region see your address, if no other that you know answers. It gets no payload
     #[arg(long)]
     start_anywhere: bool,
     /// Take that consent back
@@ -99,8 +99,11 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
     let mut joined = alibi_client::join_with(home.clone(), key.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
-        invitation.contacts =
-            alibi_client::find_hosts(&invitation.contacts, settings.hidden_from(), &invitation.network.snapshot_keys)?;
+        invitation.contacts = alibi_client::find_hosts(
+            &invitation.contacts,
+            settings.hidden_from().as_ref(),
+            &invitation.network.snapshot_keys,
+        )?;
         joined = alibi_client::join_with(home, key, &invitation, change, set_up);
     }
     let reporter = joined?;

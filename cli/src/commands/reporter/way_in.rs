@@ -69,7 +69,7 @@ impl WayIn {
     ) -> anyhow::Result<T> {
         let mut outcome = attempt(&reporter, profile.clone()).await;
         if self.turns_to_landmark(&outcome, was_away) {
-            reporter.find_hosts(profile.hidden_from().as_ref())?;
+            reporter.find_hosts(Some(&profile.hidden_from()))?;
             outcome = attempt(&reporter, profile).await;
         }
         outcome.inspect(|_| reporter.note_contact())

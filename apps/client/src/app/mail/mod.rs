@@ -17,6 +17,7 @@ pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
+pub use roster::ask as ask_for_roster;
 pub use sending::{Sent, Stuck};
 
 use crate::transfer::Line;

@@ -212,3 +212,24 @@ fn her_first_circuit_has_no_two_relays_of_one_operator() {
         assert_eq!(most, Some(1), "seed {seed}");
     }
 }
+
+#[test]
+fn her_consent_counts_only_once_no_other_relay_answers() {
+    let mut sim = with_volunteers_in_a_forbidden_country(1, 6, true);
+    sim.dead = (ENDPOINT..=ENDPOINT).collect();
+    assert!(sim.try_one().refused.is_some() && sim.shown_to.iter().all(|&node| node >= 6));
+    let mut sim = with_volunteers_in_a_forbidden_country(1, 6, true);
+    sim.dead = (6..RELAYS).collect();
+    sim.run_s(10);
+    assert!(sim.core.leases.snapshot().is_some());
+}
+
+#[test]
+fn fetched_contacts_are_stored_with_their_operators_and_unlike_any_earlier_list() {
+    let mut sim = super::working(1);
+    let earlier = sim.disk[&Slot::Contacts].clone();
+    sim.restart();
+    assert!(sim.try_one().is_proved() && sim.disk[&Slot::Contacts] != earlier);
+    let stored = Contacts::from_bytes(&sim.disk[&Slot::Contacts]).unwrap();
+    assert_eq!(stored.operators.len(), RELAYS - 1);
+}

@@ -111,9 +111,12 @@ fn what_a_new_command_asks_beside_its_message_costs_no_proof_on_a_slow_link() {
         let volunteer = sim.bureau.listed[0].clone();
         sim.bureau.listed.extend((100..200).map(|number| Entry { key: PublicKey([number; 32]), ..volunteer.clone() }));
         sim.bureau.snapshot = 11;
-        let contacts = sim.disk[&Slot::Contacts].clone();
+        let contacts = alibi_protocol::Contacts::from_bytes(&sim.disk[&Slot::Contacts]);
         send(&mut sim);
-        assert!(sim.disk[&Slot::Contacts] != contacts, "{timing:?}, {slack_ms} ms: her contacts were not renewed");
+        assert!(
+            alibi_protocol::Contacts::from_bytes(&sim.disk[&Slot::Contacts]) != contacts,
+            "{timing:?}, {slack_ms} ms: her contacts were not renewed"
+        );
     }
 }
 
