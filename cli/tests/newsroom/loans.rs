@@ -60,6 +60,19 @@ fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
 }
 
 #[test]
+fn an_item_goes_once_she_agrees_to_start_anywhere() {
+    let room = Newsroom::start();
+    let path = room.path("ana/contacts.toml");
+    let mut contacts: toml::Table = alibi_base::files::read_toml(&path).unwrap();
+    let samoa = toml::Value::try_from("-13.83,-171.76".parse::<alibi_proof::Point>().unwrap()).unwrap();
+    contacts["volunteers"].as_array_mut().unwrap().iter_mut().for_each(|relay| relay[1] = samoa.clone());
+    alibi_base::files::write_toml(&path, &contacts).unwrap();
+    room.run(&format!("post --home ana --story {STORY} -m one")).fails(1, "--start-anywhere");
+    room.run("settings --home ana --start-anywhere").ok();
+    assert_eq!(room.tend_outbox().len(), 1);
+}
+
+#[test]
 fn the_app_lends_by_her_home_as_it_is_now() {
     let room = Newsroom::start();
     let (path, stranger) = (room.path("ana/network.toml"), alibi_base::Identity::generate().public());

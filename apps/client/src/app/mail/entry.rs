@@ -139,7 +139,8 @@ impl Item {
 
     /// Under the terms of its posting, whatever she has saved since. It names neither the item nor its story.
     pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
-        let settings = Settings { steady: reporter.settings.steady, ..self.terms.clone() };
+        let Settings { steady, start_anywhere, .. } = reporter.settings;
+        let settings = Settings { steady, start_anywhere, ..self.terms.clone() };
         let profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
         Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
     }

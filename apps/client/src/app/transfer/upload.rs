@@ -79,7 +79,7 @@ impl Upload {
         profile: &mut Profile,
         service: String,
     ) -> anyhow::Result<Self> {
-        let (contents, manifest) =
+        let (contents, manifest, counted) =
             Contents::read(paths, &reporter.home, &reporter.identity, &record::folder(&reporter.home)?)?;
         let seed = reporter.identity.seed();
         let untagged = profile.item.is_none().then(|| Untagged::find(reporter, profile, &service, &manifest));
@@ -87,7 +87,7 @@ impl Upload {
         // Bytes that were Proved under one policy or story say nothing of another. Under another name, or on their way to
         // another bureau, they were just as exposed.
         let [own, as_typed] = [&profile.policy.canonical(), &profile.policy].map(|policy| {
-            let terms = (seed, policy, profile.story.as_deref().map(story_key), manifest.sha256);
+            let terms = (seed, policy, profile.story.as_deref().map(story_key), counted);
             ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"))
         });
         let as_typed = (profile.item.is_none() && as_typed != own)
@@ -120,9 +120,17 @@ impl Upload {
         &self.manifest
     }
 
-    /// The bureau at which an unfinished attempt began.
+    /// The bureau at which an earlier attempt began.
     pub fn begun_at(&self) -> Option<String> {
         self.record.lock().kept().bureaus.get(&self.choice).cloned()
+    }
+
+    /// Forgets that bureau.
+    pub fn begin_elsewhere(&self) -> anyhow::Result<()> {
+        self.record
+            .lock()
+            .change(|kept| _ = kept.bureaus.remove(&self.choice))
+            .context("cannot record what is being sent")
     }
 
     /// Whether the inbox may have stored the file, although it has not said so.
@@ -226,11 +234,7 @@ impl Upload {
             let has_waited = matches!(*told.borrow(), Progress::Waiting(_));
             let may_go = async { if has_waited { may_resume().await } else { Ok(()) } };
             let why = match self.try_once(line, may_go, told).await {
-                Ok(path) => {
-                    // Nothing is left to resume there. If this is not recorded, the file only goes to the same bureau again.
-                    self.record.lock().change(|kept| _ = kept.bureaus.remove(&self.choice)).ok();
-                    return Ok(path);
-                }
+                Ok(path) => return Ok(path),
                 Err(Setback::Final(why)) => return Err(why),
                 Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
                 Err(Setback::Passing(why)) => why,
