@@ -4,10 +4,13 @@ The manual of 0.7.0 admitted these as limits. Each was taken up as a bug. Where 
 
 ## The directory or a shard goes back with more than one witness
 
-Mended as far as any node can tell. [Any witness or endpoint that saw more](bugs/hosts-rolled-back-audit-passes.md) closes the directory, or has the shard record its loss. A group that starts waits a second for every witness before it confirms anything, and an audit waits 5 s for every listed endpoint.
+Mostly mended. [Any witness or endpoint that saw more](bugs/hosts-rolled-back-audit-passes.md) closes the directory, or has the shard record its loss. A group that starts waits a second for every witness before it confirms anything, and an audit waits 5 s for every listed endpoint.
 
 What is left needs all of those to be down, cut off or on old disks too. Take a network that loses power at the moment of those disks, and comes back without the sites that are silent here. The same processes then run on the same disks, and get the same packets.
 That network must serve, since three witnesses of four are promised to be enough, and a dead bureau must hold up no audit. So this one serves too, until such a node is back.
+
+One kind of node that runs is not heard, and that is an open bug: a bureau that was added after those disks. The directory and the log refuse its handshake. Its signed snapshot would prove the loss, so a way in for that should mend it, and none was tried.
+`known_issue_a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard` shows it.
 
 Waiting for every witness after each start was passed over. A round needs only a quorum, so the fourth may have missed what was lost, and one dead site would keep the network down after every power cut.
 

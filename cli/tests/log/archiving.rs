@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use alibi_log::archiving::{Condition, GetCondition};
+use alibi_log::calls::{Open, Submit};
 use alibi_logbench::{Process, REPLICAS};
 use alibi_records::receipts::Day;
 
@@ -186,4 +187,36 @@ async fn an_archive_that_is_down_stops_only_the_audits_that_need_it() {
     room.rig.set_archive(0, &room.folders(&["file/a", "b"])).await.unwrap();
     assert_says(&room.alibi("audit --home editor", 0), "10 Proved");
     assert!(!owes_a_check(&room));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bookmark_that_forks_within_a_dropped_tile_is_heard() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    let show = async |room: &Newsroom, bookmarks: Vec<_>| {
+        let (call, bureau) = (
+            Open { bookmarks, runs: Submit::default() },
+            alibi_rpc::Node::caller(&room.endpoint.0, room.rig.log_peer(0, 0).unwrap().address).unwrap(),
+        );
+        let show = async || {
+            let leader = room.rig.log_peer(0, room.rig.leader(0).await.ok()?).ok()?;
+            bureau.call(leader, &call, Duration::from_secs(10)).await.ok()?.ok().filter(|it| it.bookmarks.len() == 1)
+        };
+        eventually("an answer for them all", show).await.unwrap().bookmarks
+    };
+    let sound = show(&room, Vec::new()).await;
+    room.save_session(room.reporter("later", never(&["RU"])).await, 2).await;
+    let settings = room.folders(&["a", "b"]) + "disk_gb = 1e-8";
+    room.rig.set_archive(0, &settings).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
+    // A restart makes the replicas forget their latest trees.
+    room.rig.set_archive(0, &settings).await.unwrap();
+    show(&room, sound.clone()).await;
+    room.alibi("audit --home editor --story story", 0);
+
+    let mut forked = alibi_base::codec::encode(&sound);
+    // That byte is within the root.
+    forked[10] ^= 1;
+    show(&room, alibi_base::codec::decode(&forked).unwrap()).await;
+    assert_says(&room.alibi("audit --home editor --story story", 1), "may have lost receipts");
 }

@@ -144,18 +144,38 @@ fn a_replica_that_lagged_vouches_for_no_others_that_went_back() {
 }
 
 impl Network {
-    /// Saves a receipt, copies the disks of the shard and of these witnesses, and saves another. Returns all their names.
-    fn save_one_after_copying(&mut self, witnesses: &[&str]) -> Vec<String> {
-        self.prove("ana", "harbour", "kept");
-        let names = Vec::from_iter(["log"].iter().chain(witnesses).flat_map(|name| self.stop(name)));
+    /// Copies the disks of the nodes whose names start so, and returns their names.
+    pub fn copy_disks(&mut self, names: &[&str]) -> Vec<String> {
+        let names = Vec::from_iter(names.iter().flat_map(|name| self.stop(name)));
         for name in &names {
             self.copy(&self.home_of(name).join("data"), name);
             self.start_node(name);
         }
-        self.await_status("receipts: 1 Proved");
+        self.await_status("log-0");
+        names
+    }
+
+    /// Saves a receipt, copies the disks of the shard and of these witnesses, and saves another.
+    fn save_one_after_copying(&mut self, witnesses: &[&str]) -> Vec<String> {
+        self.prove("ana", "harbour", "kept");
+        let names = self.copy_disks(&[&["log"], witnesses].concat());
         self.prove("ana", "harbour", "lost");
         names
     }
+}
+
+#[test]
+fn the_bureau_is_heard_when_only_a_hold_is_lost() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "kept");
+    let (old, file) =
+        (network.copy_disks(&["log", WITNESS]), network.home_of("endpoint-7400").join("data/log-bookmarks"));
+    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
+    // A bookmark ends with its numbers of changes to the holds, and of missing spans.
+    eventually("a bookmark with the hold", || fs::read(&file).unwrap().ends_with(&[1, 0]).then_some(()).ok_or(()));
+    network.roll_back(&old);
+    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
 }
 
 #[test]

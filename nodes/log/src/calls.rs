@@ -99,7 +99,7 @@ pub enum Refusal {
     Pruned(Box<SignedPruned>),
     #[error("that segment, or a hold, has changed since it was found prunable")]
     Changed,
-    #[error("log shard {0} is on disks that lack receipts which it had saved: have the operator restore it")]
+    #[error("log shard {0} is on disks that lack receipts or holds which it had saved: have the operator restore it")]
     Behind(u16),
 }
 
@@ -231,7 +231,7 @@ impl Stored {
 pub struct GetStatus;
 
 impl Call for GetStatus {
-    const NAME: &'static str = "log.status";
+    const NAME: &'static str = "log.status.2";
     type Reply = Result<Status, Unavailable>;
 }
 

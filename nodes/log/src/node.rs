@@ -143,14 +143,15 @@ impl Server {
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
+        tasks.spawn(log.clone().settle_doubts());
         tasks.spawn(hand_over(log.clone(), witnesses.clone(), writer));
         let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
         let [gate, inquirer] = [(); 2].map(|()| Gate { own: key, directory: directory.clone() });
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
-        let (it, named) = (intake.clone(), witnesses.clone());
+        let (it, reading, named) = (intake.clone(), log.clone(), witnesses.clone());
         let is_endpoint = with_role(&directory, |role| matches!(role, Role::Endpoint { .. }));
-        node.serve(is_endpoint, move |_, call: Open| it.clone().open(call, named.set()));
+        node.serve(is_endpoint, move |_, call: Open| it.clone().open(reading.clone(), call, named.set()));
         // The set is public, and signed.
         node.serve(move |key| gate.has_heard_of(key), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
         serve(&node, log, cosigning, intake);

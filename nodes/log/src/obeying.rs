@@ -16,6 +16,8 @@ pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Re
     let command = match order {
         Retain::Look => None,
         Retain::Hold { name, hold } => Some(Command::Hold { name, hold }),
+        // It may have lost a hold.
+        Retain::Prune(_) if log.replica.read(Log::has_gone_back).await? => return Ok(Err(Refusal::Behind(log.shard))),
         Retain::Prune(doomed) => Some(Command::Prune { doomed, operator, today: log.calendar.today().await? }),
     };
     if let Some(command) = command

@@ -1,5 +1,7 @@
 //! Serving editors, and clients their own receipts. Any replica that has caught up does this.
 
+mod answering;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
@@ -17,7 +19,7 @@ use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
 use crate::days::Span;
 use crate::head::Bookmark;
-use crate::machine::{Log, lacking};
+use crate::machine::Log;
 use crate::released_mark::ReleasedMark;
 use crate::store::{Ahead, Archive, Dictionaries, READS_AT_ONCE, ReadError, View};
 use crate::{Filter, Loss};
@@ -91,10 +93,13 @@ impl Reading {
         let answers = self.directory.canvass(self.shard).await;
         let (mut losses, size) =
             self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
+        let mut bookmarks = self.doubts();
         for answer in answers {
-            for bookmark in alibi_base::codec::decode::<Vec<Bookmark>>(&answer).or(Err(Unavailable::CatchingUp))? {
-                losses.extend(lacking(&self.replica, &bookmark).await?.iter().map(Span::days));
-            }
+            bookmarks.extend(alibi_base::codec::decode::<Vec<Bookmark>>(&answer).or(Err(Unavailable::CatchingUp))?);
+        }
+        bookmarks.retain(|bookmark| bookmark.head.spans.iter().any(|span| span.days().touches(&days)));
+        for bookmark in bookmarks {
+            losses.extend(self.lacking(&bookmark, Some(answering::ARCHIVE_TIME)).await?.iter().map(Span::days));
         }
         let marks = self.directory.released_marks(self.shard).await.or(Err(Unavailable::CatchingUp))?;
         for mark in marks {

@@ -248,8 +248,8 @@ impl GroupState {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
         });
         let archive = self.archive.iter().flat_map(|archive| archive.problems(&self.name));
-        let advice = "it has gone back together with its witnesses, and lacks receipts that it had saved: stop its \
-                      replicas, and restore it from the newest disk or backup";
+        let advice = "it has gone back together with its witnesses, and lacks receipts or holds that it had saved: stop its \
+                      replicas, and restore it from the newest disk or backup. Then check `alibi retention show`";
         let lost =
             self.receipts.iter().filter(|it| it.has_gone_back).map(|_| Cause::GroupGoneBack.of(&self.name, advice));
         self.leader.is_none().then_some(whole).into_iter().chain(lost).chain(each).chain(archive).collect()

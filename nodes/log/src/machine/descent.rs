@@ -9,10 +9,12 @@ use alibi_replica::Unavailable;
 
 use super::Log;
 use crate::Head;
-use crate::store::ReadError;
+use crate::store::{ReadError, View};
 
 /// Some seconds of commands at full speed, which is more than the witnesses lag.
 const REMEMBERED: usize = 4096;
+/// More than all witnesses hold.
+const MOST_DOUBTS: usize = 64;
 
 /// The latest trees. Working out a root that ends within a tile would read its segment's contexts.
 #[derive(Default)]
@@ -37,31 +39,41 @@ impl Log {
         }
     }
 
+    /// One that only the archive can tell of passes, and is kept as a doubt.
     pub(super) fn has_passed(&self, head: &Head) -> io::Result<bool> {
-        Ok(head.hold_changes <= self.state.hold_versions.values().sum() && self.has_tree_of(head)?)
+        Ok(self.has_holds_of(head) && self.has_tree_of(head)?.unwrap_or_else(|| self.doubt(head)))
     }
 
-    pub(super) fn has_tree_of(&self, head: &Head) -> io::Result<bool> {
+    pub(super) fn doubt(&self, head: &Head) -> bool {
+        let mut doubts = self.doubts.lock();
+        if doubts.len() < MOST_DOUBTS && !doubts.contains(head) {
+            doubts.push(head.clone());
+        }
+        true
+    }
+
+    pub(super) fn has_holds_of(&self, head: &Head) -> bool {
+        head.hold_changes <= self.state.hold_versions.values().sum()
+    }
+
+    /// `None` if that takes what was dropped.
+    pub fn has_tree_of(&self, head: &Head) -> io::Result<Option<bool>> {
         if head.tree.size > self.tree().size {
-            return Ok(false);
+            return Ok(Some(false));
         }
         if let Some(own) = self.trail.0.iter().copied().chain([self.tree()]).rfind(|own| own.size == head.tree.size) {
-            return Ok(own == head.tree);
+            return Ok(Some(own == head.tree));
         }
-        let mut view = self.view(Arc::default());
-        let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
-        let is_dropped = |why: &io::Error| why.get_ref().is_some_and(|why| why.is::<Unavailable>());
-        let outcome = match has(head.tree) {
-            Err(ReadError::Pruned(_)) => has(head.whole_tiles),
-            // Witnesses that went back with the shard may hold a fork. The hashes that are left can show that.
-            Err(ReadError::Io(why)) if is_dropped(&why) => has(head.whole_tiles),
-            other => other,
-        };
-        match outcome {
-            // The head ends within what was dropped, so a later tree of this log has been witnessed. That one descends
-            // from all that was witnessed before it, which leaves this head nothing to guard.
-            Err(ReadError::Io(why)) if is_dropped(&why) => Ok(true),
-            other => other.map_err(io::Error::other),
+        match starts_with(&mut self.view(Arc::default()), head) {
+            Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => Ok(None),
+            other => other.map(Some).map_err(io::Error::other),
         }
     }
+}
+
+/// Of a head that ends among pruned records, only the whole tiles can be compared.
+pub fn starts_with(view: &mut View, head: &Head) -> Result<bool, ReadError> {
+    let mut has = |tree: TreeHead| view.root(0..tree.size).map(|root| root == tree.root);
+    Ok(has(head.whole_tiles)?
+        && has(head.tree).or_else(|why| if let ReadError::Pruned(_) = why { Ok(true) } else { Err(why) })?)
 }

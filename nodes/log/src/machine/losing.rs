@@ -1,22 +1,11 @@
 //! The days that a shard has filed, and those of which it may lack records.
 
-use std::io;
-
 use alibi_records::witness::Epoch;
-use alibi_replica::{Replica, Unavailable};
 
-use super::{Log, State};
+use super::{Command, Log, State};
 use crate::Loss;
 use crate::days::{Filed, Print, Span};
 use crate::head::{Bookmark, Head};
-use crate::reading::unavailable;
-
-/// The spans of a bookmark that a replica neither has, nor has recorded as lost.
-pub async fn lacking(replica: &Replica<Log>, bookmark: &Bookmark) -> Result<Vec<Span>, Unavailable> {
-    let (own, Bookmark { head, missing, .. }) = (replica.clone(), bookmark.clone());
-    let find = tokio::task::spawn_blocking(move || own.local(|log| log.lacking(&head, missing)));
-    replica.unless_reads_hang(find).await?.or(Err(Unavailable::CatchingUp))??.map_err(|why| unavailable(&why))
-}
 
 impl State {
     /// Its spans if the open segment were sealed, which adds no record.
@@ -42,6 +31,7 @@ impl Log {
     }
 
     pub(super) fn note_going_back(&mut self, spans: Vec<Span>) {
+        self.state.has_gone_back |= spans.is_empty();
         if !self.unrecorded(spans.clone()).is_empty() {
             tracing::error!(
                 "this shard has gone back together with its witnesses, and lacks receipts that it had saved"
@@ -59,16 +49,21 @@ impl Log {
     }
 
     /// A log with the head's tree may still have lost the record of its last spans, which were `missing`.
-    pub(super) fn lacking(&self, head: &Head, missing: usize) -> io::Result<Vec<Span>> {
-        let had = if self.has_tree_of(head)? { head.spans.len().saturating_sub(missing) } else { 0 };
-        Ok(self.unrecorded(head.spans[had..].into()))
+    pub fn lacking(&self, head: &Head, missing: usize, has_tree: bool) -> Vec<Span> {
+        let had = if has_tree { head.spans.len().saturating_sub(missing) } else { 0 };
+        self.unrecorded(head.spans[had..].into())
+    }
+
+    /// For a head of this epoch: the record of what it is `lacking`, or of a change to the holds that it has lost.
+    pub fn going_back(&self, head: &Head, lacking: Vec<Span>) -> Option<Command> {
+        (!lacking.is_empty() || !self.has_holds_of(head) && !self.has_gone_back()).then_some(Command::GoneBack(lacking))
     }
 
     pub fn bookmark(&self, epoch: Epoch) -> Bookmark {
         Bookmark { epoch, head: self.own_head(), missing: self.state.missing.0.len() }
     }
 
-    /// Whether it has lost receipts since its last restore.
+    /// Whether it has lost receipts or holds since its last restore.
     pub fn has_gone_back(&self) -> bool {
         self.state.has_gone_back
     }

@@ -19,8 +19,8 @@ use alibi_replica::{Files, Machine};
 pub use appending::Append;
 pub use archiving::{Archival, Inventory};
 use descent::Trail;
+pub use descent::starts_with;
 pub use lineage::Branch;
-pub use losing::lacking;
 use released::{FirstLost, FirstRetain};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -87,7 +87,7 @@ pub enum Command {
     Compare(Vec<Span>),
     Archive(Archival),
     Append(Append, Snapshots),
-    /// Spans that an endpoint or a witness has seen in this epoch, and that the shard lacks.
+    /// Spans that an endpoint or a witness has seen in this epoch, and that the shard lacks. With none, it lacks a hold.
     GoneBack(Vec<Span>),
 }
 
@@ -106,6 +106,8 @@ pub struct Log {
     writer: Writer,
     recent: Recent,
     trail: Trail,
+    /// Witnesses' heads that have yet to be compared with the archive.
+    pub doubts: parking_lot::Mutex<Vec<crate::Head>>,
 }
 
 impl Machine for Log {
@@ -119,7 +121,7 @@ impl Machine for Log {
         let open = state.segments.last().filter(|_| state.open);
         let writer = open.map(|segment| Writer::resume(&files, segment)).transpose()?.unwrap_or_default();
         let recent = Self::read_recent(&files, &state, limits.recent_leaves)?;
-        Ok(Self { limits: *limits, files, state, writer, recent, trail: Trail::default() })
+        Ok(Self { limits: *limits, files, state, writer, recent, trail: Trail::default(), doubts: Default::default() })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Outcome> {
@@ -195,8 +197,9 @@ impl Machine for Log {
     }
 
     fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
-        let spans = self.lacking(&codec::decode(head).map_err(io::Error::other)?, 0)?;
-        Ok((!spans.is_empty()).then_some(Command::GoneBack(spans)))
+        let head = codec::decode(head).map_err(io::Error::other)?;
+        let has_tree = self.has_tree_of(&head)?.unwrap_or_else(|| self.doubt(&head));
+        Ok(self.going_back(&head, self.lacking(&head, 0, has_tree)))
     }
 }
 

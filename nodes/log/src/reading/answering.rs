@@ -1,0 +1,75 @@
+//! Holding the shard to what an endpoint or a witness has seen of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_replica::Unavailable;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::{Reading, unavailable};
+use crate::days::Span;
+use crate::head::Bookmark;
+use crate::machine::{Command, starts_with};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub const ARCHIVE_TIME: Duration = Duration::from_secs(100);
+
+impl Reading {
+    /// The spans of a bookmark that this replica neither has, nor has recorded as lost. It may read the archive for so long.
+    pub(super) async fn lacking(
+        &self,
+        bookmark: &Bookmark,
+        patience: Option<Duration>,
+    ) -> Result<Vec<Span>, Unavailable> {
+        let (replica, head) = (self.replica.clone(), bookmark.head.clone());
+        let compare = spawn_blocking(move || replica.local(|log| log.has_tree_of(&head)));
+        let known = self.replica.unless_reads_hang(compare).await?.or(Err(Unavailable::CatchingUp))??;
+        let has_tree = match known.map_err(|why| unavailable(&why))? {
+            Some(known) => known,
+            None => {
+                let (head, patience) = (bookmark.head.clone(), patience.ok_or(Unavailable::CatchingUp)?);
+                let read =
+                    timeout(patience, self.with_view(head.tree.size, move |view| starts_with(view, &head))).await;
+                read.or(Err(Unavailable::CatchingUp))??.or(Err(Unavailable::CatchingUp))?
+            }
+        };
+        self.replica.local(|log| log.lacking(&bookmark.head, bookmark.missing, has_tree))
+    }
+
+    /// As leader, records all that the shard lacks of a bookmark.
+    pub async fn answer_for(&self, bookmark: &Bookmark, patience: Option<Duration>) -> Result<(), Unavailable> {
+        let record = async || {
+            let spans = self.lacking(bookmark, patience).await?;
+            match Some(bookmark.epoch) < self.replica.epoch() {
+                true => Ok((!spans.is_empty()).then_some(Command::Compare(spans))),
+                false => self.replica.local(|log| log.going_back(&bookmark.head, spans)),
+            }
+        };
+        if record().await?.is_some() {
+            // A new leader may have yet to apply it, and a deposed one never will.
+            self.replica.read(|_| ()).await?;
+            if let Some(command) = record().await? {
+                self.replica.propose(&command).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn doubts(&self) -> Vec<Bookmark> {
+        let (epoch, heads) =
+            (self.replica.epoch().unwrap_or_default(), self.replica.local(|log| log.doubts.lock().clone()));
+        heads.into_iter().flatten().map(|head| Bookmark { epoch, head, missing: 0 }).collect()
+    }
+
+    pub async fn settle_doubts(self: Arc<Self>) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            for doubt in self.doubts() {
+                if self.answer_for(&doubt, Some(ARCHIVE_TIME)).await.is_ok() {
+                    let _ = self.replica.local(|log| log.doubts.lock().retain(|head| *head != doubt.head));
+                }
+            }
+        }
+    }
+}
