@@ -9,6 +9,10 @@ Mostly mended. [Any witness or endpoint that saw more](bugs/hosts-rolled-back-au
 What is left needs all of those to be down, cut off or on old disks too. Take a network that loses power at the moment of those disks, and comes back without the sites that are silent here. The same processes then run on the same disks, and get the same packets.
 That network must serve, since three witnesses of four are promised to be enough, and a dead bureau must hold up no audit. So this one serves too, until such a node is back.
 
+At first any witness's fork closed the directory. Seed 1 of the search then failed: most of the directory's disks were lost with a change that one witness had and nobody had been told of, and a network that used to recover by itself stayed closed.
+A witness does not know whether a quorum took its value, so its word now closes the directory only where two or more witnesses share the directory's hosts. Where they stand apart, and several go back all the same, only the other nodes' bookmarks close it.
+Having each round also carry the last head that was witnessed would settle that. It changes the register's format, and was not tried.
+
 One kind of node that runs is not heard, and that is an open bug: a bureau that was added after those disks. The directory and the log refuse its handshake. Its signed snapshot would prove the loss, so a way in for that should mend it, and none was tried.
 `known_issue_a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard` shows it.
 

@@ -14,3 +14,5 @@ The folder refuses a second change while one waits, unless that only corrects it
 **Cost.** Two more round trips and syncs for each change. A quorum of the old witnesses must be past 0.7.0 before a new one can join.
 
 **Passed over.** Settling a tie after the seals, with a quorum. Either rival may have sealed the two silent witnesses, and so may have served. Nothing that the other four know rules one out.
+
+**Left.** If a set is chosen, and its new witnesses all die in the moment before they seal, no other set can follow while that one has no quorum that runs. That takes a set that is mostly new, as when a trial grows. The old set goes on serving, and starting those homes ends it. It was only read in the code.

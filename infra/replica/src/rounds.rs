@@ -162,7 +162,8 @@ impl Member {
 
     /// Whether the machine has all of a value, or has recorded its loss. If not, [`Self::own_up`] will do that.
     fn is_on_record(&self, machine: &dyn AnyMachine, term: u64, value: &Register) -> bool {
-        match value.committed.map_or(Ok(None), |_| machine.admission(&value.head)) {
+        let may_be_witnessed = self.register.witnesses_beside(&value.voters) > 1;
+        match value.committed.map_or(Ok(None), |_| machine.admission(&value.head, may_be_witnessed)) {
             Ok(Some(command)) => {
                 tracing::error!("a witness holds what the group lacks, so the group has gone back");
                 self.rounds.proposing.lock().admission = Some((term, command));

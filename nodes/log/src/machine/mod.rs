@@ -196,7 +196,8 @@ impl Machine for Log {
         self.has_passed(&codec::decode(head).map_err(io::Error::other)?)
     }
 
-    fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
+    /// A receipt is saved once it is committed.
+    fn own_up(&self, head: &[u8], _: bool) -> io::Result<Option<Command>> {
         let head = codec::decode(head).map_err(io::Error::other)?;
         let has_tree = self.has_tree_of(&head)?.unwrap_or_else(|| self.doubt(&head));
         Ok(self.going_back(&head, self.lacking(&head, 0, has_tree)))
