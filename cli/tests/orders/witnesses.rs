@@ -178,12 +178,17 @@ fn a_second_replacement_waits_for_the_first_and_a_second_try_replaces_nothing() 
 }
 
 #[test]
-fn a_witness_refuses_any_setting() {
+fn a_witness_refuses_any_setting_and_a_founder_an_unknown_one() {
     let mut network = Network::start();
     network.kill(WITNESS);
     fs::write(network.home_of(WITNESS).join("node.toml"), "listen = 7\n").unwrap();
     network.start_node(WITNESS);
     network.await_log(WITNESS, "`listen`");
+
+    let home = alibi_base::Home::new(network.home_of("directory-7000"));
+    let settings = fs::read_to_string(home.config_path()).unwrap();
+    fs::write(home.config_path(), settings.replace("[[founders]]", "[[founders]]\nlisten = 7")).unwrap();
+    assert!(home.config::<alibi_directory::Config>().unwrap_err().to_string().contains("`listen`"));
 }
 
 #[test]
