@@ -54,3 +54,15 @@ A higher count only asks for more liars, and hides a true alarm. Signed stamps w
 
 Its two expected failures in `month.rs` each say which other history shows the relay the same dates, and wants the opposite. Nothing on its machine tells them apart.
 A date from the directory would, in most cases. That was not tried.
+
+## Anyone can recover the listed addresses
+
+A relay must be able to test whether an address is listed without naming it to the directory, and anyone may run a relay. Whatever test it is given, it can run on every IPv4 address.
+A test that needs the directory each time, such as an oblivious one, could be rationed, at a round trip for each new next hop. That was not tried.
+
+## Two that did not show again
+
+In a network of one landmark and two volunteers, one volunteer was given a new address. A `send` 35 s later was Proved, in one run on real processes. A first circuit may use a relay twice, which gets her the new address.
+
+Seed 985012 of the search, on which a relay had never registered again, holds on this tree. A seed repeats only in one build, so that shows little, and the cause is still unknown.
+The search's relay makes a new `Registrar` for each try, and so never passes over a replica that gives tickets and no standing, as a real one does. That would explain it, and was not checked.

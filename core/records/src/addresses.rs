@@ -113,6 +113,15 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_stranger_cannot_recover_the_listed_addresses() {
+        let (mut log, at) = (Log::new(1), |host| SocketAddr::from(([192, 0, 2, host], 7400)));
+        log.follow([at(77)]);
+        let told = log.answer(Question { nonce: 0, from: Cursor::default() }).changes;
+        assert_eq!((0..=255).find(|&host| told.contains(&(at(host).into(), true))), None, "a known issue");
+    }
+
+    #[test]
     fn no_question_whole_or_mangled_draws_more_bytes_than_it_has() {
         let (mut log, mut random) = (Log::new(u64::MAX), StdRng::seed_from_u64(1));
         log.follow((0..200_000).map(|number| (std::net::Ipv4Addr::from_bits(number), 7400).into()));

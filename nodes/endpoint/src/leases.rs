@@ -94,6 +94,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_cut_off_endpoint_serves_nobody_after_its_machine_was_paused_for_an_hour() {
+        let (begun, paused) = (Stamp::default(), Duration::from_secs(1)..Duration::from_secs(3600));
+        let clock_at = |truly: Duration| begun + (truly - (truly.clamp(paused.start, paused.end) - paused.start));
+        assert!(!knows_revocations(&CutOffSince(begun), clock_at(paused.end)), "a known issue");
+    }
+
+    #[test]
     fn a_cut_off_endpoint_serves_nobody_a_lease_later_even_if_it_slept_meanwhile() {
         let begun = Stamp::default() + Duration::from_secs(100);
         let knows = |now| knows_revocations(&CutOffSince(begun), now);

@@ -186,3 +186,17 @@ fn after_an_hour_offline_she_has_said_why_tried_new_ports_and_carries_on() {
         assert!(sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some()));
     }
 }
+
+#[test]
+fn she_gets_in_when_one_of_only_three_relays_has_a_new_address() {
+    let proves = |has_moved: bool| {
+        let mut sim = Sim::new(1, |_| {});
+        let mut known = sim.bureau.listed.clone();
+        known[2].address = super::sim::address(if has_moved { 5 } else { 2 });
+        sim.profile.contacts = alibi_protocol::Contacts::sample(known[..3].iter().chain([&known[ENDPOINT]]), 0).into();
+        (sim.dead, sim.bureau.routes) = ((3..RELAYS).collect(), vec![vec![0, 1, 2]]);
+        sim.restart();
+        sim.try_one().is_proved()
+    };
+    assert!(proves(false) && proves(true));
+}

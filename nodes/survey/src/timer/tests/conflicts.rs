@@ -169,3 +169,20 @@ fn a_new_place_that_the_anchor_does_not_yet_claim_stops_nobody() {
     world.reboot(0, city(WARSAW));
     assert_eq!(world.run(2), [0; 0]);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_that_is_moved_by_less_than_its_routes_hide_is_stopped() {
+    let mut world = seasoned(&[PARIS, FRANKFURT]);
+    (world.metres_per_us, world.machines[0].truth) = (70.0, "49.1,3.7".parse().unwrap());
+    assert!(world.run(10).contains(&0), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_steady_anchor_that_is_paused_proves_nothing_false() {
+    let mut world = seasoned(&[PARIS, PARIS]);
+    world.machines[0].stutter = 1.0;
+    world.reboot(1, city(WARSAW));
+    assert!(world.run(3).contains(&1) || world.radius_km(1) > 1_300, "a known issue");
+}
