@@ -3,6 +3,9 @@
 use std::fs::{self, File};
 
 use alibi_base::Home;
+use alibi_client::mail::{Host, Item, News, Outbox};
+use alibi_client::transfer::Line;
+use alibi_client::{Profile, Reporter};
 use alibi_parcel::Parcel;
 
 use crate::common::gate::Gate;
@@ -76,4 +79,34 @@ fn a_desk_follows_who_has_left_a_story_or_the_network() {
     let is_answered = |ran: &crate::Ran| ran.code == Some(0) || ran.err.contains("has been revoked");
     room.run_until(&format!("desk reply --home edna {item} again"), is_answered).fails(1, "");
     assert!(room.fetch("edna")["stranded_replies"][&item].is_string());
+}
+
+/// For an outbox that has nothing to connect for.
+struct Idle;
+
+impl Host for Idle {
+    async fn connect(&self, _: &Reporter, _: Profile) -> anyhow::Result<Line> {
+        unreachable!("another program has the only item")
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+#[test]
+fn a_post_with_no_answer_keeps_the_outbox_watchful_and_may_have_arrived() {
+    let mut room = Newsroom::start();
+    let listed = room.move_inbox();
+    let gate = Gate::start(&listed, room.inbox.clone());
+    room.network.spawn("post", &["post", "--home", "ana", "--story", STORY, "--message", "news"]);
+    // This waits for the item's only piece.
+    gate.sees_a_key_withheld();
+    let reporter = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let is_well = tokio::runtime::Runtime::new().unwrap().block_on(Outbox::of(&reporter).tend(None, &Idle)).unwrap();
+    assert!(!is_well, "the app would look again only after minutes");
+    room.network.signal("post", rustix::process::Signal::INT);
+    room.network.await_log("post", "the item may have arrived");
 }

@@ -1,10 +1,12 @@
 //! The reporter's page and the editor's, in real browsers.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
 use crate::browser::{Browser, Running};
-use crate::common::{PLACE, eventually};
+use crate::common::{PLACE, THIS_BUILD, eventually};
 use crate::link::Link;
 use crate::{Newsroom, STORY, files_under, noise};
 
@@ -205,4 +207,19 @@ fn files_of_many_parts_are_posted_whole_or_not_at_all() {
     tab.shows("#items .standing", "Delivered to paris");
     let item = room.path("edna-items").join(&room.fetch_all("edna")[0]);
     assert!(films.iter().all(|(name, bytes)| fs::read(item.join("files").join(name)).unwrap() == *bytes));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_restored_tab_shows_no_page_of_whoever_has_taken_the_port() {
+    let home = tempfile::tempdir().unwrap();
+    let url = Running::start(Command::new(THIS_BUILD).args(["app", "--no-browser", "--home"]).arg(home.path())).url();
+    let stranger = eventually("the port is free", || TcpListener::bind(url.split('/').nth(2).unwrap()));
+    std::thread::spawn(move || {
+        for mut asker in stranger.incoming().flatten() {
+            let answer = b"HTTP/1.1 200 OK\r\ncontent-type: text/html\r\ncontent-length: 8\r\n\r\nimpostor";
+            std::thread::spawn(move || asker.read(&mut [0; 4096]).and_then(|_| asker.write_all(answer)));
+        }
+    });
+    assert_ne!(Browser::open(&url).text("body"), "impostor", "a known issue");
 }

@@ -243,6 +243,7 @@ struct Terminal<'a> {
     way_in: &'a WayIn,
     meter: RefCell<Option<Meter>>,
     last_delay: RefCell<String>,
+    has_connected: Cell<bool>,
     has_stored: Cell<bool>,
     may_have_arrived: Cell<bool>,
 }
@@ -253,6 +254,7 @@ impl<'a> Terminal<'a> {
             way_in,
             meter: RefCell::default(),
             last_delay: RefCell::default(),
+            has_connected: Cell::default(),
             has_stored: Cell::default(),
             may_have_arrived: Cell::default(),
         })
@@ -271,7 +273,13 @@ impl Host for Terminal<'_> {
         let reach = async |reporter: &Reporter, profile| {
             running::reach(Client::borrow_or_start(reporter, profile).await?).await
         };
-        Ok(self.way_in.enter_unattended(reporter.clone(), profile, reach).await?.0)
+        // Once one bureau has answered, another's silence is no reason to show a landmark her address.
+        let (line, _) = match self.has_connected.get() {
+            true => reach(reporter, profile).await?,
+            false => self.way_in.enter_unattended(reporter.clone(), profile, reach).await?,
+        };
+        self.has_connected.set(true);
+        Ok(line)
     }
 
     async fn stopped(&self) {

@@ -43,6 +43,12 @@ pub struct Collected {
     roster: Option<Vec<String>>,
 }
 
+impl Collected {
+    fn has_left(&self, bureau: &String) -> bool {
+        self.roster.as_ref().is_some_and(|roster| !roster.contains(bureau))
+    }
+}
+
 impl Mailbox<'_> {
     /// Fetches the replies that she lacks, from every bureau unless she has `chosen` some.
     ///
@@ -71,6 +77,9 @@ impl Mailbox<'_> {
         let mut has_rest = asks_all;
         loop {
             while let Some(name) = due.pop_front() {
+                if asks_all && collected.has_left(&name) {
+                    continue;
+                }
                 let profile = Profile { bureaus: Bureaus::one(&name), ..profile.clone() };
                 collected.asked.push(name.clone());
                 failed.extend(self.keep_collecting(profile, &mut collected, host).await.err().map(|why| (name, why)));
@@ -87,7 +96,7 @@ impl Mailbox<'_> {
             due.extend(collected.roster.iter().flatten().filter(|name| !expected.contains(name)).cloned());
         }
         for (name, why) in failed {
-            let has_left = asks_all && collected.roster.as_ref().is_some_and(|roster| !roster.contains(&name));
+            let has_left = asks_all && collected.has_left(&name);
             let is_expected = expected.contains(&name) || (has_chosen || expected.is_empty()) && could_post_there(&why);
             let why = why.context(format!("cannot ask the bureau {name}"));
             match is_expected || why.is::<Interrupted>() {

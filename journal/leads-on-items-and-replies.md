@@ -1,0 +1,19 @@
+# Leads on items and replies
+
+These came from reading 0.7.0, or were seen once.
+
+| Lead | Outcome |
+|---|---|
+| An editor who is revoked during a stalled upload stays a recipient | Mended: see `bugs/new-editor-left-out.md`. An upload that never breaks off is not checked again. She cannot fetch it from the bureau. |
+| A missing item leaves the desk's list while its bureau is silent | Reproduced. The desk keeps what that bureau last showed. |
+| With no saved policy, `replies --never-twice` drops her latest item's countries | Mended. An option changes only its own part of the policy that she would otherwise get. |
+| `replies --accept-proved-content` passes after the log has overruled a verdict, or under never-twice | True by the code, and mended, with a unit test. |
+| A reply that does not fit leaves her disk full | Its part is removed when a write or the sync fails. No test fills a disk for it. |
+| `post` says that nothing was posted when only its last sync fails | The item is taken back then. No test fails that sync. |
+| With the log down, a resumed item shows no certificate | Mended with the certificates. |
+
+## What a passphrase does not cover
+
+It leaves her town, her policy, her relays and each item's story readable, and an unlocked app gives her key to any program that runs as her.
+We judge neither a bug. The promise names what a passphrase covers, and the page lists the rest where she sets one.
+A program that runs as her can already read the page's address, or replace `alibi` and wait for her to type the passphrase.
