@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Running;
-use crate::common::{BUREAU, LOG_PORTS, Ran, eventually, own_ip};
+use crate::common::{LOG_PORTS, Ran, eventually, own_ip};
 use crate::link::Link;
 use crate::{Newsroom, STORY};
 
@@ -219,17 +219,22 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_comma
 
 #[test]
 fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
-    let room = Newsroom::start();
+    let mut room = Newsroom::start();
     let first = room.seal("-m one");
     // No upload can end, so whoever begins one holds its item.
     room.network.signal("inbox", Signal::STOP);
     let _app = start_app(&room);
+    let outbox = room.path("ana/outbox");
     let await_sending = |id: &str| {
-        let folder = std::fs::File::open(room.path("ana/outbox").join(id)).unwrap();
+        let folder = std::fs::File::open(outbox.join(id)).unwrap();
         eventually("the app has it", || folder.try_lock().map(|()| folder.unlock()).err().ok_or(()));
     };
     await_sending(&first);
-    room.run(&format!("outbox --home ana --list --resume --bureau {BUREAU}")).ok();
+    room.network.spawn("redirect", &["outbox", "--home", "ana", "--resume", "--bureau", "any"]);
+    let entry = outbox.join(&first).join("entry.toml");
+    let is_redirected = || std::fs::read_to_string(&entry).unwrap().contains("bureau = \"any\"");
+    eventually("it is redirected", || is_redirected().then_some(()).ok_or(()));
+    room.network.kill("redirect");
     await_sending(&first);
     room.run(&format!("outbox --home ana --remove {first}")).ok();
     room.network.signal("inbox", Signal::CONT);
