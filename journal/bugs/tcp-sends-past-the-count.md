@@ -20,6 +20,15 @@ The judge had gone by when the client counted. It now goes by the reply. On the 
 `a_stop_keeps_back_the_replies_that_have_yet_to_leave_even_if_its_first_word_is_lost`, and the judge's `a_round_trip_counts_from_its_reply_however_late_she_counted_it_unless_only_the_log_knew`.
 
 **Cost.** With a count of her own or never-twice, payload over TCP or under `echo` waits for verdicts. The stop is a new frame, which an older endpoint ignores.
+A circuit with no room left in such a count can fall to one round trip for each wait for a verdict. These are shares of offers Proved in the simulator, one run each:
+
+| World | Before | After |
+|---|---|---|
+| `fenwater-meetable` at scale 0.01, all under `echo` | 97.3% | 96.0% |
+| `hostile` at scale 0.004 and load 60, all over TCP | 47.9% | 43.1% |
+| The same, all under `echo` | 46.4% | 31.2% |
+
+In the first, one client who offers 23 a second had 144 refused, and others of hers waited for up to 10 s.
 
 | Tried | What came of it |
 |---|---|
