@@ -67,7 +67,8 @@ fn an_item_goes_once_she_agrees_to_start_anywhere() {
     let samoa = toml::Value::try_from("-13.83,-171.76".parse::<alibi_proof::Point>().unwrap()).unwrap();
     contacts["volunteers"].as_array_mut().unwrap().iter_mut().for_each(|relay| relay[1] = samoa.clone());
     alibi_base::files::write_toml(&path, &contacts).unwrap();
-    room.run(&format!("post --home ana --story {STORY} -m one")).fails(1, "--start-anywhere");
+    room.seal("-m one");
+    room.run("doctor --home ana").fails(1, "--start-anywhere");
     room.run("settings --home ana --start-anywhere").ok();
     assert_eq!(room.tend_outbox().len(), 1);
 }
