@@ -25,6 +25,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A survey names one boot](surveys-name-a-boot.md)
 - [Which machine a survey names](surveys-name-an-address.md)
 - [Telling an offline check of a disowning](disowning-offline.md)
+- [Faults that no node can mend](what-no-node-can-mend.md)
 
 ## The directory
 
@@ -46,6 +47,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [When the witnesses forget too](memories-that-went-back.md)
 - [A former lone witness on its old disk](a-former-lone-witness.md)
 - [A lone witness hands on its gaps](a-lone-witness-hands-on-its-gaps.md)
+- [What the witnesses cannot do](limits-of-the-witnesses.md)
+- [What is left of restores, backups and the archive](restores-and-archive-limits.md)
 
 ## The log, the archive and audits
 
@@ -61,6 +64,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Breaking stored files](breaking-stored-files.md)
 - [What an audit may call passed](audits.md)
 - [Outside cosigners](cosigners.md)
+- [Known issues of audits and alerts that have no fix, or are no bug](what-receipts-cannot-tell.md)
 
 ## Files and the inbox
 
@@ -72,6 +76,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Counting a file's attempts from the log](attempts-from-the-log.md)
 - [The witnesses name a file's attempts](attempts-at-the-witnesses.md)
 - [An opening that came after the next attempt](an-opening-that-came-late.md)
+- [Removals, and stores that cannot be read](removals-and-unread-stores.md)
+- [What is left open at a bureau](left-open-at-a-bureau.md)
 
 ## The newsroom
 
@@ -83,6 +89,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Lending a session to a command](lent-sessions.md)
 - [Counts that outlive a kill](counts-that-outlive-a-kill.md)
 - [Telling a diversion from a stall](shifts.md)
+- [Leads on items and replies](leads-on-items-and-replies.md)
 
 ## Planning, and the share that proves
 
@@ -110,6 +117,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Naming the cause of silence](causes-of-silence.md)
 - [Refusals that said more than was known](causes-that-say-too-much.md)
 - [A client that outlasts its network](outlasting-her-network.md)
+- [The client's listed failures, judged](clients-limits-judged.md)
 
 ## Links and the wire
 
