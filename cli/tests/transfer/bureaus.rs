@@ -156,3 +156,25 @@ fn an_instance_advises_reporters_to_leave_for_as_long_as_it_cannot_reach_the_log
     replicas.iter().for_each(|replica| network.start_node(replica));
     network.await_log("endpoint-7400", "no longer finds that it cannot reach the log");
 }
+
+#[test]
+fn the_first_message_to_meet_a_dead_inbox_goes_to_another_instance() {
+    let inboxes = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
+    let service = |inbox: &str| format!("services.inbox = {{ address = {inbox:?}, protocol = 'own_inbox' }}");
+    let mut network = Network::with_services(&service(&inboxes[0]));
+    add_endpoint(&mut network, "paris", 2, &service(&inboxes[1]));
+    network.join(REPORTER);
+    // Her key picks her instance, so each inbox is the dead one in turn.
+    for inbox in &inboxes {
+        network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", inbox]);
+        eventually("the inbox listens", || std::net::TcpStream::connect(inbox));
+        // It may take an instance a moment to find that its inbox is back.
+        eventually("no instance is ailing by mistake", || {
+            let log = network.log_of(&format!("endpoint-740{}", &inbox[inbox.len() - 1..]));
+            (log.matches("advises reporters").count() == log.matches("no longer finds").count()).then_some(()).ok_or(())
+        });
+        let sent = network.past_stalls(|| network.run(&["send", "news", "--home", REPORTER]));
+        assert!(sent.out.contains("Stored as"), "{sent:?}");
+        network.kill("inbox");
+    }
+}

@@ -192,18 +192,42 @@ impl Welcome {
     }
 }
 
-/// The services of an endpoint, as it tells them in its welcome: four bytes of each name's hash. Empty if it does not say.
+/// The services of an endpoint, as it tells them in its welcome: four bytes of each name's hash, or a Bloom filter if those would not fit.
+/// Empty if it does not say.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ServiceList(pub Vec<u8>);
 
 impl ServiceList {
     /// More would not fit a welcome.
     const MOST: usize = 100;
+    /// No list of hashes has this length.
+    const FILTER_BYTES: usize = 4 * Self::MOST - 1;
+    const FILTER_HASHES: u8 = 8;
 
     /// Takes each service's name, and whether it takes streams as well as messages.
     pub fn new<'a>(services: impl ExactSizeIterator<Item = (&'a String, bool)>) -> Self {
-        let fits = services.len() <= Self::MOST;
-        Self(services.filter(|_| fits).flat_map(|(name, streams)| Self::mark(name, streams)).collect())
+        let marks = services.map(|(name, streams)| Self::mark(name, streams));
+        if marks.len() <= Self::MOST {
+            return Self(marks.flatten().collect());
+        }
+        let mut filter = vec![0; Self::FILTER_BYTES];
+        marks.flat_map(Self::bits).for_each(|(byte, bit)| filter[byte] |= bit);
+        Self(filter)
+    }
+
+    fn bits(mark: [u8; 4]) -> impl Iterator<Item = (usize, u8)> {
+        (0..Self::FILTER_HASHES).map(move |number| {
+            let [high, low, bit, ..] = Hash::of_parts(&[&mark, &[number]]).0;
+            (usize::from(u16::from_be_bytes([high, low])) % Self::FILTER_BYTES, 1 << (bit % 8))
+        })
+    }
+
+    fn has(&self, mark: [u8; 4]) -> bool {
+        match self.0.len() {
+            0 => true,
+            Self::FILTER_BYTES => Self::bits(mark).all(|(byte, bit)| self.0[byte] & bit != 0),
+            _ => self.0.as_chunks().0.contains(&mark),
+        }
     }
 
     fn mark(name: &str, streams: bool) -> [u8; 4] {
@@ -213,7 +237,7 @@ impl ServiceList {
 
     /// False only if the endpoint is sure to answer that it lists no such service.
     pub fn may_serve(&self, request: &Request) -> bool {
-        let has = |name: &str, streams| self.0.is_empty() || self.0.as_chunks().0.contains(&Self::mark(name, streams));
+        let has = |name: &str, streams| self.has(Self::mark(name, streams));
         match request {
             Request::Message { service, .. } => has(service, true) || has(service, false),
             Request::Stream { step: Step::Open { host, port }, .. } => {
@@ -261,6 +285,9 @@ pub enum Failure {
         listed.join(", ")
     )]
     UnlistedHere { listed: Vec<String> },
+    /// A client says this in place of `Unreachable`, if another instance may reach its inbox.
+    #[error("the endpoint could not connect to the service; another instance may")]
+    UnreachableHere,
 }
 
 #[cfg(test)]

@@ -155,6 +155,12 @@ impl Prospects {
             Reply::Failed(Failure::Unlisted { listed }) if self.all.iter().any(may_have) => {
                 Reply::Failed(Failure::UnlistedHere { listed })
             }
+            Reply::Failed(Failure::Unreachable)
+                if matches!(request, Request::Message { service, .. } if service == alibi_protocol::mail::SERVICE)
+                    && self.all.iter().any(may_have) =>
+            {
+                Reply::Failed(Failure::UnreachableHere)
+            }
             reply => reply,
         }
     }
@@ -393,6 +399,26 @@ mod tests {
         let (prospects, keys, request) = at_the_first(&["paris", "paris"]);
         let errand = Errand { has_streams: true, ..errand(keys[0], &request) };
         assert_eq!(prospects.ranked(errand)[0].peer.key, keys[1], "a known issue");
+    }
+
+    #[test]
+    fn a_bureau_with_many_services_is_left_for_one_that_it_lacks_and_kept_for_each_that_it_has() {
+        let (mut prospects, keys, lacked) = at_the_first(&["paris", "berlin"]);
+        let names = Vec::from_iter((0..200).map(|number| format!("service-{number}")));
+        prospects.welcomed(keys[0], ServiceList::new(names.iter().map(|name| (name, true))));
+        assert!(prospects.lacks_service(errand(keys[0], &lacked)));
+        for service in names {
+            assert!(!prospects.lacks_service(errand(keys[0], &Request::Message { service, body: Vec::new() })));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_bureau_with_thousands_of_services_is_left_for_one_that_it_lacks() {
+        let (mut prospects, keys, lacked) = at_the_first(&["paris", "berlin"]);
+        let names = Vec::from_iter((0..5000).map(|number| format!("service-{number}")));
+        prospects.welcomed(keys[0], ServiceList::new(names.iter().map(|name| (name, true))));
+        assert!(prospects.lacks_service(errand(keys[0], &lacked)), "a known issue");
     }
 
     #[test]

@@ -27,8 +27,8 @@ impl Json {
         self.fields.lock().extend(fields.as_object().expect("fields come in an object").clone());
     }
 
-    pub fn says(&self, name: &str, word: &str) -> bool {
-        self.fields.lock().get(name).is_some_and(|value| value == word)
+    pub fn says(&self, name: &str, word: impl Into<Value>) -> bool {
+        self.fields.lock().get(name).is_some_and(|value| *value == word.into())
     }
 
     /// Runs the command, and prints what it noted, with its outcome or its interruption.

@@ -18,6 +18,8 @@ use super::{SessionArgs, block_on, message, nothing_sent};
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
 const INTERRUPTED_PATIENCE: Duration = Duration::from_secs(1);
+/// By then an instance whose inbox has failed advises reporters to use another.
+const UNTIL_AILING: std::time::Duration = std::time::Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -53,7 +55,24 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
         body: message::read(asked.message.as_deref(), &asked.session.settings.policy.parts, &reporter)?,
     };
     let attempt = async |reporter: &Reporter, profile: Profile| {
-        let outcome = send(reporter, profile.clone(), request.clone(), &asked.json).await;
+        let mut outcome = send(reporter, profile.clone(), request.clone(), &asked.json).await;
+        // Only a round trip that is Proved and saved may go unmentioned in the exit code.
+        let failure = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        if failure == Some(&Failure::UnreachableHere)
+            && asked.json.says("verdict", "proved")
+            && asked.json.says("saved", true)
+        {
+            eprintln!("That instance cannot reach its inbox; trying another.");
+            tokio::time::sleep(UNTIL_AILING).await;
+            if !crate::signals::has_come().load(std::sync::atomic::Ordering::SeqCst) {
+                asked.json.note(json!({ "verdict": null, "saved": false, "receipt": null }));
+                let again = send(reporter, profile.clone(), request.clone(), &asked.json).await;
+                match asked.json.says("delivery", "not_sent") {
+                    true => asked.json.note(json!({ "delivery": "not_delivered" })),
+                    false => outcome = again,
+                }
+            }
+        }
         let refusal = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
         match refusal.filter(|_| asked.anyway && asked.json.says("delivery", "not_sent")) {
             Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof() => {
@@ -110,7 +129,7 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> a
         Ok(Ok(Reply::Done | Reply::Slice(_) | Reply::Opened(_))) => {
             Err(anyhow!("the message may have arrived: the endpoint's reply makes no sense"))
         }
-        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure).1)),
+        Ok(Ok(Reply::Failed(failure))) => Err(anyhow::Error::from(failure.clone()).context(fate(&failure).1)),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
         Ok(Err(NoReply::Refused(cause))) => Err(cause.into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
@@ -152,6 +171,7 @@ fn fate(failure: &Failure) -> (&'static str, &'static str) {
         | Failure::Unlisted { .. }
         | Failure::UnlistedHere { .. }
         | Failure::Unreachable
+        | Failure::UnreachableHere
         | Failure::Busy
         | Failure::NoDirectory => ("not_delivered", "not delivered"),
         Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox | Failure::StreamGone => {
