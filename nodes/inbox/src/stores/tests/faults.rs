@@ -242,3 +242,31 @@ fn known_issue_a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left
     assert!(site.misses(&item));
     assert!(site.command().back_up().is_err(), "a known issue");
 }
+
+#[tokio::test]
+async fn a_stall_does_not_put_off_the_next_refill() {
+    let (site, stall) = (Site::new(3), Duration::from_millis(1500));
+    let item = site.message(1).unwrap();
+    site.disks[2].set(Mode::Hung);
+    tokio::spawn(site.inbox.clone().tend());
+    tokio::time::sleep(stall).await;
+    site.disks[2].set(Mode::Up);
+    // The survey that stalled may bring the first copy, but not the second.
+    let refilled_twice = async {
+        for _ in 0..2 {
+            site.disks[1].0.lock().objects.clear();
+            while !site.disks[1].has(&item) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+    };
+    tokio::time::timeout(19 * stall, refilled_twice).await.unwrap();
+}
+
+#[test]
+fn a_backup_leaves_an_item_that_is_just_arriving_to_the_inbox() {
+    let site = Site::new(1);
+    site.disks[0].write(&crate::Name::for_message().to_string(), b"news").unwrap();
+    site.command().back_up().unwrap();
+    assert_eq!(site.disks[0].list(ADOPTED).unwrap(), [""; 0]);
+}
