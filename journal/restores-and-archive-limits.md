@@ -11,9 +11,10 @@ the server was killed, the device kept only what had reached it, and the other s
 |---|---|---|
 | 1 | 1 | 11 |
 | 120, the default of 0.7.0 | 2 | 10 and 9. An object of 142 s gave 404. |
+| 900 | 1 | None, of 3 kB that had been dropped |
 
 The default is now 900, which keeps 15 minutes of receipts on the replicas. No wait covers every server. S3 has no call that syncs, and a copy that is only in a server's memory gives the same answers
-as one on its disk, so the log cannot tell them apart. In each run `status` named the loss, and the audit stopped.
+as one on its disk, so the log cannot tell them apart. In each run with a loss, `status` named it, and the audit stopped.
 
 An inbox cannot wait so long before it says that an item is stored. Its servers must sync before they answer. That was not tried under a cut.
 

@@ -8,6 +8,6 @@ Case: `storage/status-misses-lost-archive`. The independent test of 0.7.0's stor
 
 **Fix.** It is 2 s for each call that the listing needs. A store that loses everything also [loses its echo](status-passes-with-emptied-store.md).
 
-**Test.** That entry's test covers the emptied store. The length of the rest has no test but the case.
+**Test.** `an_emptied_store_never_passes_for_whole_and_a_slow_listing_puts_off_no_other`, in `cli/tests/log/archiving.rs`.
 
 **Cost.** None.

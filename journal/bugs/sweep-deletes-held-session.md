@@ -10,4 +10,4 @@ Case: `access/sweep-deletes-held-session`. The independent test of 0.7.0's archi
 
 **Test.** `the_rest_of_a_held_session_stays_in_the_stores_after_a_restore_has_lost_it`, in `nodes/log/src/machine/tests/archiving.rs`.
 
-**Cost.** While any hold stands, a lost segment is read before it is deleted.
+**Cost.** While any hold stands, a lost segment is read before it is deleted. A hold that has only dates keeps every lost segment until its release.

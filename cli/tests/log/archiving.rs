@@ -220,3 +220,69 @@ async fn a_bookmark_that_forks_within_a_dropped_tile_is_heard() {
     show(&room, alibi_base::codec::decode(&forked).unwrap()).await;
     assert_says(&room.alibi("audit --home editor --story story", 1), "may have lost receipts");
 }
+
+fn is_whole(condition: &Condition) -> bool {
+    condition.stores.iter().all(|store| store.trouble.is_none() && store.lacking == 0)
+}
+
+fn a_chunk_in(store: &Path) -> PathBuf {
+    walkdir::WalkDir::new(store)
+        .into_iter()
+        .flatten()
+        .map(|it| it.into_path())
+        .filter(|it| it.ends_with("0"))
+        .min()
+        .unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_store_never_passes_for_whole_and_a_slow_listing_puts_off_no_other() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0 && is_whole(it)).await;
+    let [store, stall, preload] = ["a", "stall", "stall.so"].map(|name| room.rig.path().join(name));
+    let chunk = a_chunk_in(&store);
+    fs::rename(&store, room.rig.path().join("old disk")).unwrap();
+    room.await_archive("the refill", is_whole).await;
+    assert!(chunk.exists());
+
+    let (mut cc, source) =
+        (std::process::Command::new("cc"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/stall.c"));
+    assert!(cc.args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
+    fs::write(&stall, "").unwrap();
+    room.rig.logs.clear();
+    for number in 0..REPLICAS {
+        let (mut command, home) = (room.rig.command(), room.rig.log_home(0, number));
+        command.args(["log", "--home"]).arg(home.path()).env("LD_PRELOAD", &preload).env("STALL", &stall);
+        room.rig.logs.insert((0, number), Process::start(&mut command, &home.path().join("output")).unwrap());
+    }
+    room.await_archive("the slow listing", |it| !stall.exists() && is_whole(it)).await;
+    fs::remove_file(&chunk).unwrap();
+    eventually("the repair", async || chunk.exists().then_some(())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_segment_that_one_shard_cannot_read_keeps_only_its_story_in_another() {
+    let mut room = Newsroom::start().await;
+    room.build_date_changer();
+    room.rig.home("operator", &room.rig.operator).unwrap();
+    room.rig.add_shard(1).await.unwrap();
+    room.submitter = room.rig.submitter(&room.endpoint.0).await.unwrap();
+    let (today, reporter) = (Day::of(SystemTime::now()), room.reporter("sued", never(&["RU"])).await);
+    room.rig.logs.retain(|(shard, _), _| *shard == 0);
+    let identity = room.save_session(reporter, 2).await.identity;
+    room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
+    room.rig.set_archive(0, &room.folders(&["c", "d"])).await.unwrap();
+    for (day, story) in [(3, "sued"), (5, "other")] {
+        room.only_shards(&[1], day).await;
+        room.save_session(room.session(identity.clone(), 1, story, never(&["RU"])), day.into()).await;
+    }
+    room.only_shards(&[0, 1], 9).await;
+    room.alibi(&format!("retention hold case --home operator --story sued --to {}", Day(today.0 + 1)), 0);
+    let operator = alibi_operator::Folder::open(&room.rig.path().join("operator")).unwrap();
+    let (operator, mut pruned) = (alibi_operator::Session::open(operator).unwrap(), 0);
+    operator.retention().await.unwrap().prune(Day(today.0 + 9), None, |gone| pruned += gone.receipts).await.unwrap();
+    assert_eq!(pruned, 5);
+}

@@ -48,9 +48,15 @@ fn a_backup_that_has_a_hold_which_the_shard_has_lost_is_not_overwritten() {
     network.run(&["admin", "backup", "older"]).ok();
     std::fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
     network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
+    network.add_editor("eve");
     network.run(&["admin", "backup", "newer"]).ok();
     network.stop("log");
     std::fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
     network.restore(&["older", "--group", "log-0"]);
     network.run(&["admin", "backup", "newer"]).fails(1, "which the shard has lost");
+
+    network.stop("directory");
+    std::fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
+    network.restore(&["older", "--group", "directory", "--give-up-lost-orders"]);
+    network.run(&["admin", "backup", "newer"]).fails(1, "orders that the directory has lost");
 }

@@ -188,3 +188,11 @@ async fn an_idle_group_of_one_has_its_quorum() {
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert!(cluster.wait_for(0, "up", |_| true).await.has_quorum);
 }
+
+#[test]
+fn a_manifest_that_cannot_be_looked_at_is_not_formatted_over() {
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("manifest", folder.path().join("manifest")).unwrap();
+    let member = alibi_base::Peer { key: Identity::generate().public(), address: ([192, 0, 2, 1], 1).into() };
+    assert!(create(folder.path(), &[member]).is_err());
+}
