@@ -8,6 +8,6 @@ Case: `v-proof/paused-desk-merges-alerts`. The independent test of the fixes to 
 
 **Fix.** A reading is dated when it is asked for.
 
-**Test.** None of its own: it takes a pause between a reply and its handling. `shifts_that_a_desk_missed_are_each_an_alert_since_they_may_be_hours_apart` covers the merging.
+**Test.** `the_reply_after_one_that_waited_through_a_pause_is_not_live`.
 
 **Cost.** None.

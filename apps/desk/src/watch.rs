@@ -45,9 +45,22 @@ pub struct State {
     kept: Kept,
     stories: Stories,
     names: BTreeMap<PublicKey, String>,
-    /// When each shard that answers was last asked, and read to its end. If that was a moment ago, what it tells of next is new.
-    current: BTreeMap<u16, u64>,
+    current: Current,
     troubles: BTreeMap<Part, String>,
+}
+
+/// When each shard that answers was last asked, and read to its end.
+#[derive(Default)]
+struct Current(BTreeMap<u16, u64>);
+
+impl Current {
+    /// Takes a reply, and returns whether all that it tells of is new. A desk that was paused, or asleep, was not watching.
+    fn hear(&mut self, shard: u16, is_last: bool, asked_ms: u64, now_ms: u64) -> bool {
+        let is_recent = |at_ms: &u64| Duration::from_millis(now_ms.abs_diff(*at_ms)) < 2 * ANSWER_TIME;
+        let is_live = self.0.get(&shard).is_some_and(is_recent);
+        self.0.extend(is_last.then_some((shard, asked_ms)));
+        is_live
+    }
 }
 
 /// Both are written together, so a desk that was stopped misses no shift.
@@ -74,7 +87,7 @@ impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let open = || self.kept.alerts.0.iter().filter(|kept| !kept.is_cleared).map(|kept| &kept.alert);
         let told = serde_json::json!({
-            "is_watching": !self.current.is_empty() && !self.troubles.keys().any(|part| matches!(part, Part::Shard(_))),
+            "is_watching": !self.current.0.is_empty() && !self.troubles.keys().any(|part| matches!(part, Part::Shard(_))),
             "alerts": Vec::from_iter(open().take(MOST_SHOWN)),
             "more_alerts": open().skip(MOST_SHOWN).count(),
             "stories": self.stories,
@@ -142,7 +155,7 @@ impl Watch {
                         continue;
                     }
                 }
-                None => self.state.send_modify(|state| _ = state.current.remove(&shard)),
+                None => self.state.send_modify(|state| _ = state.current.0.remove(&shard)),
             }
             tokio::time::sleep_until(began + ASK_EVERY).await;
         }
@@ -162,10 +175,7 @@ impl Watch {
         let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), false);
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
-            // A desk that was paused, or asleep, was not watching.
-            let is_live = current
-                .get(&shard)
-                .is_some_and(|at_ms| Duration::from_millis(now_ms.abs_diff(*at_ms)) < 2 * ANSWER_TIME);
+            let is_live = current.hear(shard, activity.is_last, asked_ms, now_ms);
             for ((_, key), found) in &activity.shifts {
                 has_news |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
             }
@@ -175,7 +185,6 @@ impl Watch {
                     stories.show(story, Reporter::new(name(key), context, times_us, &self.geometry, now_ms));
                 }
             }
-            current.extend(activity.is_last.then_some((shard, asked_ms)));
             if let Some(today) = activity.today.filter(|_| activity.is_last) {
                 has_news |= kept.read_on.insert(shard, today) != Some(today);
             }
@@ -255,5 +264,18 @@ impl Watch {
             }
         });
         outcome.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reply_after_one_that_waited_through_a_pause_is_not_live() {
+        let mut current = Current::default();
+        let asked_and_handled_s = [(0, 0), (1, 1), (2, 90), (90, 90), (91, 91)];
+        let live = asked_and_handled_s.map(|(asked_s, now_s)| current.hear(0, true, 1_000 * asked_s, 1_000 * now_s));
+        assert_eq!(live, [false, true, false, false, true]);
     }
 }
