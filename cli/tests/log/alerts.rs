@@ -122,8 +122,13 @@ async fn an_alert_on_which_her_program_fails_is_tried_again_only_after_the_next(
     assert_eq!(alerts[1]["during_us"], 50_000);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_desk_raises_what_it_missed_days_ago_in_a_shard_where_it_has_no_place() {
+#[test]
+fn a_desk_raises_what_it_missed_days_ago_in_a_shard_where_it_has_no_place() {
+    // Dropping it would wait for the replicas in this process, which may never end once their folders are gone.
+    std::mem::ManuallyDrop::new(tokio::runtime::Runtime::new().unwrap()).block_on(miss_a_shift_in_a_new_shard());
+}
+
+async fn miss_a_shift_in_a_new_shard() {
     let mut room = Newsroom::start().await;
     let (running, kept) = (desk(&room, "editor"), room.rig.path().join("editor/data/desk/alerts.json"));
     shift(&room, "first", 40_000).await;
