@@ -67,6 +67,7 @@ async fn restored(logged: &[Command], epoch: u64, confirmed: Vec<Command>) -> St
         Register { epoch: Epoch(epoch), voters: replicas.into(), next: Vec::new(), committed, head: live.head() };
     let register = Held { epoch: Epoch(9), before: vec![last], ..Held::default() };
     let seen = Seen { former_nodes: live.listing.revoked().clone(), ..Seen::of(&live.view, live.ledger.done.clone()) };
+    let seen = seen.with(live.reporters.table());
     Restoring::new(&source, &seen, &register).unwrap().fill(&data, &replicas, Epoch(9), 2 * START).await.unwrap();
     alibi_replica::replay(&data, &()).unwrap()
 }
