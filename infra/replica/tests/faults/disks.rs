@@ -214,3 +214,17 @@ async fn another_groups_disk_is_refused_and_left_as_it_is() {
     }
     assert!(examine(&cluster.data(0)).unwrap().members.iter().all(|peer| cluster.peers[3..].contains(peer)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_one_follower_keeps_its_reserve_while_the_others_have_room() {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    let follower = (cluster.settle(0..3).await + 1) % 3;
+    cluster.disk_fault(follower, "nearly-full");
+    let before = cluster.wait_for(follower, "nearly full", |status| !status.takes_commands).await.stored_bytes;
+    let start = Instant::now();
+    while start.elapsed() < PATIENCE {
+        history.fill(&cluster.group(), 1, 1).await;
+        assert!(cluster.status(follower).await.is_none_or(|now| now.stored_bytes == before), "a known issue");
+    }
+}
