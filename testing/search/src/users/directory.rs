@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{Identity, Peer, Stamp};
+use alibi_base::{Identity, Peer};
 use alibi_directory::calls::{Feed, Follow};
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::NodeKeys;
@@ -114,8 +114,9 @@ impl User for Volunteer {
             socket.send(&mut outbox);
             ensure!(socket.receive(inbox, Some(CALL_TIME))?, "no replica answers");
             for answer in inbox.datagrams() {
-                requests
-                    .extend(registrar.handle(answer.peer, answer.bytes, Stamp::default()).map(|it| (answer.peer, it)));
+                requests.extend(
+                    registrar.handle(answer.peer, answer.bytes, alibi_net::clock::now()).map(|it| (answer.peer, it)),
+                );
             }
         }
         Ok(())
