@@ -209,7 +209,15 @@ async fn a_bookmark_that_forks_within_a_dropped_tile_is_heard() {
     let settings = room.folders(&["a", "b"]) + "disk_gb = 1e-8";
     room.rig.set_archive(0, &settings).await.unwrap();
     room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
-    // A restart makes the replicas forget their latest trees.
+    // A restart after a save makes the replicas forget their latest trees.
+    let status = async |number| {
+        let replica = room.rig.log_peer(0, number).unwrap();
+        alibi_replica::status(&room.rig.node, replica, Duration::from_secs(30)).await.unwrap()
+    };
+    let applied = status(room.rig.leader(0).await.unwrap()).await.applied;
+    for number in 0..REPLICAS {
+        eventually("a save", async || (status(number).await.saved >= applied).then_some(())).await.unwrap();
+    }
     room.rig.set_archive(0, &settings).await.unwrap();
     show(&room, sound.clone()).await;
     room.alibi("audit --home editor --story story", 0);

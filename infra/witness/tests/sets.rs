@@ -1,7 +1,9 @@
 //! Sets of witnesses on loopback, with one that is down or on an old disk.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, Peer, codec, files};
@@ -11,6 +13,7 @@ use alibi_records::witness::{Answer, EntryId, Epoch, GroupName, Held, Question, 
 use alibi_rpc::{Call, Node};
 use alibi_witness::{Error, Proposal, Server, Witnesses, Writer, create};
 use tempfile::TempDir;
+use tokio::net::UdpSocket;
 use tokio::time::sleep;
 
 /// Only a hang takes this long.
@@ -354,24 +357,51 @@ async fn of_two_changes_that_split_the_set_one_takes_effect() {
     assert!(swap(&writer, &first, "x", A_WHILE).await.is_err());
 }
 
-/// Each pair of rivals races to seal the four that are left of six.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn rival_changes_are_settled_with_two_of_six_lost() {
-    for _ in 0..5 {
-        let (mut rig, first) = (Rig::new(6).await, Held::default());
-        let (writer, old) = (rig.writer(), rig.network.witnesses.clone());
-        swap(&writer, &first, "a", PATIENCE).await.unwrap();
-        rig.servers[3..].fill_with(|| None);
-        for members in [[0, 1, 2, 3, 4, 6], [0, 1, 2, 3, 5, 7]] {
-            rig.network.witnesses = old.clone();
-            rig.change_to(&members);
-            rig.add(members[5]).await;
+/// An address whose packets reach this peer a quarter of a second later.
+async fn far(peer: Peer) -> Peer {
+    let bind = async move || Arc::new(UdpSocket::bind((peer.address.ip(), 0)).await.unwrap());
+    let (front, mut backs, mut packet) = (bind().await, HashMap::new(), [0; 2048]);
+    let address = front.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((length, caller)) = front.recv_from(&mut packet).await {
+            if let Entry::Vacant(place) = backs.entry(caller) {
+                let (front, back) = (front.clone(), place.insert(bind().await).clone());
+                tokio::spawn(async move {
+                    while let Ok(length) = back.recv(&mut packet).await {
+                        let _ = front.send_to(&packet[..length], caller).await;
+                    }
+                });
+            }
+            let back = backs[&caller].clone();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(250)).await;
+                back.send_to(&packet[..length], peer.address).await
+            });
         }
-        rig.start(3).await;
-        let is_settled = async || writer.read(PATIENCE).await.unwrap().set.generation == 1;
-        tokio::time::timeout(PATIENCE, async { while !is_settled().await {} }).await.unwrap();
-        swap(&writer, &first, "ab", PATIENCE).await.unwrap();
+    });
+    Peer { address, ..peer }
+}
+
+/// Each new witness is near two of the four that are left.
+#[tokio::test]
+async fn rival_changes_are_settled_with_two_of_six_lost() {
+    let (mut rig, first) = (Rig::new(6).await, Held::default());
+    let writer = rig.writer();
+    swap(&writer, &first, "a", PATIENCE).await.unwrap();
+    rig.servers[4..].fill_with(|| None);
+    for (old, new, distant) in [(4, 6, [0, 1]), (5, 7, [2, 3])] {
+        let mut peers = rig.peers[..6].to_vec();
+        for host in distant {
+            peers[host] = far(peers[host]).await;
+        }
+        let before = WitnessSet::first(&operator(), peers.clone());
+        peers[old] = rig.peers[new];
+        rig.network.witnesses = Some(before.changed(&operator(), peers));
+        rig.add(new).await;
     }
+    let is_settled = async || writer.read(PATIENCE).await.unwrap().set.generation == 1;
+    tokio::time::timeout(PATIENCE, async { while !is_settled().await {} }).await.unwrap();
+    swap(&writer, &first, "ab", PATIENCE).await.unwrap();
 }
 
 #[tokio::test]
