@@ -10,4 +10,4 @@
 
 **Tests.** `files_are_stored_while_the_inboxs_own_folder_is_dead_even_after_a_restart`, `a_full_own_folder_costs_no_file`.
 
-**Cost.** The upload starts again. Only the own folder knows of uploads by releases up to 0.6.0, so an inbox that started without it casts doubt on every file's earlier attempts. An inbox whose other stores are all buckets still takes no file.
+**Cost.** The upload starts again. Only the own folder knows of uploads by releases up to 0.6.0, so meanwhile the inbox casts doubt on each file that was there when it started. An inbox whose other stores are all buckets still takes no file.

@@ -81,7 +81,8 @@ pub struct Whereabouts {
 
 impl Whereabouts {
     fn check_owner(&self) -> Result<(), alibi_base::BadInput> {
-        check_owner(&self.folder, &self.folder.join("messages"))
+        let messages = self.folder.join("messages");
+        check_owner(&self.folder, if messages.exists() { &messages } else { &self.folder })
     }
 }
 

@@ -277,11 +277,11 @@ fn a_full_store_costs_no_answer_and_is_not_taken_for_whole() {
 #[test]
 fn no_command_writes_to_another_users_inbox() {
     let site = site(THREE);
-    fs::create_dir_all(site.path("a/messages")).unwrap();
+    fs::create_dir(site.path("a")).unwrap();
     // Only root can give a folder away, and for anybody else the root folder is another's.
-    if std::os::unix::fs::chown(site.path("a/messages"), Some(54_321), None).is_err() {
-        lose(&site, "a/messages");
-        std::os::unix::fs::symlink("/", site.path("a/messages")).unwrap();
+    if std::os::unix::fs::chown(site.path("a"), Some(54_321), None).is_err() {
+        lose(&site, "a");
+        std::os::unix::fs::symlink("/", site.path("a")).unwrap();
     }
     site.run(&["inbox", "restore", "--folder", "a", "--from", "backup"]).fails(2, "locked out");
     site.run(&["inbox", "remove", "--folder", "a", "messages/1.txt"]).fails(2, "locked out");

@@ -14,6 +14,15 @@ pub const FAILURES: &str = "alibi_inbox_failures_total";
 /// Files leave this much of the disk for messages. If something else fills the disk, pieces stop at half of it.
 pub const RESERVED_BYTES: u64 = 100_000_000;
 
+pub const PARTIAL: &str = "partial";
+pub const CHECKED: &str = "checked";
+pub const SPARE: &str = "spare-";
+
+/// The folder that this inbox has to itself in each of the other stores.
+pub fn spare_folder(stores: &Stores) -> String {
+    format!("{SPARE}{}", codec::to_hex(&Hash::of("alibi inbox folder 1", &stores.member(OWN).label).0[..8]))
+}
+
 /// Where an inbox keeps a file, at each of its stages.
 #[derive(Clone)]
 pub struct Folders {
@@ -27,8 +36,7 @@ pub struct Folders {
 impl Folders {
     /// The inbox's own folder, and then each other store that is one.
     pub fn of(stores: &Stores) -> impl Iterator<Item = Self> {
-        let own = Hash::of("alibi inbox folder 1", &stores.member(OWN).label);
-        let spare = format!("spare-{}", codec::to_hex(&own.0[..8]));
+        let spare = spare_folder(stores);
         stores.all().filter_map(move |store| {
             let root = stores.member(store).medium.folder()?.to_owned();
             Some(Self { store, work: if store == OWN { root.clone() } else { root.join(&spare) }, root })
@@ -36,11 +44,11 @@ impl Folders {
     }
 
     pub fn uploads(&self) -> PathBuf {
-        self.work.join("partial")
+        self.work.join(PARTIAL)
     }
 
     pub fn all_checked(&self) -> PathBuf {
-        self.work.join("checked")
+        self.work.join(CHECKED)
     }
 
     pub fn files(&self) -> PathBuf {

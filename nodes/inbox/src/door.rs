@@ -44,7 +44,8 @@ impl Door {
         }
         // Comparing hashes takes a time that says nothing of the pass.
         if needs_pass && Hash::of_parts(&[&shown.0]) != Hash::of_parts(&[&self.0.0]) {
-            let why = "its host is allowed, but it has yet to show that it is the endpoint there, by a port below 1024";
+            let why = "its host is allowed, but it has yet to show that it is the endpoint there, by a port below 1024; \
+                       an endpoint does so for a service that is listed with `protocol = \"inbox\"`";
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
         }
         if knock.is_some() {

@@ -146,6 +146,10 @@ impl Files {
         stale.try_for_each(|(_, upload)| give_up(upload, &checks).map(drop))
     }
 
+    pub fn discard(&self, id: UploadId) -> io::Result<()> {
+        give_up(&self.folders.upload(id), &self.checks.lock()).map(drop)
+    }
+
     pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> Result<Answer, Unfit> {
         if self.free_bytes()? < RESERVED_BYTES / 2 {
             return Err(Unfit(Answer::Refused(NO_ROOM.into())));

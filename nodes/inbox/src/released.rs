@@ -6,17 +6,19 @@ use std::io;
 use alibi_base::{Hash, files};
 use alibi_protocol::upload::{Counted, Manifest, Recalled, UploadId};
 
-use crate::disk::Folders;
+use crate::disk::{Folders, spare_folder};
 use crate::item::{FILES, Name};
 use crate::partial::{self, unless_gone};
-use crate::stores::{KEPT, Stores, Wait};
+use crate::stores::{KEPT, OWN, Stores, Wait};
 
+const TRACED: &str = "traced";
+const END: &str = "end\n";
 const BEGUN: &str = "begun";
 
 /// All that is known of such uploads is in the inbox's own folder.
 pub struct Earlier {
     stores: Stores,
-    /// The uploads of which that had any trace when the inbox started, if it could be read then.
+    /// The uploads of which that had any trace when the inbox last started with it.
     traced: Option<HashSet<UploadId>>,
 }
 
@@ -37,7 +39,7 @@ impl Earlier {
             }
             Ok(ids)
         });
-        Self { stores, traced: traced.ok() }
+        Self { traced: share(&stores, traced.ok()), stores }
     }
 
     /// It leaves out the uploads of which it has nothing to tell. While the folder fails, it casts doubt on any that may be there.
@@ -46,6 +48,27 @@ impl Earlier {
         let doubts = ids.map(|id| Recalled { id, has_contents: true, has_more: true }).collect();
         in_own_folder(&self.stores, move |folders| recall(folders, sha256, &uploads)).unwrap_or(doubts)
     }
+}
+
+/// Leaves the list in the other stores, for a start without the inbox's own folder, or else takes it from them.
+fn share(stores: &Stores, traced: Option<HashSet<UploadId>>) -> Option<HashSet<UploadId>> {
+    let (path, found) = (format!("{}/{TRACED}", spare_folder(stores)), traced.clone());
+    let exchange = move |store, member: &crate::stores::Member| {
+        if store == OWN {
+            return found.clone().ok_or(io::ErrorKind::NotFound.into()).map(Some);
+        }
+        let text = unless_gone(member.medium.open(&path).and_then(io::read_to_string))?;
+        let lines = text.as_deref().and_then(|text| text.strip_suffix(END));
+        let kept: Option<HashSet<UploadId>> = lines.and_then(|it| it.lines().map(|id| id.parse().ok()).collect());
+        // An inbox on another host may have a folder of the same name, so nothing leaves the list.
+        if let Some(found) = found.as_ref().filter(|found| kept.as_ref().is_none_or(|kept| !found.is_subset(kept))) {
+            let lines = String::from_iter(found.union(&kept.clone().unwrap_or_default()).map(|id| format!("{id}\n")));
+            member.medium.write(&path, (lines + END).as_bytes())?;
+        }
+        Ok(kept)
+    };
+    let kept = (stores.all().len() > 2).then(|| stores.by_majority(Wait::SPAN, exchange).unwrap_or_default());
+    traced.or_else(|| kept?.into_iter().flatten().reduce(|one, other| &one | &other))
 }
 
 fn in_own_folder<T: Send + 'static>(

@@ -11,7 +11,7 @@ use crate::stores::{Stores, Wait};
 
 pub struct Uploads {
     stores: Stores,
-    /// One for each store that is a folder, in the stores' order.
+    /// The stores that are folders, for as long as those before them leave a majority.
     places: Vec<Files>,
     /// The place of each upload that has had to leave the first.
     moved: Mutex<HashMap<UploadId, usize>>,
@@ -25,7 +25,8 @@ pub struct Visit {
 
 impl Uploads {
     pub fn new(stores: Stores) -> Self {
-        let places = Folders::of(&stores).map(|folders| Files::new(folders, stores.clone())).collect();
+        let places = Folders::of(&stores).take(stores.all().len().div_ceil(2));
+        let places = places.map(|folders| Files::new(folders, stores.clone())).collect();
         Self { stores, places, moved: Mutex::default() }
     }
 
@@ -42,6 +43,10 @@ impl Uploads {
                     *visit.awaited.lock() = awaited.map(|awaited| (id, place, awaited));
                     if matches!(answer, Answer::Stored(_)) {
                         self.moved.lock().remove(&id);
+                        for left in self.places.clone().into_iter().take(place) {
+                            // If this fails, it goes when it is abandoned or its file is removed.
+                            self.stores.ask_one(left.store(), Wait::TRIFLE, move |_| left.discard(id)).ok();
+                        }
                     }
                     return answer;
                 }
@@ -85,5 +90,70 @@ impl Uploads {
     ) -> Result<T, Unfit> {
         let files = self.places[place].clone();
         self.stores.ask_one(files.store(), Wait::WRITING, move |_| Ok(work(&files)))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    use alibi_base::Hash;
+    use alibi_protocol::upload::{Ask, Counted, measure};
+
+    use super::*;
+    use crate::Store;
+
+    fn open(site: &Path, others: &str) -> Store {
+        fs::write(site.join("stores.toml"), format!("folders = [{others}]")).unwrap();
+        Store::open_with(&site.join("a"), Some(&site.join("stores.toml"))).unwrap()
+    }
+
+    fn file(name: &str) -> (UploadId, Manifest) {
+        let (size, sha256) = measure(&b"news"[..]).unwrap();
+        let manifest = Manifest { name: name.into(), size, sha256 };
+        (manifest.id(&Hash::ZERO), manifest)
+    }
+
+    #[test]
+    fn an_upload_moves_only_if_a_majority_is_left_and_nothing_of_it_stays_behind() {
+        for (others, moves) in [("'b'", false), ("'b', 'c'", true)] {
+            let (site, (id, manifest), visit) = (tempfile::tempdir().unwrap(), file("a"), Visit::default());
+            let (store, begun) = (open(site.path(), others), site.path().join(format!("a/partial/{id}")));
+            let offer = || store.uploads.offer(id, manifest.clone(), &visit);
+            offer();
+            fs::remove_file(begun.join("pieces")).and_then(|()| fs::create_dir(begun.join("pieces"))).unwrap();
+            assert_eq!(store.uploads.take_piece(id, 0, b"news".into()) == Answer::Unknown, moves);
+            if !moves {
+                continue;
+            }
+            offer();
+            store.uploads.take_piece(id, 0, b"news".into());
+            let ended = std::iter::repeat_with(offer).find(|it| !matches!(it, Answer::Checking(_)));
+            let Some(Answer::Stored(name)) = ended else { panic!("{ended:?}") };
+            (0..3000)
+                .take_while(|_| begun.exists())
+                .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+            assert!(!begun.exists());
+
+            // As if that folder had been down meanwhile.
+            fs::create_dir(&begun).unwrap();
+            crate::remove(&site.path().join("a"), Some(&site.path().join("stores.toml")), &[name]).unwrap();
+            assert!(!begun.exists());
+        }
+    }
+
+    #[test]
+    fn an_inbox_that_starts_without_its_own_folder_doubts_only_the_uploads_that_were_there() {
+        let (site, [(old, manifest), (new, _)]) = (tempfile::tempdir().unwrap(), ["old", "new"].map(file));
+        open(site.path(), "").uploads.offer(old, manifest, &Visit::default());
+        drop(open(site.path(), "'b', 'c'"));
+        fs::remove_dir_all(site.path().join("a")).and_then(|()| fs::write(site.path().join("a"), "")).unwrap();
+        let uploads = [old, new].map(|id| Counted { id, attempts: Vec::new(), bytes: 0 }).into();
+        let told = open(site.path(), "'b', 'c'").answer(Ask::Recall { sha256: Hash::ZERO, uploads }, &Visit::default());
+        assert!(
+            matches!(&told, Answer::Recalled(all) if all.len() == 1 && all[0].id == old && all[0].has_more),
+            "{told:?}"
+        );
     }
 }

@@ -165,7 +165,7 @@ impl Stores {
     }
 
     /// Returns as soon as a majority has done the work, or cannot. The rest go on with it.
-    pub(super) fn by_majority<T: Send + 'static>(
+    pub(crate) fn by_majority<T: Send + 'static>(
         &self,
         wait: Wait,
         work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,

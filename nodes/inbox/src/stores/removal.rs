@@ -13,11 +13,23 @@ use anyhow::{Context, ensure};
 use super::calls::Wait;
 use super::stock::Standing;
 use super::{Member, Stores};
+use crate::disk::{CHECKED, PARTIAL, SPARE};
 use crate::item::{KINDS, Name};
 
 /// Deletes items from every store. Each is given by its name, or by a path that leads to it or into it.
 pub fn remove(folder: &Path, list: Option<&Path>, items: &[String]) -> anyhow::Result<usize> {
     Stores::existing(folder, list)?.remove(items)
+}
+
+/// Deletes an item, and what its upload has left in a folder that failed meanwhile.
+fn delete(member: &Member, name: &Name) -> io::Result<()> {
+    if let Some(id) = name.file().filter(|_| member.medium.folder().is_some()) {
+        let spares = member.medium.list("")?.into_iter().filter(|folder| folder.starts_with(SPARE));
+        for work in spares.chain([".".into()]) {
+            [PARTIAL, CHECKED].iter().try_for_each(|stage| member.medium.remove(&format!("{work}/{stage}/{id}")))?;
+        }
+    }
+    member.medium.remove(&name.to_string())
 }
 
 impl Stores {
@@ -35,8 +47,7 @@ impl Stores {
         };
         let names = items.iter().map(find).collect::<Result<std::collections::BTreeSet<_>, _>>()?;
         // Every store has the notes before any loses a copy, so a running inbox puts none back.
-        let steps: [fn(&Member, &Name) -> io::Result<()>; 2] =
-            [|member, name| member.note_removal(name), |member, name| member.medium.remove(&name.to_string())];
+        let steps: [fn(&Member, &Name) -> io::Result<()>; 2] = [Member::note_removal, delete];
         for (step, name) in steps.into_iter().flat_map(|step| names.iter().cloned().map(move |name| (step, name))) {
             for (index, done) in self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)) {
                 done.map_err(|error| self.blame(index, &error)).context("the removal is unfinished; run it again")?;
