@@ -19,7 +19,7 @@ impl Cluster {
         let path = self.data(host).join("manifest");
         let bytes = fs::read(&path).unwrap();
         // The files, the epoch, the removed files, the rules and the departed.
-        let body = bytes[record(&[2]).len() + 8..].strip_suffix(&[0, 0, 0, 3, 0]).unwrap();
+        let body = bytes[record(&[2]).len() + 8..].strip_suffix(&[0, 0, 0, 4, 0]).unwrap();
         let blob = |rows: u64| codec::encode(&Some(codec::encode(&rows)));
         let has_entries = body.ends_with(&blob(0));
         let body = body.strip_suffix(&blob(0)[..]).map_or(body.to_vec(), |before| [before, &blob(OLD_ROWS)].concat());
