@@ -25,3 +25,8 @@ Five limits in `apps/client/src/engine/tests/links.rs` had been lowered inside c
 | 70% and 60% on a lossy link of 10 Mbit/s | The same. The case of 30 Mbit/s stays beside it. |
 | At most 3% Unproved under jitter | It fails, and is a test that is expected to fail. Only work on the pace would pass it. |
 | At most 7% Unproved with a stall each second | The same |
+
+## The lab's uploads lost the keys of a refused offer
+
+The planted bug that sends an Unproved piece's key stopped being caught. Both such keys rode on offers that were refused, and the lab dropped those frames.
+A real upload offers the same frame again, so the lab could miss a key that would have left. It now offers them again too. The test's world, seed and expectation are unchanged.

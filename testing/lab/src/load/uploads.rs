@@ -22,12 +22,17 @@ const LENGTH_BYTES: usize = 4;
 /// Keys by their offsets, an offset, and a piece.
 type Frame = (Vec<(u64, [u8; 32])>, u64, Vec<u8>);
 
+/// A frame, and the ticket of its piece.
+type Sealed = (Vec<u8>, Option<Ticket>);
+
 #[derive(Default)]
 pub struct Uploads {
     /// By client.
     sealers: HashMap<usize, Sealer>,
     /// Each request under way, by its first attempt's tag.
-    requests: HashMap<u64, (Vec<u8>, Option<Ticket>)>,
+    requests: HashMap<u64, (Vec<u8>, Option<Sealed>)>,
+    /// By client. An upload offers these again, so the keys in them do leave.
+    refused: HashMap<usize, Vec<Sealed>>,
 }
 
 impl Uploads {
@@ -36,10 +41,13 @@ impl Uploads {
         let mut request = reporter.request(tag);
         let cargo = (reporter.client < UPLOADERS && request.len() >= LEAST_REQUEST_BYTES).then(|| {
             let room = request.len() - echo::NAMING_BYTES;
-            let (frame, ticket) = self.sealers.entry(reporter.client).or_default().seal(&mut vec![0; room], room);
+            let again = self.refused.entry(reporter.client).or_default().pop_if(|(frame, _)| frame.len() <= room);
+            let (frame, ticket) = again
+                .unwrap_or_else(|| self.sealers.entry(reporter.client).or_default().seal(&mut vec![0; room], room));
             request[echo::NAMING_BYTES..][..frame.len()].copy_from_slice(&frame);
-            self.requests.insert(tag, (request.clone(), ticket));
-            overhear(&frame)
+            let cargo = overhear(&frame);
+            self.requests.insert(tag, (request.clone(), Some((frame, ticket))));
+            cargo
         });
         (Offer::message(tag, echo::SERVICE, request), What::Offered { tag, cargo })
     }
@@ -52,7 +60,11 @@ impl Uploads {
                 let due = sent.unwrap_or_else(|| echo::reply(&reporter.request(tag % Offer::TAGS)));
                 return Some(What::Replied { tag: *tag, intact: *body == due });
             }
-            Event::Refused { tag, .. } => self.end(reporter.client, *tag, false, true),
+            Event::Refused { tag, .. } => {
+                if let Some((_, Some(unsent))) = self.requests.remove(&(tag % Offer::TAGS)) {
+                    self.refused.entry(reporter.client).or_default().push(unsent);
+                }
+            }
             Event::Ended { tag, verdict, retry, .. } => {
                 self.end(reporter.client, *tag, verdict.is_proved(), retry.is_none())
             }
@@ -62,8 +74,9 @@ impl Uploads {
     }
 
     fn end(&mut self, client: usize, tag: u64, is_proved: bool, is_last_attempt: bool) {
-        let Some((_, ticket)) = self.requests.get_mut(&(tag % Offer::TAGS)) else { return };
-        ticket.take().into_iter().for_each(|ticket| self.sealers.entry(client).or_default().judge(ticket, is_proved));
+        let Some((_, sealed)) = self.requests.get_mut(&(tag % Offer::TAGS)) else { return };
+        let ticket = sealed.take().and_then(|(_, ticket)| ticket);
+        ticket.into_iter().for_each(|ticket| self.sealers.entry(client).or_default().judge(ticket, is_proved));
         if is_last_attempt {
             self.requests.remove(&(tag % Offer::TAGS));
         }
