@@ -64,3 +64,10 @@ In each, `status` names the silent replicas and the command that ends the wait, 
 
 After a restore of the directory, nothing is carried until `resurvey`. That is no bug either: the copy may lack the stop of an anchor that has moved, so going on could give a false proof.
 Nor is the wait for `confirm-members`, since a lost order may be a revocation. `status` names both commands.
+
+## Leads that are left
+
+- A log leader once answered nothing for 30 s after a pause, just after a change of day. It did not repeat in 44 more pauses, and was not traced.
+- A replacement witness once stayed unreachable for 70 s. 72 replacements in the seeded test did not show it.
+- A set that 0.7.0 founded has no list of the witnesses that it supersedes, so those are never told.
+- A change of replicas that is killed and not run again may leave both sets voting. That was only read, and would cost availability alone.
