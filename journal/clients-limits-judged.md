@@ -30,3 +30,4 @@ Five limits in `apps/client/src/engine/tests/links.rs` had been lowered inside c
 
 The planted bug that sends an Unproved piece's key stopped being caught. Both such keys rode on offers that were refused, and the lab dropped those frames.
 A real upload offers the same frame again, so the lab could miss a key that would have left. It now offers them again too. The test's world, seed and expectation are unchanged.
+The refusals follow pings that were made during the hijack. Of 120 seeds of that world, 24 have some with 0.7.0, and 21 with the mends.
