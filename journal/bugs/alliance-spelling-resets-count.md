@@ -1,6 +1,6 @@
 # Another spelling of an alliance reset a file's count
 
-Case: `t-clients/alliance-spelling-resets-count`. A later independent test of 0.7.0's clients found it.
+A later independent test of 0.7.0's clients found it.
 
 **How it showed.** A file went partly Unproved under `--alliance five-eyes`. Under `"Five Eyes"` it had no earlier attempt, and exited 0.
 

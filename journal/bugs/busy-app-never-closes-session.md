@@ -1,6 +1,6 @@
 # No audit passed while she kept sending by her app
 
-Case: `t-clients/busy-app-never-closes-session`. A later independent test of 0.7.0's clients found it.
+A later independent test of 0.7.0's clients found it.
 
 **How it showed.** With a `send` every 7 s, each audit failed for a session with no closing count.
 

@@ -1,6 +1,6 @@
 # `verify` did not say that it had no list of disownings
 
-Case: `t-clients/certificate-silent-on-disowning`. A later independent test of 0.7.0's clients found it.
+A later independent test of 0.7.0's clients found it.
 
 **How it showed.** With no list, or an old one, a disowned item's certificate got only "The certificate holds".
 

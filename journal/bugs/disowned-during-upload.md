@@ -1,6 +1,6 @@
 # A disowning during an upload was ignored
 
-Case: `v-proof/disowned-during-upload`. The independent test of the fixes to proofs and certificates found it.
+The independent test of the fixes to proofs and certificates found it.
 
 **How it showed.** The operator disowned the instance through which a file was going. It went on through the other, and `send-file` exited 0 with all its content Proved.
 

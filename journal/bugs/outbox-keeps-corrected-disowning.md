@@ -1,6 +1,6 @@
 # The outbox kept a disowning that had been corrected
 
-Case: `v-proof/outbox-keeps-corrected-disowning`. The independent test of the fixes to proofs and certificates found it.
+The independent test of the fixes to proofs and certificates found it.
 
 **How it showed.** After the operator had corrected a disowning's day, her outbox still said that the item's content was not Proved.
 

@@ -1,6 +1,6 @@
 # A paused desk could still merge the shifts that it had missed
 
-Case: `v-proof/paused-desk-merges-alerts`. The independent test of the fixes to proofs and certificates found it.
+The independent test of the fixes to proofs and certificates found it.
 
 **How it showed.** One of eight paused desks, in 2 runs of 6, raised one alert for two diversions.
 

@@ -1,6 +1,6 @@
 # A sender went on calling disowned round trips Proved
 
-Case: `t-clients/resumed-file-ignores-disowning`. A later independent test of 0.7.0's clients found it.
+A later independent test of 0.7.0's clients found it.
 
 **How it showed.** After a disowning, `send-file` counted an earlier attempt through that bureau as Proved, and exited 0. Her outbox and page did the same for items, as the manual admitted.
 
