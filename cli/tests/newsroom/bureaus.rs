@@ -33,7 +33,7 @@ fn an_item_and_a_reply_outlive_their_bureau() {
 
 #[test]
 fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
-    let room = with_lyon();
+    let mut room = with_lyon();
     room.seal("--message news");
     room.tend_outbox();
     let list = room.path("ana/mailbox/bureaus.toml");
@@ -41,11 +41,18 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     room.tend_outbox();
     room.fetch_all("edna");
     room.reply(&item, "thanks");
-    fs::write(list, copy).unwrap();
+    fs::write(&list, &copy).unwrap();
     assert_eq!(room.replies(), ["thanks"]);
 
     // One that was left elsewhere also comes to the item's bureau.
     room.reply(&item, "again --bureau paris");
     room.fetch_all("edna");
     assert_eq!(room.succeed("replies --home ana --bureau lyon")["replies"][1]["reply"]["message"], "again");
+
+    fs::write(list, copy).unwrap();
+    room.network.kill("endpoint-7401");
+    fs::remove_file(room.path("ana/found.toml")).ok();
+    let is_silent = |told: &serde_json::Value| told["passed_over"][0].to_string().contains("the bureau does not");
+    room.until("replies --home ana --via-landmark", |told| told["ok"] == true && is_silent(told));
+    assert!(!room.path("ana/found.toml").exists(), "a landmark has seen her address");
 }

@@ -137,6 +137,11 @@ fn a_reply_that_is_damaged_in_her_home_is_fetched_again_or_is_said_to_be_lost() 
     room.tend_outbox();
     room.fetch_all("edna");
     room.reply(&item, "thanks map");
+    eventually("its sync fails", || {
+        let ran = room.run_on_bad_disk("replies --home ana", ("FAILING_SYNC", ".partial"));
+        ran.err.contains("Input/output error").then_some(()).ok_or(ran)
+    });
+    assert!(!room.shows("ana/mailbox", b".partial"));
     let id = room.succeed("replies --home ana")["replies"][0]["reply"]["id"].as_str().unwrap().to_owned();
     let kept = room.path(&format!("ana/mailbox/{id}.sealed"));
     damage(&kept);
@@ -150,6 +155,8 @@ fn a_reply_that_is_damaged_in_her_home_is_fetched_again_or_is_said_to_be_lost() 
     for _ in 0..2 {
         room.run("replies --home ana").fails(1, "is damaged in your home");
     }
+    room.run("admin stories edna --story sport").ok();
+    assert!(room.fetch("edna")["stranded_replies"][&item].is_string());
 }
 
 #[test]

@@ -72,6 +72,12 @@ impl Newsroom {
         self.network.run(&Vec::from_iter(line.split(' ')))
     }
 
+    /// The same with `syncs.c` preloaded, and this variable set.
+    fn run_on_bad_disk(&self, line: &str, fault: (&str, &str)) -> Ran {
+        let mut command = self.network.command(&Vec::from_iter(line.split(' ')));
+        command.env("LD_PRELOAD", common::sync_teller(&self.path(""))).envs([fault]).output().unwrap().into()
+    }
+
     fn add_editor(&self, name: &str, story: &str) {
         self.run(&format!("admin add-editor {name} --story {story} --out {name}")).ok();
     }

@@ -9,7 +9,6 @@ use alibi_client::{Profile, Reporter};
 use alibi_parcel::Parcel;
 
 use crate::common::gate::Gate;
-use crate::common::sync_teller;
 use crate::losses::damage;
 use crate::{Newsroom, STORY, files_under, ids, noise};
 
@@ -31,8 +30,11 @@ fn no_slip_changes_an_item_and_no_damaged_item_is_delivered() {
     assert_eq!(told["ok"], false);
     assert_eq!(room.fetch_all("edna"), [sound]);
 
-    let mut remove = room.network.command(&["outbox", "--home", "ana", "--remove", &ruined]);
-    let ran = crate::Ran::from(remove.env("LD_PRELOAD", sync_teller(&room.path(""))).output().unwrap());
+    let unsynced = room.run_on_bad_disk("post --home ana --story harbour --later film", ("FAILING_SYNC", "ana/outbox"));
+    unsynced.fails(1, "nothing was posted");
+    assert_eq!(room.succeed("outbox --home ana --list")["items"].as_array().unwrap().len(), 2);
+
+    let ran = room.run_on_bad_disk(&format!("outbox --home ana --remove {ruined}"), ("FULL_DISK", "1"));
     assert!(ran.err.contains("ana/outbox\nRemoved"), "a power cut could bring it back: {ran:?}");
 }
 
