@@ -4,7 +4,7 @@ These came from reading 0.7.0, or were seen once.
 
 | Lead | Outcome |
 |---|---|
-| An editor who is revoked during a stalled upload stays a recipient | Mended: see `bugs/new-editor-left-out.md`. An upload that never breaks off is not checked again. She cannot fetch it from the bureau. |
+| An editor who is revoked during a stalled upload stays a recipient | Mended: see `bugs/offline-break-keeps-former-editor.md`. |
 | A missing item leaves the desk's list while its bureau is silent | Reproduced. The desk keeps what that bureau last showed. |
 | With no saved policy, `replies --never-twice` drops her latest item's countries | Mended. An option changes only its own part of the policy that she would otherwise get. |
 | `replies --accept-proved-content` passes after the log has overruled a verdict, or under never-twice | True by the code, and mended, with a unit test. |

@@ -8,8 +8,8 @@ Case: `newsroom/new-editor-left-out`.
 
 **Cause.** A cover was kept unless an editor had left, and the editors were asked for only once in an attempt.
 
-**Fix.** A cover is kept only for exactly the present editors. After each break, the upload asks whether they all remain.
+**Fix.** A cover is kept only for exactly the present editors. For breaks, see `offline-break-keeps-former-editor.md`.
 
 **Tests.** `an_item_is_sealed_afresh_when_its_editors_change_during_a_break`.
 
-**Cost.** An interrupted upload starts over if an editor was added. Resuming takes one more round trip.
+**Cost.** An interrupted upload starts over if an editor was added.

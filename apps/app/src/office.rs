@@ -162,7 +162,10 @@ impl Office {
                     self.tend_now.notify_one();
                     self.expect_replies.notify_one();
                 }
-                (collected.troubles.pop(), collected.tallies.iter().map(|tally| tally.unproved.trips).sum())
+                let passed_over = collected.passed_over.iter().map(|why| format!("{why:#}")).collect();
+                self.show(|view| view.asking.passed_over = passed_over);
+                let tallies = collected.tallies.iter().chain(&collected.idle_tallies);
+                (collected.troubles.pop(), tallies.map(|tally| tally.unproved.trips).sum())
             }
             Err(why) => (Some(why), 0),
         };

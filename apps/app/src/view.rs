@@ -88,6 +88,7 @@ pub struct Sending {
 #[derive(Clone, Default, PartialEq, Serialize)]
 pub struct Asking {
     pub is_under_way: bool,
+    pub passed_over: Vec<String>,
     /// When every bureau last answered, in milliseconds since 1970.
     pub answered_ms: Option<u64>,
     /// Of all asking since the app started.

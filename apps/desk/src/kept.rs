@@ -25,6 +25,8 @@ const ADDRESS: &str = "address.json";
 const UNSTORED: &str = "unstored";
 /// A keyed hash of what she wrote. It is there until she is told that the reply is stored.
 const UNCONFIRMED: &str = "unconfirmed.json";
+/// The bureau at which she was told that it is stored.
+const CONFIRMED_AT: &str = "confirmed-at.json";
 /// The day of the first fetch that found it.
 const SINCE: &str = "since.json";
 /// Nothing tells an editor when a reporter has her reply.
@@ -36,6 +38,8 @@ struct Address {
     item: Option<ItemId>,
     /// Release 0.7.0 stored none.
     sha256: Option<Hash>,
+    /// Release 0.7.0 had this in place of [`CONFIRMED_AT`].
+    bureau: Option<String>,
 }
 
 pub struct Kept {
@@ -62,7 +66,7 @@ impl Kept {
             return Ok(earlier);
         }
         let (_, sha256) = measure(File::open(draft.path().join(PARCEL))?)?;
-        let address = Address { label, item: Some(item), sha256: Some(sha256) };
+        let address = Address { label, item: Some(item), sha256: Some(sha256), bureau: None };
         write_json(&draft.path().join(ADDRESS), &address)?;
         write_json(&draft.path().join(UNCONFIRMED), &words)?;
         File::create_new(draft.path().join(UNSTORED))?;
@@ -95,12 +99,17 @@ impl Kept {
         !self.folder.join(UNSTORED).exists()
     }
 
+    pub fn confirmed_at(&self) -> Option<String> {
+        read_json(&self.folder.join(CONFIRMED_AT)).ok().flatten().or_else(|| self.address.bureau.clone())
+    }
+
     pub fn note_stored(&self) -> anyhow::Result<()> {
         self.unmark(UNSTORED)
     }
 
     /// From now on the same words make another reply.
-    pub fn note_confirmed(&self) -> anyhow::Result<()> {
+    pub fn note_confirmed(&self, bureau: &str) -> anyhow::Result<()> {
+        write_json(&self.folder.join(CONFIRMED_AT), &bureau)?;
         self.note_stored().and_then(|()| self.unmark(UNCONFIRMED))
     }
 
@@ -141,7 +150,10 @@ mod tests {
         let (folder, label) =
             (scratch.path().join("reply"), Label { kind: Kind::Reply, id: ItemId([1; 16]), shelf: Shelf([2; 16]) });
         fs::create_dir_all(&folder).unwrap();
-        Kept { folder, address: Address { label, item: None, sha256: Some(Hash::of_parts(&[b"sealed"])) } }
+        Kept {
+            folder,
+            address: Address { label, item: None, bureau: None, sha256: Some(Hash::of_parts(&[b"sealed"])) },
+        }
     }
 
     #[test]

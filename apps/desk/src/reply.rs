@@ -1,6 +1,7 @@
 //! Answering an item's sender, and keeping the answer where she asks for it.
 //!
-//! That is at her item's bureau. Once that has left the network, nothing says which others she can reach, so it is at all.
+//! That is where it was confirmed, and at her item's bureau.
+//! Once that has left the network, nothing says which others she can reach, so it is at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -75,7 +76,7 @@ impl Desk {
         let ((kept, parcel), mut failure) = (spawn_blocking(seal).await??, anyhow!("the network has no bureau"));
         for bureau in at_or_else_all(bureau.unwrap_or(&item.bureau), &bureaus) {
             let Err(why) = bureau.put(&item.story, kept.label(), Some(&parcel)).await else {
-                kept.note_confirmed().context("the reply is stored, but your folder cannot note that")?;
+                kept.note_confirmed(&bureau.name).context("the reply is stored, but your folder cannot note that")?;
                 return Ok(Replied { id: kept.label().id, bureau: bureau.name.clone(), item });
             };
             failure = why.context(format!(
@@ -124,7 +125,8 @@ impl Desk {
                 }
             };
             for (kept, item) in &replies {
-                let is_due = at_or_else_all(&item.bureau, &connection.bureaus).iter().any(|it| it.name == bureau.name);
+                let is_due = at_or_else_all(&item.bureau, &connection.bureaus).iter().any(|it| it.name == bureau.name)
+                    || kept.confirmed_at().as_ref() == Some(&bureau.name);
                 let renewed = if held.contains(&kept.label()) {
                     kept.note_stored()
                 } else if !is_due || !kept.was_stored() {

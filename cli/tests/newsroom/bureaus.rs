@@ -22,6 +22,7 @@ fn an_item_and_a_reply_outlive_their_bureau() {
     room.reply(&answered, "before");
     let unfetched = room.seal("--message more --bureau lyon");
     assert_eq!(room.tend_outbox(), [&*unfetched]);
+    let only_lyon = fs::read(room.path("ana/mailbox/bureaus.toml")).unwrap();
     room.run("admin revoke lyon").ok();
     room.network.kill("endpoint-7401");
 
@@ -29,6 +30,12 @@ fn an_item_and_a_reply_outlive_their_bureau() {
     assert_eq!(room.fetch_all("edna"), [&*answered, &unfetched]);
     room.reply(&answered, "after");
     assert_eq!(room.replies(), ["before", "after"]);
+
+    // Had she posted only there, the others would still have to answer.
+    fs::write(room.path("ana/mailbox/bureaus.toml"), only_lyon).unwrap();
+    room.run("settings --home ana --bureau any").ok();
+    room.network.kill("inbox");
+    room.run("replies --home ana").fails(1, "");
 }
 
 #[test]
@@ -48,6 +55,19 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     room.reply(&item, "again --bureau paris");
     room.fetch_all("edna");
     assert_eq!(room.succeed("replies --home ana --bureau lyon")["replies"][1]["reply"]["message"], "again");
+    room.network.kill("inbox");
+    fs::remove_dir_all(room.path("site")).unwrap();
+    room.start_inbox();
+    room.fetch_all("edna");
+    assert!(room.shows("site", b"file-reply-"), "it is not stored again where it was confirmed");
+
+    // A bureau that has nothing new for her has no part in her story's audit.
+    fs::write(&list, &copy).unwrap();
+    room.until("replies --home ana --story asking", |told| told["bureaus_asked"][1] == "lyon");
+    room.add_editor("nina", "asking");
+    room.run_until("audit --home nina --story asking --export asking.jsonl", |_| room.path("asking.jsonl").exists());
+    let receipts = fs::read_to_string(room.path("asking.jsonl")).unwrap();
+    assert!(receipts.contains("\"paris\"") && !receipts.contains("\"lyon\""));
 
     fs::write(list, copy).unwrap();
     room.network.kill("endpoint-7401");
@@ -55,4 +75,16 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     let is_silent = |told: &serde_json::Value| told["passed_over"][0].to_string().contains("the bureau does not");
     room.until("replies --home ana --via-landmark", |told| told["ok"] == true && is_silent(told));
     assert!(!room.path("ana/found.toml").exists(), "a landmark has seen her address");
+}
+
+#[test]
+fn no_bureau_in_a_forbidden_country_is_called_for_replies() {
+    let room = Newsroom::start();
+    let site =
+        format!("steady = true\nname = 'apia'\naddress = {:?}\nplace = '-13.83,-171.76'", room.network.address(7401));
+    fs::write(room.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.inbox.address = {:?}", room.inbox))
+        .unwrap();
+    room.run("admin add more.toml").ok();
+    // It does not run, so a call would show as a failure.
+    assert_eq!(room.succeed("replies --home ana")["passed_over"], serde_json::json!([]));
 }

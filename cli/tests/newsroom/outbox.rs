@@ -56,7 +56,6 @@ fn an_item_is_sealed_afresh_when_its_editors_change_during_a_break() {
     assert!(room.network.log_of("second").contains("nina"), "the new editor is left out");
 
     room.run("admin revoke edna").ok();
-    gate.cut();
     gate.open();
     let [parcel, ..] = room.copies(&format!("item-{item}"));
     let opens =

@@ -24,7 +24,7 @@ pub enum Request {
     /// Asks whether an anchor that timed her item has been disowned. The reply is [`Reply::Done`] unless one has, and then
     /// its body is the item's [`Attempts`](alibi_records::receipts::Attempts).
     Disowned { item: ItemTag },
-    /// Asks which bureaus the roster has, whether or not they are running. The reply's body is the set of their names.
+    /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place.
     Bureaus,
     /// Asks the same as [`Up::Attempts`](crate::Up::Attempts), of a tag that her session does not name. The reply is
     /// [`Reply::Done`] if there is no answer just now.

@@ -1,6 +1,6 @@
 //! Telling a reporter who edits a story and what became of her attempts, and passing editors' asks on to the inbox.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -38,7 +38,8 @@ pub async fn bureaus(directory: Follower) -> Reply {
     }
     let view = directory.view();
     let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
-    Reply::Body(codec::encode(&BTreeSet::from_iter(instances.map(|node| &node.name))))
+    let placed = instances.filter_map(|node| Some((&node.name, view.roster.surveyed(&node.key)?)));
+    Reply::Body(codec::encode(&Vec::<(_, alibi_proof::Disc)>::from_iter(placed)))
 }
 
 pub async fn attempts(log: Submitter, client: PublicKey, request: Request) -> Reply {

@@ -175,8 +175,11 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
             show(reply, is_new, folder);
         }
     }
-    asked.json.note(json!({ "replies": shown, "unproved_trips": collected.tallies.iter().map(|it| it.unproved.trips).sum::<u64>() }));
+    asked.json.note(json!({ "replies": shown, "unproved_trips": collected.tallies.iter().chain(&collected.idle_tallies).map(|it| it.unproved.trips).sum::<u64>() }));
     collected.tallies.iter().for_each(|tally| eprintln!("{}", running::in_words(tally)));
+    for tally in collected.idle_tallies.iter().filter(|tally| tally.unproved.trips > 0) {
+        eprintln!("At a bureau that had nothing for you: {}", running::in_words(tally));
+    }
     let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
     passed_over.iter().for_each(|why| eprintln!("Passed over, since your home knows of no item there: {why}"));

@@ -1,4 +1,4 @@
-//! Fetching replies from every bureau of the network.
+//! Fetching replies from every bureau of the network that is outside her forbidden regions.
 //!
 //! Her home cannot know which have some: it may have been put back from a copy, and an editor's desk moves a reply whose
 //! bureau has left. What it knows only decides whose silence is a failure.
@@ -33,6 +33,8 @@ pub struct Collected {
     pub new: Vec<ItemId>,
     /// Each bureau's round trips. What came by an Unproved one was dropped, and fetched again.
     pub tallies: Vec<Tally>,
+    /// Those of the bureaus at which she expected nothing, and which had nothing for her.
+    pub idle_tallies: Vec<Tally>,
     /// Whether that dropping may not have kept an Unproved round trip from exposing something.
     pub may_be_exposed: bool,
     pub asked: Vec<String>,
@@ -40,11 +42,13 @@ pub struct Collected {
     pub troubles: Vec<anyhow::Error>,
     /// Why each other bureau did not answer, at which she has no reason to expect a reply.
     pub passed_over: Vec<anyhow::Error>,
-    roster: Option<Vec<String>>,
+    roster: Option<roster::Roster>,
+    /// The bureaus at which she has reason to expect a reply, or which have listed one that she lacks.
+    expected: Vec<String>,
 }
 
 impl Collected {
-    fn has_left(&self, bureau: &String) -> bool {
+    fn has_left(&self, bureau: &str) -> bool {
         self.roster.as_ref().is_some_and(|roster| !roster.contains(bureau))
     }
 }
@@ -75,12 +79,16 @@ impl Mailbox<'_> {
 
         let (mut due, mut failed) = (VecDeque::from(expected.clone()), Vec::new());
         let mut has_rest = asks_all;
+        collected.expected.clone_from(&expected);
         loop {
             while let Some(name) = due.pop_front() {
                 if asks_all && collected.has_left(&name) {
                     continue;
                 }
-                let profile = Profile { bureaus: Bureaus::one(&name), ..profile.clone() };
+                // A story's audit must not depend on a bureau that its items never went to.
+                let story =
+                    profile.story.clone().filter(|_| has_chosen || expected.is_empty() || expected.contains(&name));
+                let profile = Profile { bureaus: Bureaus::one(&name), story, ..profile.clone() };
                 collected.asked.push(name.clone());
                 failed.extend(self.keep_collecting(profile, &mut collected, host).await.err().map(|why| (name, why)));
             }
@@ -93,11 +101,15 @@ impl Mailbox<'_> {
                 let learned = roster::learn(self.reporter, profile.clone(), host).await;
                 collected.roster = learned.map_err(|why| collected.troubles.push(why)).ok();
             }
-            due.extend(collected.roster.iter().flatten().filter(|name| !expected.contains(name)).cloned());
+            let allowed = collected.roster.iter().flat_map(|roster| roster.outside(&profile.policy));
+            due.extend(allowed.filter(|name| !expected.contains(name)));
         }
+        let may_be_anywhere = has_chosen || expected.is_empty() || expected.iter().any(|name| collected.has_left(name));
         for (name, why) in failed {
             let has_left = asks_all && collected.has_left(&name);
-            let is_expected = expected.contains(&name) || (has_chosen || expected.is_empty()) && could_post_there(&why);
+            let is_saved = profile.bureaus != Bureaus::Any && profile.bureaus.allows(&name);
+            let is_expected =
+                collected.expected.contains(&name) || (may_be_anywhere || is_saved) && could_post_there(&why);
             let why = why.context(format!("cannot ask the bureau {name}"));
             match is_expected || why.is::<Interrupted>() {
                 _ if has_left => collected.asked.retain(|it| *it != name),
@@ -134,11 +146,13 @@ impl Mailbox<'_> {
 
     async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {
         let (never_twice, lacks_roster) = (profile.policy.never_twice, collected.roster.is_none());
+        let name = profile.bureaus.to_string();
         let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
         let talk = async |counter: &mut Counter| {
             let mut all = counter.list(Search::Mailbox(self.key())).await?;
             all.sort_by_key(|held| held.size);
             for held in all.iter().filter(|held| self.lacks(held.label.id)) {
+                collected.expected.push(name.clone());
                 let mut opened = self.download(counter, held).await?;
                 if matches!(opened, Err(Unopened::Damaged)) {
                     counter.ask(&Ask::Inspect(held.file)).await?;
@@ -163,6 +177,10 @@ impl Mailbox<'_> {
         let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(&line, talk)) }).await;
         line.client().hush();
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+        if !collected.expected.contains(&name) && !collected.expected.is_empty() {
+            collected.idle_tallies.push(tally);
+            return outcome.map(drop);
+        }
         collected.may_be_exposed |= may_expose(&tally, never_twice);
         collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))

@@ -50,7 +50,7 @@ pub struct Item {
     pub sealed_to: Vec<PublicKey>,
     pub state: State,
     pub(super) tag: ItemTag,
-    body_bytes: u64,
+    pub(super) body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
     pub(super) begun_at: Option<String>,
     /// The parcel that was last stored. An earlier one has the same label, but may be sealed only to editors who have left.

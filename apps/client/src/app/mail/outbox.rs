@@ -116,7 +116,7 @@ impl<'a> Outbox<'a> {
         {
             let profile = latest.profile(self.reporter, None)?;
             let unknown = format!("you know of no bureau {bureaus}, and the network cannot be asked");
-            known = roster::learn(self.reporter, profile, host).await.context(unknown)?;
+            known = roster::learn(self.reporter, profile, host).await.context(unknown)?.names();
         }
         anyhow::ensure!(bureaus.are_among(&known), BadInput::new(Refusal::UnknownBureau { known }));
         Ok(())
@@ -256,7 +256,7 @@ impl<'a> Outbox<'a> {
                 standing?
             }
             Err(why) if roster::may_have_left(&why) => match roster::learn(self.reporter, profile, host).await {
-                Ok(known) if !known.iter().any(|name| name == bureau) => Standing::default(),
+                Ok(known) if !known.contains(bureau) => Standing::default(),
                 _ => return Err(why),
             },
             Err(why) => return Err(why),

@@ -1,9 +1,13 @@
 //! Which bureaus the network has. Only its roster tells one that has left from one that is down.
 
+use std::collections::BTreeSet;
+
 use alibi_base::codec;
+use alibi_proof::{Borders, Disc, Policy};
 use alibi_protocol::service::{Reply, Request};
 use alibi_stream::Carrier;
 use anyhow::Context;
+use serde::Deserialize;
 
 use super::asking::CLOSE_PATIENCE;
 use super::{Host, unless_stopped};
@@ -11,8 +15,29 @@ use crate::platform::store::{self, Slot};
 use crate::transfer::Line;
 use crate::{Bureaus, Profile, Refusal, Reporter, bureau_names};
 
+/// Each instance's bureau and place.
+#[derive(Debug, Deserialize)]
+pub struct Roster(Vec<(String, Disc)>);
+
+impl Roster {
+    pub fn contains(&self, bureau: &str) -> bool {
+        self.0.iter().any(|(name, _)| name == bureau)
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.outside(&Policy::default())
+    }
+
+    /// Those with an instance outside the forbidden regions. Any other would pass on her request for a plan, and read it.
+    pub fn outside(&self, policy: &Policy) -> Vec<String> {
+        let regions = Borders::current().regions(policy).ok();
+        let allowed = self.0.iter().filter(|(_, place)| regions.as_ref().is_none_or(|it| !it.touches(*place)));
+        BTreeSet::from_iter(allowed.map(|(name, _)| name.clone())).into_iter().collect()
+    }
+}
+
 /// As of a moment after this call began. It rests on the word of the line's bureau, and no proof rests on it.
-pub async fn ask(line: &Line) -> anyhow::Result<Vec<String>> {
+pub async fn ask(line: &Line) -> anyhow::Result<Roster> {
     match line.call(Request::Bureaus).await? {
         Reply::Failed(why) => Err(why.into()),
         reply => codec::decode(reply.cargo()).map_err(anyhow::Error::from),
@@ -20,9 +45,13 @@ pub async fn ask(line: &Line) -> anyhow::Result<Vec<String>> {
     .context("cannot learn which bureaus the network has")
 }
 
-/// The same in a session of its own, with any bureau.
-pub async fn learn(reporter: &Reporter, profile: Profile, host: &impl Host) -> anyhow::Result<Vec<String>> {
-    let profile = Profile { bureaus: Bureaus::Any, story: None, item: None, ..profile };
+/// The same in a session of its own, with any bureau that her policy allows.
+pub async fn learn(reporter: &Reporter, profile: Profile, host: &impl Host) -> anyhow::Result<Roster> {
+    let known = Roster(reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect());
+    let allowed = known.outside(&profile.policy);
+    anyhow::ensure!(!allowed.is_empty(), "your policy rules out every bureau that you know");
+    let bureaus = if allowed == known.names() { Bureaus::Any } else { Bureaus::Named(allowed.into_iter().collect()) };
+    let profile = Profile { bureaus, story: None, item: None, ..profile };
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;
     let roster = unless_stopped(host, ask(&line)).await;
     line.client().hush();

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 use super::asking::{CLOSE_PATIENCE, masthead};
 use super::entry::Entry;
 use super::{Facts, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
-use crate::transfer::upload::Upload;
+use crate::transfer::upload::{Guard, Upload};
 use crate::transfer::{Account, Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
@@ -75,7 +75,7 @@ impl<H: Host> Attempt<'_, H> {
         let profile = self.entry.item().profile(self.reporter, None)?;
         let Bureaus::Named(chosen) = profile.bureaus.clone() else { return Err(why) };
         let known = match unless_wanted(self.entry.wanted(), roster::learn(self.reporter, profile, self.host)).await {
-            Ok(known) if !chosen.iter().any(|name| known.contains(name)) => known,
+            Ok(known) if !chosen.iter().any(|name| known.contains(name)) => known.names(),
             Err(stop) if stop.is::<Interrupted>() || stop.is::<Wanted>() => return Err(stop),
             _ => return Err(why),
         };
@@ -132,7 +132,7 @@ impl<H: Host> Attempt<'_, H> {
         Ok(sent)
     }
 
-    /// Every attempt asks who the editors are, and again after each break, so nothing leaves that a revoked one could open.
+    /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
     async fn upload(&mut self, line: &Line, mut profile: Profile) -> anyhow::Result<(Upload, String)> {
         let (signed, masthead) =
             unless_stopped(self.host, masthead(line, self.reporter, &self.entry.item().story)).await?;
@@ -163,7 +163,8 @@ impl<H: Host> Attempt<'_, H> {
             Ok(())
         };
         let tell = |progress| self.host.tell(item, News::Progress(progress, line));
-        let sent = unless_stopped(self.host, upload.send_while(line, are_editors_still, tell)).await;
+        let guard = Guard { from: item.body_bytes, check: are_editors_still };
+        let sent = unless_stopped(self.host, upload.send_guarded(line, guard, tell)).await;
         if sent.is_err() && upload.may_have_arrived() {
             self.host.tell(item, News::MayHaveArrived);
         }

@@ -62,6 +62,22 @@ pub struct Upload {
     is_handed_over: AtomicBool,
 }
 
+/// Holds back the bytes `from` an offset until the inbox has all before them, and a check has passed since.
+pub(crate) struct Guard<C> {
+    pub from: u64,
+    pub check: C,
+}
+
+pub(crate) trait Check {
+    fn passes(&self) -> impl Future<Output = anyhow::Result<()>>;
+}
+
+impl<C: Fn() -> F, F: Future<Output = anyhow::Result<()>>> Check for C {
+    fn passes(&self) -> impl Future<Output = anyhow::Result<()>> {
+        self()
+    }
+}
+
 /// Why a stream ended before the file was stored.
 enum Setback {
     Passing(anyhow::Error),
@@ -150,14 +166,13 @@ impl Upload {
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
     pub async fn send(&self, line: &Line, tell: impl FnMut(Progress)) -> anyhow::Result<String> {
-        self.send_while(line, || async { Ok(()) }, tell).await
+        self.send_guarded(line, Guard { from: u64::MAX, check: || async { Ok(()) } }, tell).await
     }
 
-    /// The same, but after a break it goes on only if `may_resume` passes.
-    pub(crate) async fn send_while<F: Future<Output = anyhow::Result<()>>>(
+    pub(crate) async fn send_guarded(
         &self,
         line: &Line,
-        may_resume: impl Fn() -> F,
+        guard: Guard<impl Check>,
         mut tell: impl FnMut(Progress),
     ) -> anyhow::Result<String> {
         self.record
@@ -168,8 +183,7 @@ impl Upload {
             .into_iter()
             .for_each(|it| line.client().keep_to(it.clone()));
         let (told, mut progress) = watch::channel(Progress::Held(0));
-        let (mut status, mut sending) =
-            (line.client().status(), std::pin::pin!(self.keep_trying(line, may_resume, &told)));
+        let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &guard, &told)));
         let mut headway = Headway::new(Instant::now());
         loop {
             let news = tokio::select! {
@@ -223,17 +237,15 @@ impl Upload {
         (account, recorded.context("cannot record what was sent"))
     }
 
-    async fn keep_trying<F: Future<Output = anyhow::Result<()>>>(
+    async fn keep_trying(
         &self,
         line: &Line,
-        may_resume: impl Fn() -> F,
+        guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
     ) -> anyhow::Result<String> {
         let mut wait = FIRST_WAIT;
         loop {
-            let has_waited = matches!(*told.borrow(), Progress::Waiting(_));
-            let may_go = async { if has_waited { may_resume().await } else { Ok(()) } };
-            let why = match self.try_once(line, may_go, told).await {
+            let why = match self.try_once(line, guard, told).await {
                 Ok(path) => return Ok(path),
                 Err(Setback::Final(why)) => return Err(why),
                 Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
@@ -249,7 +261,7 @@ impl Upload {
     async fn try_once(
         &self,
         line: &Line,
-        may_go: impl Future<Output = anyhow::Result<()>>,
+        guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
     ) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
@@ -263,22 +275,23 @@ impl Upload {
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
         let stream = opened?;
-        let converse = async {
-            may_go.await.map_err(Setback::Final)?;
-            self.converse(ours, told).await
-        };
         let outcome = tokio::select! {
             // A stream that fails closes the pipe, and knows better why.
             biased;
             Err(why) = stream.carry_keyed(MARK, theirs, &nudge) => Err(why.into()),
-            outcome = converse => outcome,
+            outcome = self.converse(ours, guard, told) => outcome,
             never = news.pass_on(stream.id(), &nudge) => never,
         };
         timeout(CLOSE_PATIENCE, stream.close(false)).await.ok();
         outcome
     }
 
-    async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+    async fn converse(
+        &self,
+        mut inbox: DuplexStream,
+        guard: &Guard<impl Check>,
+        told: &watch::Sender<Progress>,
+    ) -> Result<String, Setback> {
         let questions = self.untagged.lock().questions(self.id());
         for uploads in questions.chunks(RECALLED_AT_ONCE) {
             inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
@@ -306,7 +319,7 @@ impl Upload {
                 Answer::Missing { pieces, held_bytes } => {
                     self.held_bytes.get_or_init(|| held_bytes);
                     self.is_handed_over.store(false, Ordering::Relaxed);
-                    self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
+                    self.send_pieces(&mut inbox, &pieces, held_bytes, guard, told).await?;
                     continue;
                 }
                 other => return Err(other.into()),
@@ -325,14 +338,21 @@ impl Upload {
         inbox: &mut DuplexStream,
         pieces: &[Range<u64>],
         mut held_bytes: u64,
+        guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
     ) -> Result<(), Setback> {
         let (id, count) = (self.id(), self.manifest.pieces());
         let indices = pieces.iter().flat_map(|range| range.start..range.end.min(count));
         let spans = indices.map(|index| (index, self.manifest.span(index..index + 1)));
         let (mut reader, mut writer) = tokio::io::split(inbox);
+        let (mut written_bytes, mut guard) = (held_bytes, Some(guard));
         let write = async {
             for (index, span) in spans.clone() {
+                if let Some(guard) = guard.take_if(|guard| span.end > guard.from) {
+                    told.subscribe().wait_for(|told| *told == Progress::Held(written_bytes)).await.ok();
+                    guard.check.passes().await.map_err(Setback::Final)?;
+                }
+                written_bytes += span.end - span.start;
                 let mut bytes = vec![0; (span.end - span.start) as usize];
                 let read = self.contents.read_exact_at(&mut bytes, span.start);
                 read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
@@ -465,6 +485,9 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let upload = upload(&home);
         let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
-        assert!(matches!(timeout(PATIENCE / 2, upload.converse(ours, &told)).await, Ok(Err(Setback::Passing(_)))));
+        assert!(matches!(
+            timeout(PATIENCE / 2, upload.converse(ours, &Guard { from: 0, check: || async { Ok(()) } }, &told)).await,
+            Ok(Err(Setback::Passing(_)))
+        ));
     }
 }
