@@ -22,6 +22,9 @@ const PURPOSE: &str = "alibi disowned 1";
 pub struct Disowned {
     /// A time that a majority of the directory's clocks had reached. The list has every disowning that was confirmed before then.
     pub as_of: String,
+    /// The directory's, which orders lists whatever its clocks said. Release 0.7.0 signed none.
+    #[serde(default)]
+    position: Option<u64>,
     signature: Signature,
     anchors: Vec<Anchor>,
 }
@@ -34,16 +37,21 @@ struct Anchor {
     from: Day,
 }
 
+fn signed(as_of: &str, position: Option<u64>, anchors: &[Anchor]) -> Vec<u8> {
+    [codec::encode(&(as_of, anchors)), position.map(|it| codec::encode(&it)).unwrap_or_default()].concat()
+}
+
 impl Disowned {
     /// The roster must have been read after that time.
-    pub fn sign(snapshot_key: &Identity, as_of: SystemTime, roster: &Roster) -> Self {
+    pub fn sign(snapshot_key: &Identity, as_of: SystemTime, position: u64, roster: &Roster) -> Self {
         let as_of = jiff::Timestamp::try_from(as_of).unwrap_or_default().strftime("%Y-%m-%d %H:%M:%S UTC").to_string();
         let disowned = |Member { key, name, role }: &Member| match *role {
             Role::Disowned { from } => Some(Anchor { key: *key, name: name.clone(), from }),
             _ => None,
         };
         let anchors = Vec::from_iter(roster.members().filter_map(disowned));
-        Self { signature: snapshot_key.sign(PURPOSE, &codec::encode(&(&as_of, &anchors))), as_of, anchors }
+        let (position, signed) = (Some(position), signed(&as_of, Some(position), &anchors));
+        Self { signature: snapshot_key.sign(PURPOSE, &signed), as_of, position, anchors }
     }
 
     /// Where the list is kept that goes with a `network.toml`.
@@ -53,13 +61,13 @@ impl Disowned {
 
     #[must_use]
     pub fn is_of(&self, network: &Network) -> bool {
-        let signed = codec::encode(&(&self.as_of, &self.anchors));
+        let signed = signed(&self.as_of, self.position, &self.anchors);
         network.snapshot_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
     }
 
     /// Whether it is the later word on every anchor that `other` has. A disowning's day can be corrected, but it never goes.
     pub fn supersedes(&self, other: &Self) -> bool {
-        self.as_of > other.as_of
+        self.position > other.position
             && other.anchors.iter().all(|theirs| self.anchors.iter().any(|it| it.key == theirs.key))
     }
 
@@ -86,5 +94,21 @@ impl Disowned {
         let Anchor { key, name, from } =
             self.anchors.iter().find(|anchor| anchor.from <= day && is_meant(&anchor.key))?;
         Some(format!("{name} ({key:?}), which the operator has disowned from {from}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+
+    #[test]
+    fn no_wrong_clock_makes_an_earlier_list_the_later_word() {
+        let key = Identity::from_seed([1; 32]);
+        let list =
+            |position, at_s| Disowned::sign(&key, UNIX_EPOCH + Duration::from_secs(at_s), position, &Roster::default());
+        let (earlier, later) = (list(5, 9_000), list(6, 1_000));
+        assert!(later.supersedes(&earlier) && !earlier.supersedes(&later));
     }
 }

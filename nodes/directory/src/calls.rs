@@ -100,7 +100,7 @@ call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 /// The anchors that the operator has disowned.
 #[derive(Serialize, Deserialize)]
 pub struct GetDisowned;
-call!(GetDisowned, "directory.disowned", Disowned, 0);
+call!(GetDisowned, "directory.disowned.2", Disowned, 0);
 
 /// The marks of the items that an endpoint must account for. `None` unless the warrant is an enrolled endpoint's.
 #[derive(Serialize, Deserialize)]

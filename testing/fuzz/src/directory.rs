@@ -63,6 +63,6 @@ pub fn disowned_seeds() -> Vec<Vec<u8>> {
     let (mut roster, file) = (Roster::default(), tempfile::NamedTempFile::new().unwrap());
     let key = RECEIPT.context.anchors().next().unwrap().key;
     roster.insert(Member { key, name: "paris".into(), role: Role::Disowned { from: Day(1) } });
-    files::write_toml(file.path(), &Disowned::sign(&SIGNER, std::time::UNIX_EPOCH, &roster)).unwrap();
+    files::write_toml(file.path(), &Disowned::sign(&SIGNER, std::time::UNIX_EPOCH, 0, &roster)).unwrap();
     vec![fs::read(file.path()).unwrap()]
 }

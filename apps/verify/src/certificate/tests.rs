@@ -156,7 +156,9 @@ fn the_logs_signature_does_not_excuse_a_slow_round_trip_another_item_or_a_disown
         let mut roster = Roster::default();
         let member = |(key, day)| Member { key, name: "lisbon".into(), role: Role::Disowned { from: Day(day) } };
         key_and_day.map(member).into_iter().for_each(|member| roster.insert(member));
-        certificate(1, change).check(&network(), Some(&Disowned::sign(&key(1), std::time::UNIX_EPOCH, &roster))).err()
+        certificate(1, change)
+            .check(&network(), Some(&Disowned::sign(&key(1), std::time::UNIX_EPOCH, 0, &roster)))
+            .err()
     };
     let slow = |word: &mut Word| word.circuits[0].slowest[1].stages[1] = 200_000;
     assert_eq!(flaw(slow, None), Some(Uncertified::Unproved(Reason::TooSlow)));
@@ -175,7 +177,7 @@ fn the_logs_signature_does_not_excuse_a_slow_round_trip_another_item_or_a_disown
 fn a_word_that_lacks_receipts_shows_neither_proved_content_nor_all_of_its_anchors() {
     let (whole, mut roster) = (word().attempts, Roster::default());
     roster.insert(Member { key: PublicKey([8; 32]), name: "paris".into(), role: Role::Disowned { from: Day(12) } });
-    let disowned = Disowned::sign(&key(1), std::time::UNIX_EPOCH, &roster);
+    let disowned = Disowned::sign(&key(1), std::time::UNIX_EPOCH, 0, &roster);
     let lacking = [
         Attempts { unclosed: 1, ..whole },
         Attempts { missing: 1, ..whole },

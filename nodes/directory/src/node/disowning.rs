@@ -27,7 +27,12 @@ impl Server {
         self.serve(Callers::Replicas, |_, _, Time| async { Ok(alibi_net::clock::wall()) });
         self.serve(Callers::Readers, |server, _, GetDisowned| async move {
             let as_of = server.time_of_a_majority().await?;
-            server.replica.read_witnessed(|state| Disowned::sign(&server.signing_key, as_of, &state.view.roster)).await
+            server
+                .replica
+                .read_witnessed(|state| {
+                    Disowned::sign(&server.signing_key, as_of, state.view.position, &state.view.roster)
+                })
+                .await
         });
     }
 
