@@ -14,3 +14,4 @@ reported, and a run that finds the mark finishes that change and says so.
 **Cost.** None.
 
 **Passed over.** Syncing the mark's removal, which the test showed to be one more place at which a kill leads to a second change.
+That sync was added later, since a power cut brought the mark back. The kill in it is a known issue, with a test that is expected to fail.

@@ -83,6 +83,15 @@ fn a_damaged_copy_is_passed_over_and_an_item_with_no_sound_copy_comes_again() {
 
 #[test]
 fn an_item_goes_again_if_its_bureau_has_only_the_copy_for_a_revoked_editor() {
+    lose_a_resealed_item(false);
+}
+
+#[test]
+fn a_new_editor_is_told_of_the_loss_of_her_copy() {
+    lose_a_resealed_item(true);
+}
+
+fn lose_a_resealed_item(is_fetched_first: bool) {
     let mut room = Newsroom::start();
     let item = room.seal("--message news");
     room.tend_outbox();
@@ -98,9 +107,11 @@ fn an_item_goes_again_if_its_bureau_has_only_the_copy_for_a_revoked_editor() {
     fs::remove_dir_all(room.path("site")).unwrap();
     fs::rename(room.path("backup"), room.path("site")).unwrap();
     room.start_inbox();
-    // A stall can leave her word of the delivery to her next command.
-    room.succeed("send note --home ana");
-    assert_eq!(ids(&room.fetch("nina")["unfetched"]), [&*item]);
+    if is_fetched_first {
+        // A stall can leave her word of the delivery to her next command.
+        room.succeed("send note --home ana");
+        assert_eq!(ids(&room.fetch("nina")["unfetched"]), [&*item]);
+    }
     room.tend_outbox();
     assert_eq!(room.fetch_all("nina"), [&*item]);
 }
@@ -174,4 +185,23 @@ fn a_download_of_a_reply_outlives_its_instance() {
     room.network.start_node("endpoint-7400");
     room.network.await_log("replies", "New replies: ");
     assert!(room.network.log_of("replies").contains("New replies: 1"), "{}", room.network.log_of("replies"));
+}
+
+#[test]
+fn a_home_that_was_put_back_finds_replies_if_every_bureau_that_it_knows_has_left() {
+    let room = Newsroom::start();
+    let item = room.seal(&format!("--message news --bureau {BUREAU}"));
+    let told = room.succeed("outbox --home ana");
+    room.fetch_all("edna");
+    room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| ran.code == Some(0));
+
+    // When the copy was made, she had posted only to another bureau.
+    let (list, bureau) = (room.path("ana/mailbox/bureaus.toml"), told["items"][0]["state"]["bureau"].as_str().unwrap());
+    let mut posted: toml::Table = fs::read_to_string(&list).unwrap().parse().unwrap();
+    let bureaus = posted["bureaus"].as_table_mut().unwrap();
+    let policy = bureaus.remove(bureau).unwrap();
+    bureaus.insert("former".into(), policy);
+    fs::write(list, posted.to_string()).unwrap();
+    let told = room.succeed("replies --home ana");
+    assert_eq!(told["replies"][0]["reply"]["message"], "thanks", "the reply was not looked for");
 }

@@ -92,8 +92,8 @@ impl Network {
     }
 }
 
-#[test]
-fn init_and_change_keys() {
+/// Kills `init` at each write, and starts the directory that it has then made.
+fn founded_despite_kills() -> Network {
     let mut network = Network::empty(own_ip(), THIS_BUILD.into());
     let [directory, log, planner, endpoint] = [7000, 7100, 7200, 7400].map(|port| network.address(port));
     let layout = format!(
@@ -110,6 +110,24 @@ fn init_and_change_keys() {
         killed
     });
     [WITNESS, "directory-7000"].iter().for_each(|name| network.start_node(name));
+    network
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_change_of_keys_that_is_killed_after_its_last_words_can_be_run_again() {
+    let network = founded_despite_kills();
+    network.at_each_write(|write| {
+        let before = network.keys().log_keys.len();
+        let killed = network.survives(write, "admin change-keys", None);
+        assert_eq!(network.keys().log_keys.len(), before + 1, "a known issue: write {write}");
+        killed
+    });
+}
+
+#[test]
+fn init_and_change_keys() {
+    let network = founded_despite_kills();
     let mut kills_in_the_last_sync = 0;
     network.at_each_write(|write| {
         let before = network.keys().log_keys.len();

@@ -68,6 +68,14 @@ fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
     network.run(&["admin", "resurvey", keys.rsplit(' ').next().unwrap()]).ok();
     network.run(&["admin", "resurvey", "paris"]).fails(2, "your word is about one");
     network.await_proved(2);
+    let (keys, _) = refusal.err.split_once(&format!(" at {}", network.address(7400))).unwrap();
+    assert!(
+        network
+            .run(&["admin", "resurvey", keys.rsplit(' ').next().unwrap()])
+            .ok()
+            .contains("in the boot that is running")
+    );
+    network.await_proved(1);
 }
 
 #[test]

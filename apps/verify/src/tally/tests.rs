@@ -108,6 +108,10 @@ fn audit_item(own: Policy, asked: Option<Policy>, measured: Result<Times, Reason
     let (circuit, mut tally) = (Circuits::default().add(&context).unwrap(), Tally::new(question));
     let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
     tally.receipt(&circuit, Day(1), &claim, measured.map_or_else(Verdict::Unproved, |_| Verdict::FORGED), None);
+    if measured.is_err() && count == Some(2) {
+        let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        tally.receipt(&circuit, Day(1), &Claim { seq: 1, measured, ..claim }, Verdict::FORGED, None);
+    }
     count.into_iter().for_each(|count| _ = tally.opening_or_closing(&circuit, &Body::Close { count }));
     tally.report()
 }
@@ -115,10 +119,10 @@ fn audit_item(own: Policy, asked: Option<Policy>, measured: Result<Times, Reason
 #[test]
 fn keys_excuse_no_unproved_round_trip_from_an_editor_who_asks_for_never_twice() {
     let outcome = |asked| {
-        let report = audit_item(never("CN"), Some(asked), Err(Reason::LostCell), Some(1));
+        let report = audit_item(never("CN"), Some(asked), Err(Reason::LostCell), Some(2));
         (report.passed(), report.items_with_content_proved)
     };
-    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 0), (false, 0)]);
+    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 1), (false, 0)]);
 }
 
 #[test]

@@ -523,6 +523,8 @@ async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 1), (&[1, 0, 6], 1)] {
         let log = restored_after_pruning(copy).await;
         assert_eq!(days_left(&log).len(), left, "{copy:?}");
+        let orders = orders_after_pruning().await;
+        assert!(orders.pruned.iter().all(|it| log.still_has(&it.record).is_none()), "{copy:?}");
     }
 }
 
