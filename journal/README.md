@@ -162,6 +162,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Two questions for real machines](power-and-hosts.md)
 - [What earlier versions measured](earlier-figures.md)
 - [What 0.4.0 measured](figures-of-stages.md)
+- [What the mends after 0.7.0 cost](the-cost-of-the-mends.md)
 
 ## Running a network
 

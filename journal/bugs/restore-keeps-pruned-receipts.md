@@ -6,8 +6,6 @@ No case. It was on 0.7.0's list of known issues.
 
 **Cause.** A segment was kept or deleted whole.
 
-**Fix.** The restore prunes the segment, and saves again the records that the prune never saw. It keeps the whole, and says so, only if it cannot read the segment or knows of no record that the prune took.
+**Tried, and undone.** The restore pruned the segment, and saved again the records that the prune never saw. That [lost held receipts](second-restore-deletes-held.md), which is worse.
 
-**Test.** `a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back`, in `nodes/log/src/machine/tests.rs`.
-
-**Cost.** Those records lie at the log's end, so they can be pruned only with the copy's last day.
+**Test.** `known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back`, in `nodes/log/src/machine/tests.rs`.

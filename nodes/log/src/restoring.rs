@@ -17,7 +17,6 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::lost::Lost;
 use self::taking_back::{TakenBack, take_back};
 use crate::archiving::Settings;
 use crate::calls::Retained;
@@ -206,21 +205,14 @@ pub(crate) fn carry_out(
             apply(copy, Command::Archive(Archival::Spare(segment.leaves.start, spared)))?;
         }
         if *forked {
-            let shared = copy.shared_leaves(&Vec::from_iter(branches.iter().copied()));
-            if !may_be_held(&files, &segment, &holds) {
-                forks.push((record, None));
-            } else if (segment.leaves.start + 1..segment.leaves.end).contains(&shared) {
-                // The prune took its first records, and never saw the rest.
-                forks.extend(Lost::read((files.clone(), segment), shared).map(|rest| (record, Some(rest))));
-            }
+            forks.extend((!may_be_held(&files, &segment, &holds)).then_some(record));
             apply(copy, Command::PruneShared(record.clone(), branches.iter().copied().collect()))?;
         } else {
             apply(copy, Command::PruneAgain(record.clone()))?;
         }
     }
     apply(copy, Command::Restored { orders: FirstOrders::default(), today: Loss::UNDATED })?;
-    forks.iter().try_for_each(|&(record, _)| apply(copy, Command::PruneAgain(record.clone())))?;
+    forks.iter().try_for_each(|&record| apply(copy, Command::PruneAgain(record.clone())))?;
     apply(copy, Command::Compare(spans))?;
-    forks.iter().flat_map(|(_, rest)| rest).try_for_each(|rest| rest.save(copy, &mut done))?;
     Ok(done)
 }
