@@ -78,6 +78,19 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
 }
 
 #[test]
+fn a_reply_from_a_bureau_that_she_never_posted_to_is_in_her_storys_audit() {
+    let room = with_lyon();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "thanks --bureau lyon");
+    room.until("replies --home ana --story asking", |told| told["replies"][0]["reply"]["message"] == "thanks");
+    room.add_editor("nina", "asking");
+    let names_lyon = || fs::read_to_string(room.path("asking.jsonl")).is_ok_and(|it| it.contains("\"lyon\""));
+    room.run_until("audit --home nina --story asking --export asking.jsonl", |_| names_lyon());
+}
+
+#[test]
 fn no_bureau_in_a_forbidden_country_is_called_for_replies() {
     let room = Newsroom::start();
     let site =

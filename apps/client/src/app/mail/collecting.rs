@@ -47,6 +47,13 @@ pub struct Collected {
     expected: Vec<String>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Errand {
+    /// Only notes whether the bureau has a reply that she lacks.
+    Look,
+    Fetch,
+}
+
 impl Collected {
     fn has_left(&self, bureau: &str) -> bool {
         self.roster.as_ref().is_some_and(|roster| !roster.contains(bureau))
@@ -85,12 +92,20 @@ impl Mailbox<'_> {
                 if asks_all && collected.has_left(&name) {
                     continue;
                 }
-                // A story's audit must not depend on a bureau that its items never went to.
-                let story =
-                    profile.story.clone().filter(|_| has_chosen || expected.is_empty() || expected.contains(&name));
-                let profile = Profile { bureaus: Bureaus::one(&name), story, ..profile.clone() };
+                // A story's audit must not depend on a bureau that its items never went to, unless a reply comes from there.
+                let looks_first =
+                    profile.story.is_some() && !has_chosen && !expected.is_empty() && !expected.contains(&name);
+                let (profile, mut outcome) = (Profile { bureaus: Bureaus::one(&name), ..profile.clone() }, Ok(()));
                 collected.asked.push(name.clone());
-                failed.extend(self.keep_collecting(profile, &mut collected, host).await.err().map(|why| (name, why)));
+                if looks_first {
+                    outcome = self
+                        .keep_collecting(Profile { story: None, ..profile.clone() }, Errand::Look, &mut collected, host)
+                        .await;
+                }
+                if !looks_first || collected.expected.contains(&name) {
+                    outcome = self.keep_collecting(profile, Errand::Fetch, &mut collected, host).await;
+                }
+                failed.extend(outcome.err().map(|why| (name, why)));
             }
             // What keeps her from each of her own bureaus, such as being offline, would keep her from the rest.
             let is_cut_off = !failed.is_empty() && failed.len() == expected.len();
@@ -132,19 +147,26 @@ impl Mailbox<'_> {
     async fn keep_collecting(
         &self,
         profile: Profile,
+        errand: Errand,
         collected: &mut Collected,
         host: &impl Host,
     ) -> anyhow::Result<()> {
         for wait_ms in INBOX_WAITS_MS {
-            match self.collect_by(profile.clone(), collected, host).await {
+            match self.collect_by(profile.clone(), errand, collected, host).await {
                 Err(why) if is_broken_off(&why) => pause(host, Duration::from_millis(wait_ms)).await?,
                 outcome => return outcome,
             }
         }
-        self.collect_by(profile, collected, host).await
+        self.collect_by(profile, errand, collected, host).await
     }
 
-    async fn collect_by(&self, profile: Profile, collected: &mut Collected, host: &impl Host) -> anyhow::Result<()> {
+    async fn collect_by(
+        &self,
+        profile: Profile,
+        errand: Errand,
+        collected: &mut Collected,
+        host: &impl Host,
+    ) -> anyhow::Result<()> {
         let (never_twice, lacks_roster) = (profile.policy.never_twice, collected.roster.is_none());
         let name = profile.bureaus.to_string();
         let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
@@ -153,6 +175,9 @@ impl Mailbox<'_> {
             all.sort_by_key(|held| held.size);
             for held in all.iter().filter(|held| self.lacks(held.label.id)) {
                 collected.expected.push(name.clone());
+                if errand == Errand::Look {
+                    break;
+                }
                 let mut opened = self.download(counter, held).await?;
                 if matches!(opened, Err(Unopened::Damaged)) {
                     counter.ask(&Ask::Inspect(held.file)).await?;
