@@ -122,7 +122,7 @@ fn keys_excuse_no_unproved_round_trip_from_an_editor_who_asks_for_never_twice() 
         let report = audit_item(never("CN"), Some(asked), Err(Reason::LostCell), Some(2));
         (report.passed(), report.items_with_content_proved)
     };
-    assert_eq!([never("BY"), Policy::new([], true)].map(outcome), [(true, 1), (false, 0)]);
+    assert_eq!([never("NZ"), Policy::new([], true)].map(outcome), [(true, 1), (false, 0)]);
 }
 
 #[test]
