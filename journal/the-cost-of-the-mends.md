@@ -16,6 +16,21 @@ No run had a false proof, a lost receipt or another broken promise. The newer ju
 The medians are 16,225 and 15,128, a ratio of 0.93. That is well inside 0.7.0's own range, since the machine is full and runs differ by almost twofold.
 
 These runs do not show that the mends are free. The host took more time from 0.7.0's two slow runs than from any other, and of the two quietest runs, the mended one proved a third less.
-A smaller scale, at which the machine has room, would settle it. That was not run.
+
+## With room on the machine
+
+The same, with `--scale 0.4 --seed 10531 --duration-s 20`, and `12987923` as the mended program. About 13,300 round trips a second were offered. No run broke a promise.
+
+| Run | Proved and saved a second | Of offers, in % | Of those sent, in % | CPU a round trip, in µs | Reply overhead at p99, in ms | CPU-seconds waited for the host |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 9,923 | 74.7 | 99.5 | 827 | 92 | 2 |
+| Mended | 9,925 | 74.7 | 99.5 | 834 | 96 | 4 |
+| 0.7.0 | 9,953 | 74.8 | 99.5 | 807 | 90 | 1 |
+| Mended | 10,024 | 75.4 | 99.5 | 787 | 90 | 0 |
+| 0.7.0 | 9,972 | 75.0 | 99.4 | 816 | 90 | 1 |
+| Mended | 9,910 | 74.6 | 99.6 | 836 | 86 | 2 |
+
+The medians are 9,953 and 9,925, and the CPU's are 816 and 834 µs. So below overload the mends cost nothing that these runs can tell from noise, except under `echo`.
+There, over the whole runs, 99.5 to 99.6% of the round trips sent were Proved before, and 99.2 to 99.5% after. The cost in overload is still not known.
 
 [Stopping at the count](bugs/tcp-sends-past-the-count.md) has its own cost, from the simulator.
