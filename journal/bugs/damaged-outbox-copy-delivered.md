@@ -8,7 +8,7 @@ Case: `newsroom/damaged-outbox-copy-delivered`.
 
 **Cause.** The upload hashed the parcel as it was on disk.
 
-**Fix.** After that hashing, the body is read through against her own seal. A damaged item stays, and says so. A damaged cover is made anew. A damaged item that 0.7.0 has already delivered is not found out.
+**Fix.** After that hashing, the body is read through against her own seal. A damaged item stays, and says so. A damaged cover is made anew.
 
 **Tests.** `no_slip_changes_an_item_and_no_damaged_item_is_delivered`.
 

@@ -11,5 +11,3 @@ The independent test of the fixes to proofs and certificates found it.
 **Test.** The end of `a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_disowned`.
 
 **Cost.** On such a network, each file's verdict waits for every shard, for up to 15 s, and needs the shard that has its session.
-
-**Left.** An anchor that timed only round trips whose receipts are still on their way, in the last few seconds, is not seen. Her outbox and an audit see it later.

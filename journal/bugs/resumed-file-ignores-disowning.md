@@ -12,4 +12,4 @@ A later independent test of 0.7.0's clients found it.
 
 **Cost.** One more round trip for each stored item in each run of the outbox. The log is read for it only on a network that has disowned an anchor.
 
-**Left.** An item that an editor has is no longer in her outbox. An offline `verify` can know only of the list that it is given, and says which that is.
+**Left.** An offline `verify` can know only of the list that it is given, and says which that is.

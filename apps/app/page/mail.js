@@ -5,7 +5,7 @@ import { writeAgain } from "./compose.js";
 import { inWords, settled } from "./countries.js";
 import { attempt, onSubmit, redraw, sentence, why } from "./view.js";
 
-/** @import { Asking, Facts, Posted, Reply, Sending, Stored, View } from "./view.js" */
+/** @import { Asking, Facts, Fallen, Posted, Reply, Sending, Stored, View } from "./view.js" */
 
 const outbox = byId("outbox", HTMLElement);
 
@@ -16,6 +16,7 @@ export function showMail(view, home) {
   const isBehind = (/** @type {Posted} */ item) => item.state.is === "waiting" && view.sending !== null;
   const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id, isBehind: isBehind(item) }));
   redraw(byId("items", HTMLElement), rows, drawItem);
+  redraw(byId("fallen", HTMLElement), home.fallen, drawFallen);
   redraw(byId("unreadable", HTMLElement), home.unreadable, drawUnreadable);
   byId("own-policies", HTMLElement).hidden = home.items.every((item) => JSON.stringify(item.policy) === JSON.stringify(home.policy));
   if (view.sending) showProgress(view.sending);
@@ -32,6 +33,12 @@ const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words)
 
 /** @type {(kind: string, words: string, work: () => Promise<unknown>) => HTMLElement} */
 const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
+
+/** @param {Fallen} fallen */
+function drawFallen({ id, posted_ms }) {
+  const words = `The proofs of the item that you posted on ${when(posted_ms)} have fallen: the operator has disowned a machine that timed it. An editor has the item, but it may have passed through a country that you avoid.`;
+  return el("li", {}, el("p", { className: "notice bad" }, words), el("div", { className: "row actions" }, action("remove", "Dismiss", () => call("remove", id))));
+}
 
 /** @param {[string, string]} unreadable */
 function drawUnreadable([id, cause]) {
@@ -87,7 +94,7 @@ function drawFacts({ content, unproved_round_trips, is_count_whole }) {
     content === "proved"
       ? "nothing that an Unproved round trip carried could be read. The proof ends at the bureau"
       : "the item was sealed all the way, but some of it may have passed through such a country",
-    "a proof falls if the network's operator later disowns a machine that timed it. Once an editor has the item, only her page learns of that");
+    "a proof falls if the network's operator later disowns a machine that timed it. This page then says so");
   return [badges, meaning];
 }
 

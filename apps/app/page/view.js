@@ -8,10 +8,11 @@ import { el } from "../../web/page/web.js";
  * @typedef {{is: "waiting", trouble: string | null} | {is: "stopped"} | {is: "stored", bureau: string, facts: Facts}} State
  * @typedef {{id: string, story: string, posted_ms: number, files: number, files_bytes: number, opening: string,
  *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean}} Posted
+ * @typedef {{id: string, posted_ms: number}} Fallen
  * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
  * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided,
- *            items: Posted[], replies: Reply[], unreadable: [string, string][], damaged: string[]}} Stored
+ *            items: Posted[], fallen: Fallen[], replies: Reply[], unreadable: [string, string][], damaged: string[]}} Stored
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending
  * @typedef {{is_under_way: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking

@@ -84,7 +84,12 @@ impl Office {
                 return false;
             }
             match self.reporter().map_err(Into::into).and_then(|reporter| Stored::read(&reporter, view.home.clone())) {
-                Ok(home) => (view.home.replace(home) != view.home) | view.problem.take().is_some(),
+                Ok(home) => {
+                    // Their rows have the facts from before.
+                    let fallen =
+                        view.fetched.extract_if(.., |item| home.fallen.iter().any(|it| it.id == item.id)).count();
+                    (view.home.replace(home) != view.home) | view.problem.take().is_some() | (fallen > 0)
+                }
                 Err(why) => view.problem.replace(format!("{why:#}")) != view.problem,
             }
         });
@@ -165,7 +170,7 @@ impl Office {
                 let passed_over = collected.passed_over.iter().map(|why| format!("{why:#}")).collect();
                 self.show(|view| view.asking.passed_over = passed_over);
                 let tallies = collected.tallies.iter().chain(&collected.idle_tallies);
-                (collected.troubles.pop(), tallies.map(|tally| tally.unproved.trips).sum())
+                (collected.troubles.pop().or(collected.unjudged), tallies.map(|tally| tally.unproved.trips).sum())
             }
             Err(why) => (Some(why), 0),
         };

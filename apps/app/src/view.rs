@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_client::mail::{Item, Mailbox, Outbox, Reply, State};
+use alibi_client::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State};
 use alibi_client::{Refusal, Reporter, passphrase};
 use alibi_places::describe;
 use alibi_proof::{Country, Policy};
@@ -18,7 +18,7 @@ pub struct View {
     pub home: Option<Stored>,
     /// The item that is leaving.
     pub sending: Option<Sending>,
-    /// Those that an editor has fetched since the app started. Her home keeps no trace of them.
+    /// Those that an editor has fetched since the app started. Her home keeps only their ids and times.
     pub fetched: Vec<Posted>,
     /// How much has come of what the page is posting.
     pub sealed_bytes: u64,
@@ -46,6 +46,7 @@ pub struct Stored {
     has_passphrase: bool,
     pub policy: Avoided,
     pub items: Vec<Posted>,
+    pub fallen: Vec<Fallen>,
     replies: Vec<Reply>,
     /// Items whose entries cannot be read, each with why.
     unreadable: Vec<(ItemId, String)>,
@@ -145,6 +146,7 @@ impl Stored {
             has_passphrase: passphrase::is_locked(&reporter.home),
             policy: Avoided::of(reporter.settings.policy.as_ref()),
             items: listing.items.iter().map(posted).collect(),
+            fallen: Fetched::of(reporter).fallen()?,
             replies,
             unreadable: listing.damaged.iter().map(|why| (why.id, why.to_string())).collect(),
             damaged,

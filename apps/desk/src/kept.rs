@@ -27,6 +27,8 @@ const UNSTORED: &str = "unstored";
 const UNCONFIRMED: &str = "unconfirmed.json";
 /// The bureau at which she was told that it is stored.
 const CONFIRMED_AT: &str = "confirmed-at.json";
+/// It is there once a bureau has said that it removed the reply on purpose.
+const REMOVED: &str = "removed.json";
 /// The day of the first fetch that found it.
 const SINCE: &str = "since.json";
 /// Nothing tells an editor when a reporter has her reply.
@@ -105,6 +107,16 @@ impl Kept {
 
     pub fn note_stored(&self) -> anyhow::Result<()> {
         self.unmark(UNSTORED)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.folder.join(REMOVED).exists()
+    }
+
+    /// From now on it is stored nowhere again, and the same words make another reply.
+    pub fn note_removed(&self, bureau: &str) -> anyhow::Result<()> {
+        write_json(&self.folder.join(REMOVED), &bureau)?;
+        self.unmark(UNCONFIRMED)
     }
 
     /// From now on the same words make another reply.

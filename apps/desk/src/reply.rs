@@ -23,6 +23,8 @@ use crate::kept::{Kept, PARCEL, REPLIES};
 use crate::watch::unix_ms;
 use crate::{Desk, Item, Report};
 
+const REMOVED: &str = "a bureau has removed the reply on purpose";
+
 /// A reply that is in a majority of a bureau's stores.
 #[derive(Debug, Clone, Serialize)]
 pub struct Replied {
@@ -79,6 +81,10 @@ impl Desk {
                 kept.note_confirmed(&bureau.name).context("the reply is stored, but your folder cannot note that")?;
                 return Ok(Replied { id: kept.label().id, bureau: bureau.name.clone(), item });
             };
+            if is_removal(&why) {
+                kept.note_removed(&bureau.name)?;
+                return Err(why.context("your earlier try had arrived; if you send the same again, it is a new reply"));
+            }
             failure = why.context(format!(
                 "the reply may have arrived, and if you send the same again she gets it once. The bureau {} has not said \
                  that it has the reply",
@@ -131,8 +137,17 @@ impl Desk {
                     kept.note_stored()
                 } else if !is_due || !kept.was_stored() {
                     Ok(())
+                } else if kept.is_removed() {
+                    report.stranded.insert(item.id, REMOVED);
+                    Ok(())
                 } else if known.editor.edits(&item.story) {
-                    async { bureau.put(&item.story, kept.label(), Some(&kept.parcel()?)).await }.await
+                    match async { bureau.put(&item.story, kept.label(), Some(&kept.parcel()?)).await }.await {
+                        Err(why) if is_removal(&why) => {
+                            report.stranded.insert(item.id, REMOVED);
+                            kept.note_removed(&bureau.name)
+                        }
+                        stored => stored,
+                    }
                 } else {
                     report.stranded.insert(item.id, "its bureau lacks the reply, and you no longer have the story");
                     Ok(())
@@ -164,6 +179,10 @@ impl Desk {
 
 /// For each item, why its sender cannot fetch a recent reply to it, if she has not yet.
 pub type Stranded = BTreeMap<ItemId, &'static str>;
+
+fn is_removal(why: &anyhow::Error) -> bool {
+    why.downcast_ref() == Some(&Failure::Removed)
+}
 
 fn at_or_else_all<'a>(name: &str, bureaus: &'a [Arc<Bureau>]) -> &'a [Arc<Bureau>] {
     bureaus.iter().find(|bureau| bureau.name == name).map_or(bureaus, std::slice::from_ref)

@@ -72,8 +72,11 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     fs::write(list, copy).unwrap();
     room.network.kill("endpoint-7401");
     fs::remove_file(room.path("ana/found.toml")).ok();
-    let is_silent = |told: &serde_json::Value| told["passed_over"][0].to_string().contains("the bureau does not");
-    room.until("replies --home ana --via-landmark", |told| told["ok"] == true && is_silent(told));
+    room.run_until("replies --home ana --via-landmark", |ran| {
+        assert_ne!(ran.code, Some(0), "her home cannot know that lyon has no reply: {ran:?}");
+        ran.err.contains("cannot ask the bureau lyon: relays answer but the bureau does not")
+    });
+    room.succeed("replies --home ana --bureau paris");
     assert!(!room.path("ana/found.toml").exists(), "a landmark has seen her address");
 }
 

@@ -205,3 +205,25 @@ fn a_home_that_was_put_back_finds_replies_if_every_bureau_that_it_knows_has_left
     let told = room.succeed("replies --home ana");
     assert_eq!(told["replies"][0]["reply"]["message"], "thanks", "the reply was not looked for");
 }
+
+#[test]
+fn a_reply_that_was_removed_on_purpose_is_never_stored_again() {
+    let mut room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "thanks");
+    let [copy, ..] = room.copies("reply-");
+    let remove = format!("inbox remove --folder site/a --stores stores.toml {}", copy.display());
+    room.run_until(&remove, |ran| ran.code == Some(0));
+    for _ in 0..2 {
+        assert!(room.fetch("edna")["stranded_replies"][&item].is_string());
+        assert_eq!(room.replies(), [""; 0]);
+        // The stores' notes of the removal go too.
+        room.network.kill("inbox");
+        fs::remove_dir_all(room.path("site")).unwrap();
+        room.start_inbox();
+    }
+    room.reply(&item, "thanks");
+    assert_eq!(room.replies(), ["thanks"]);
+}

@@ -8,6 +8,7 @@ mod certificates;
 mod common;
 mod composing;
 mod desk_page;
+mod disownings;
 mod editors;
 mod link;
 mod loans;

@@ -1,11 +1,13 @@
 //! An outbox whose files are damaged, whose options are mistyped, or whose readers change while it sends.
 
 use std::fs::{self, File};
+use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_client::mail::{Host, Item, News, Outbox};
 use alibi_client::transfer::Line;
-use alibi_client::{Profile, Reporter};
+use alibi_client::transfer::upload::Upload;
+use alibi_client::{Client, Profile, Reporter};
 use alibi_parcel::Parcel;
 
 use crate::common::gate::Gate;
@@ -36,6 +38,40 @@ fn no_slip_changes_an_item_and_no_damaged_item_is_delivered() {
 
     let ran = room.run_on_bad_disk(&format!("outbox --home ana --remove {ruined}"), ("FULL_DISK", "1"));
     assert!(ran.err.contains("ana/outbox\nRemoved"), "a power cut could bring it back: {ran:?}");
+}
+
+#[test]
+fn an_item_that_a_release_delivered_damaged_is_not_called_stored_but_one_that_was_damaged_later_is() {
+    let room = Newsroom::start();
+    fs::write(room.path("film"), noise(1, 100_000)).unwrap();
+    let [early, late] = [(); 2].map(|()| room.seal("film"));
+    room.tend_outbox();
+    let [parcel, _] = [&early, &late].map(|id| {
+        let files = files_under(&room.path("ana/outbox").join(id));
+        let parcel = files.into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        damage(&parcel);
+        fs::remove_file(parcel.with_file_name("checked")).ok();
+        parcel
+    });
+
+    // This is how 0.7.0 sent a parcel.
+    let (path, ana) = (parcel.with_file_name("entry.toml"), Reporter::open(Home::new(room.path("ana"))).unwrap());
+    let mut entry: toml::Table = alibi_base::files::read_toml(&path).unwrap();
+    let item = Some(entry["tag"].clone().try_into().unwrap());
+    let mut profile = Profile { item, ..ana.profile(Default::default(), Some(STORY.into())).unwrap() };
+    let upload = Upload::prepare(&[parcel], &ana, &mut profile, "inbox".into()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let line = Line::new(Client::start(&ana, profile).unwrap());
+        upload.send(&line, |_| {}).await.unwrap();
+        line.close(Duration::from_secs(15)).await.1.ok();
+    });
+    entry["stored_as"] = upload.id().to_string().into();
+    alibi_base::files::write_toml(&path, &entry).unwrap();
+    drop(upload);
+
+    let told = room.until("outbox --home ana", |told| told["ok"] == true || told.to_string().contains("is damaged"));
+    assert_eq!(ids(&told["items"]), [early, late]);
+    assert_eq!([0, 1].map(|number| told["items"][number]["state"]["is"].clone()), ["waiting", "stored"]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub enum Up {
     TryLog,
     /// Asks for contacts with their proof, which is several times as long.
     VouchedContacts,
-    /// Asks what the log has of her sessions for this item, but for her `own`. No answer comes while the witnesses are silent.
+    /// Release 0.7.0's [`Self::AttemptsAfter`].
     Attempts {
         item: ItemTag,
         own: SessionId,
@@ -34,6 +34,16 @@ pub enum Up {
     },
     /// Asks whether this service would store a message now, if it is an inbox. Nothing is stored.
     TryInbox(String),
+    /// Asks what the log has of her sessions for this item, but for her `own`, and whether any rests on a disowned anchor.
+    /// No answer comes while the witnesses are silent, or while that depends on receipts which the log lacks.
+    AttemptsAfter {
+        item: ItemTag,
+        own: SessionId,
+        /// How many round trips her own has made.
+        trips: u64,
+        /// Those that her home remembers.
+        known: Vec<SessionId>,
+    },
 }
 
 /// From the endpoint.

@@ -212,6 +212,8 @@ pub enum Failure {
     Refused(String),
     #[error("the service does not answer like an inbox")]
     Garbled,
+    #[error("the bureau has removed this reply on purpose")]
+    Removed,
 }
 
 impl Ask {

@@ -21,10 +21,11 @@ pub enum Request {
     Stream { id: u64, step: Step },
     /// Asks who edits a story. The reply's body is a [`SignedMasthead`](alibi_records::masthead::SignedMasthead).
     Masthead { story: String, nonce: [u8; 16] },
-    /// Asks whether an anchor that timed her item has been disowned. The reply is [`Reply::Done`] unless one has, and then
-    /// its body is the item's [`Attempts`](alibi_records::receipts::Attempts).
+    /// Asks whether an anchor that timed her item has been disowned. The reply's body is an option of the item's
+    /// [`Attempts`](alibi_records::receipts::Attempts), given if one has. It is [`Reply::Done`] if there is no answer just now.
     Disowned { item: ItemTag },
-    /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place.
+    /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place,
+    /// and then has a hash of the disownings, if there are any.
     Bureaus,
     /// Asks the same as [`Up::Attempts`](crate::Up::Attempts), of a tag that her session does not name. The reply is
     /// [`Reply::Done`] if there is no answer just now.

@@ -84,8 +84,8 @@ impl Backend {
                 let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
-            Question::Attempts(question, known) => {
-                Down::Attempts(self.ailments.watching(self.log.attempts(question, &known)).await?)
+            Question::Attempts(question, known, trips) => {
+                Down::Attempts(self.ailments.watching(self.log.attempts(question, &known, trips)).await?)
             }
             Question::TryInbox(service) => {
                 if let Some(listed) = self.inboxes.instead_of(&service) {

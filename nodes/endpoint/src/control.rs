@@ -44,7 +44,7 @@ pub enum Question {
     },
     TryLog(PublicKey),
     /// With those that her home remembers.
-    Attempts(FindAttempts, Vec<SessionId>),
+    Attempts(FindAttempts, Vec<SessionId>, Option<u64>),
     TryInbox(String),
 }
 
@@ -79,7 +79,11 @@ pub(crate) fn answer(
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
         Up::Attempts { item, own, known } => {
-            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own: Some(own) }, known))
+            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own: Some(own) }, known, None))
+        }
+        Up::AttemptsAfter { item, own, trips, known } => {
+            let question = FindAttempts { client: caller.key, item, own: Some(own) };
+            later(caller, 0, Question::Attempts(question, known, Some(trips)))
         }
         Up::TryInbox(service) => later(caller, 0, Question::TryInbox(service)),
         Up::Claims(claims) => save(directory, caller, claims),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::{Hash, PublicKey, codec};
 use alibi_directory::Follower;
 use alibi_directory::desk::{AskInbox, GetMasthead};
 use alibi_inbox::Name;
@@ -39,16 +39,23 @@ pub async fn bureaus(directory: Follower) -> Reply {
     let view = directory.view();
     let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
     let placed = instances.filter_map(|node| Some((&node.name, view.roster.surveyed(&node.key)?)));
-    Reply::Body(codec::encode(&Vec::<(_, alibi_proof::Disc)>::from_iter(placed)))
+    let disowned = BTreeMap::from_iter(view.roster.members().filter_map(|member| match member.role {
+        Role::Disowned { from } => Some((member.key, from)),
+        _ => None,
+    }));
+    let disownings = (!disowned.is_empty()).then(|| Hash::of("alibi disownings 1", &disowned));
+    Reply::Body(codec::encode(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disownings)))
 }
 
 pub async fn attempts(log: Submitter, client: PublicKey, request: Request) -> Reply {
     let found = match request {
-        Request::Attempts { item, known } => log.attempts(FindAttempts { client, item, own: None }, &known).await,
-        Request::Disowned { item } => log.attempts_if_disowned(client, item).await,
+        Request::Attempts { item, known } => {
+            log.attempts(FindAttempts { client, item, own: None }, &known, None).await.map(|it| codec::encode(&it))
+        }
+        Request::Disowned { item } => log.attempts_if_disowned(client, item).await.map(|it| codec::encode(&it)),
         _ => return Reply::Failed(Failure::Malformed),
     };
-    found.map_or(Reply::Done, |attempts| Reply::Body(codec::encode(&attempts)))
+    found.map_or(Reply::Done, Reply::Body)
 }
 
 /// Answers the directory's replicas, each of which has checked that its caller may ask that.

@@ -30,9 +30,15 @@ impl Store {
                 self.parcels.read(file, offset, |it| it.shelf == story).map(Answer::Bytes)
             }
             Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
-            Ask::Put { story, label, size, sha256, offset, bytes } => self
-                .check_story(label, story)
-                .and_then(|()| self.put(Manifest { name: label.name_under(story), size, sha256 }, offset, &bytes)),
+            Ask::Put { story, label, size, sha256, offset, bytes } => {
+                // Release 0.7.0 stored replies under their bare labels.
+                let names = [label.name_under(story), label.to_string()].map(|name| Manifest { name, size, sha256 });
+                let is_removed = |manifest| self.parcels.was_removed(mail::editors_file(manifest));
+                match label.kind == Kind::Reply && offset == 0 && names.iter().any(is_removed) {
+                    true => Err(Failure::Removed),
+                    false => self.check_story(label, story).and_then(|()| self.put(names[0].clone(), offset, &bytes)),
+                }
+            }
         };
         answer.unwrap_or_else(Answer::Failed)
     }

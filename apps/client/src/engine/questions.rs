@@ -61,6 +61,7 @@ impl Core {
     /// Has it tell [`Event::Attempts`], if its session names an item.
     pub fn seek_attempts(&mut self, known: Vec<SessionId>) {
         self.questions.seeks_attempts = Some(known);
+        self.await_receipts();
     }
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
@@ -72,8 +73,9 @@ impl Core {
         let untried = |&id: &_| *inbox != Some((self.circuits[id].endpoint, None));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
         let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
-        let attempts = session
-            .and_then(|(it, known)| Some(Up::Attempts { item: it.record().item?, own: it.record().id(), known }));
+        let attempts = session.and_then(|(it, known)| {
+            Some(Up::AttemptsAfter { item: it.record().item?, own: it.record().id(), trips: it.next()?.seq, known })
+        });
         let control = self.control().or_else(|| self.early());
         let questions = [
             control.zip(log.map(|_| Up::TryLog)),

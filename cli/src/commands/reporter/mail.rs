@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_client::mail::{Facts, Host, Item, Mailbox, News, Outbox, Reply, State};
+use alibi_client::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State};
 use alibi_client::transfer::Line;
 use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
 use alibi_records::receipts::Content;
@@ -133,16 +133,16 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         true => outbox.tend(None, &Terminal::new(&asked.way_in)?).await,
         false => Ok(true),
     };
+    if sends && tended.is_ok() {
+        let judged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await;
+        judged.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
+    }
     let listing = outbox.list()?;
     asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
     if !asked.json.wanted {
         listing.items.iter().for_each(|item| println!("{}", in_words(item)));
     }
-    if listing.items.iter().any(|item| matches!(item.state, State::Stored { .. })) {
-        eprintln!(
-            "A proof falls if the operator later disowns a machine that timed it. Your outbox asks after that until an editor has the item."
-        );
-    }
+    tell_fallen(&reporter, &asked.json)?;
     for why in &listing.damaged {
         eprintln!("alibi: {why}; `alibi outbox --remove {:.8}` gives it up", why.id);
     }
@@ -183,6 +183,8 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
     passed_over.iter().for_each(|why| eprintln!("Passed over, since your home knows of no item there: {why}"));
+    collected.unjudged.iter().for_each(|why| eprintln!("alibi: {why:#}"));
+    tell_fallen(&reporter, &asked.json)?;
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
     let Some(last) = collected.troubles.pop() else {
@@ -197,6 +199,19 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     };
     collected.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     Err(last)
+}
+
+fn tell_fallen(reporter: &Reporter, json: &Json) -> anyhow::Result<()> {
+    let fallen = Fetched::of(reporter).fallen()?;
+    json.note(json!({ "fallen": fallen }));
+    for Fallen { id, posted_ms } in fallen {
+        eprintln!(
+            "The operator has disowned a machine that timed {id:.8}, which you posted at {} and an editor has, so its \
+             proofs have fallen. `alibi outbox --remove {id:.8}` ends this notice.",
+            time_in_words(posted_ms)
+        );
+    }
+    Ok(())
 }
 
 /// Every line of the editor's is set in, so none can pass for a heading.
@@ -324,7 +339,7 @@ impl Host for Terminal<'_> {
                     eprintln!("{said}");
                 }
             }
-            News::Lost => eprintln!("Its bureau no longer has {id:.8}, so it goes again."),
+            News::Lost => eprintln!("Its bureau no longer has {id:.8}, or has it only damaged, so it goes again."),
             News::Orphaned => eprintln!("Nobody to whom {id:.8} was sealed still edits its story, so it goes again."),
             News::Disowned => {
                 eprintln!("The operator has disowned a machine that timed {id:.8}, so its proofs have fallen.")

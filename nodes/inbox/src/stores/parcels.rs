@@ -69,6 +69,10 @@ impl Parcels {
         (latest.is_some_and(has_it) || has_it(self.look()?)).then_some(()).ok_or(Failure::NoCopy)
     }
 
+    pub fn was_removed(&self, file: UploadId) -> bool {
+        self.stores.was_removed(Name::of_file(file))
+    }
+
     /// The reader checks the bytes, by the parcel's seal.
     pub fn read(&self, file: UploadId, offset: u64, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
         let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;

@@ -71,7 +71,7 @@ impl Stores {
     }
 
     /// Every store is heard, unless a majority that has caught up knows of no removal. One that is silent takes no copy either.
-    fn was_removed(&self, name: Name) -> bool {
+    pub(super) fn was_removed(&self, name: Name) -> bool {
         let (ask, mut denials) = (move |_, it: &Member| Ok((it.probe()?, it.is_spent(&name)?)), 0);
         for (is_marked, is_noted) in self.start(self.all(), Wait::READING, ask).flat_map(|(_, answer)| answer) {
             denials += usize::from(is_marked);

@@ -37,6 +37,16 @@ impl Census {
 
     /// `known` are the attempts that the asker remembers. `None` if no quorum of the witnesses answers.
     pub async fn take(&self, question: FindAttempts, known: &[SessionId]) -> Option<Trace> {
+        self.take_with(question, known, None).await
+    }
+
+    /// The same, if one of those is still `running`, and has made so many round trips.
+    pub async fn take_with(
+        &self,
+        question: FindAttempts,
+        known: &[SessionId],
+        running: Option<(SessionId, u64)>,
+    ) -> Option<Trace> {
         let mark = ItemMark::new(&question.client, question.item);
         // This comes first, or the attempts could be read before a handover that it then sees done.
         let is_handed_over = self.is_handed_over().await?;
@@ -46,6 +56,7 @@ impl Census {
         // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
         let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
         let mut trace = Trace::expecting(others, founded, is_named && is_handed_over && is_lasting(&set));
+        running.into_iter().for_each(|(session, trips)| trace.expect_count(session, trips));
         if trace.is_whole() {
             return Some(trace);
         }

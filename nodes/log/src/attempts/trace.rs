@@ -48,6 +48,15 @@ impl Trace {
         trace
     }
 
+    /// Takes a client's word for the count of an expected session that is still running.
+    pub fn expect_count(&mut self, session: SessionId, count: u64) {
+        self.sessions.entry(session).or_default().count = Some(count);
+    }
+
+    pub fn has_all_of(&self, session: SessionId) -> bool {
+        self.sessions.get(&session).is_some_and(|claimed| claimed.missing() == Some(0))
+    }
+
     /// Notes a session, if there is room for it.
     pub fn admits(&mut self, session: SessionId) -> bool {
         let fits = self.sessions.len() < MOST_ATTEMPTS || self.sessions.contains_key(&session);

@@ -41,18 +41,21 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
         .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the operator has disowned a machine, and the log has not said whether it timed your items")]
+pub struct Unjudged;
+
 /// An item's attempts, if its bureau finds that the operator has disowned an anchor that timed them.
-pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Option<Attempts>> {
-    Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).ok())
+pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Result<Option<Attempts>, Unjudged>> {
+    Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).or(Err(Unjudged)))
 }
 
 /// Whether the log shows all of an item's attempts, and that none exposed content.
-pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<bool> {
-    let told = codec::decode(line.call(Request::Attempts { item, known: Vec::new() }).await?.cargo());
-    Ok(matches!(
-        told,
-        Ok(Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, is_unanswered: false, .. })
-    ))
+pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<Result<bool, Unjudged>> {
+    Ok(match codec::decode(line.call(Request::Attempts { item, known: Vec::new() }).await?.cargo()) {
+        Err(_) | Ok(Attempts { is_unanswered: true, .. }) => Err(Unjudged),
+        Ok(told) => Ok(matches!(told, Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, .. })),
+    })
 }
 
 /// A connection to a bureau's inbox. All that is read from it came by Proved round trips.

@@ -1,7 +1,8 @@
 //! Fetching replies from every bureau of the network that is outside her forbidden regions.
 //!
 //! Her home cannot know which have some: it may have been put back from a copy, and an editor's desk moves a reply whose
-//! bureau has left. What it knows only decides whose silence is a failure.
+//! bureau has left. So any bureau that is down is a failure. What her home knows only decides whether one is
+//! to which she can prove no way.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -20,7 +21,7 @@ use tokio::task::spawn_blocking;
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
 use super::mailbox::open;
 use super::proved::Unbrought;
-use super::{Host, Interrupted, Mailbox, pause, roster, unless_stopped};
+use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
 use crate::transfer::Tally;
 use crate::{Bureaus, Profile, Refusal, Settings};
 
@@ -40,7 +41,9 @@ pub struct Collected {
     pub asked: Vec<String>,
     /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,
-    /// Why each other bureau did not answer, at which she has no reason to expect a reply.
+    /// Why it is not known whether a disowned anchor timed an item that an editor has.
+    pub unjudged: Option<anyhow::Error>,
+    /// Why each other bureau is of no use to her, at which she has no reason to expect a reply.
     pub passed_over: Vec<anyhow::Error>,
     roster: Option<roster::Roster>,
     /// The bureaus at which she has reason to expect a reply, or which have listed one that she lacks.
@@ -123,8 +126,8 @@ impl Mailbox<'_> {
         for (name, why) in failed {
             let has_left = asks_all && collected.has_left(&name);
             let is_saved = profile.bureaus != Bureaus::Any && profile.bureaus.allows(&name);
-            let is_expected =
-                collected.expected.contains(&name) || (may_be_anywhere || is_saved) && could_post_there(&why);
+            let is_expected = collected.expected.contains(&name)
+                || (may_be_anywhere || is_saved || is_outage(&why)) && could_post_there(&why);
             let why = why.context(format!("cannot ask the bureau {name}"));
             match is_expected || why.is::<Interrupted>() {
                 _ if has_left => collected.asked.retain(|it| *it != name),
@@ -139,6 +142,9 @@ impl Mailbox<'_> {
             let mark = self.damage_mark(id);
             let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
+        }
+        if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings) {
+            collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
         }
         Ok(collected)
     }
@@ -262,6 +268,15 @@ fn is_her_own(why: &anyhow::Error) -> bool {
 fn could_post_there(why: &anyhow::Error) -> bool {
     !matches!(why.downcast_ref(), Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof())
         && !matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unlisted { .. })))
+}
+
+/// False if a planner found no way to prove, which may never change.
+fn is_outage(why: &anyhow::Error) -> bool {
+    use alibi_protocol::advice::Cause::{Busy, NoPlanner, OverShare, UnknownEndpoint};
+    match why.downcast_ref() {
+        Some(Refusal::Plan(refusal)) => matches!(refusal.cause, UnknownEndpoint | Busy | NoPlanner | OverShare),
+        _ => true,
+    }
 }
 
 fn is_broken_off(why: &anyhow::Error) -> bool {

@@ -16,7 +16,7 @@ use alibi_parcel::{
 };
 use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
-use alibi_protocol::upload::UploadId;
+use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::masthead::SignedMasthead;
 use alibi_records::receipts::{Attempts, Content, ItemTag};
 use anyhow::Context;
@@ -24,11 +24,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Mailbox, Stuck};
 use crate::app::reporter::{read, write};
+use crate::transfer::upload;
 use crate::{Bureaus, Profile, Reporter, Settings};
 
 const ENTRY: &str = "entry.toml";
 /// A cover for her own key, from which the editors' is made.
 const OWN_COVER: &str = "own.sealed";
+/// It is there once the parcel that was stored is not known to have left damaged.
+const CHECKED: &str = "checked";
 /// A lock on this file asks whoever is sending the item to let go of it.
 const WANTED: &str = "wanted";
 /// How often a program looks whether another wants an item, or has let go of it.
@@ -248,9 +251,8 @@ impl Entry {
         editors: Vec<PublicKey>,
         mailbox: Shelf,
     ) -> anyhow::Result<()> {
-        let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
-        let is_sound = matches!(opened, Ok(Err(Unopened::NotYours)));
-        if is_sound && BTreeSet::from_iter(&self.item.sealed_to) == BTreeSet::from_iter(&editors) {
+        if self.has_sound_cover(reporter) && BTreeSet::from_iter(&self.item.sealed_to) == BTreeSet::from_iter(&editors)
+        {
             return Ok(());
         }
         let contents = contents(&self.folder, reporter)?;
@@ -278,6 +280,39 @@ impl Entry {
             let own = own_cover(&folder, &reporter)?;
             read_sealed(&parcel, |body| own.on_body(body, body_bytes).check())
         }
+    }
+
+    fn has_sound_cover(&self, reporter: &Reporter) -> bool {
+        let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
+        matches!(opened, Ok(Err(Unopened::NotYours)))
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.folder.join(CHECKED).exists()
+    }
+
+    /// If this fails, it is only read through again.
+    pub fn note_checked(&self) {
+        create(&self.folder.join(CHECKED)).ok();
+    }
+
+    /// Whether her copy is damaged, and is the very parcel that was stored. It blocks.
+    pub fn went_damaged(&self, reporter: &Reporter) -> bool {
+        let is_sound = self.has_sound_cover(reporter) && self.checker(reporter.clone())().is_ok();
+        if !is_sound {
+            // What she cannot read says nothing of the bureau's copy.
+            let (Ok((size, sha256)), Ok(_)) =
+                (File::open(self.parcel()).and_then(measure), contents(&self.folder, reporter))
+            else {
+                return false;
+            };
+            let manifest = Manifest { name: self.item.label().to_string(), size, sha256 };
+            if self.item.stored_as == Some(manifest.id(&upload::secret(reporter, self.item.tag, &manifest))) {
+                return true;
+            }
+        }
+        self.note_checked();
+        false
     }
 
     pub fn remove(self) -> io::Result<()> {

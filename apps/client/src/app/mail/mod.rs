@@ -3,6 +3,7 @@
 mod asking;
 mod collecting;
 mod entry;
+mod fetched;
 mod mailbox;
 mod outbox;
 mod proved;
@@ -15,6 +16,7 @@ use alibi_records::masthead::Masthead;
 
 pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
+pub use fetched::{Fallen, Fetched};
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use roster::ask as ask_for_roster;
@@ -49,7 +51,7 @@ pub enum News<'a> {
     MayHaveArrived,
     /// It did not go, or its bureau could not be asked about it. It stays in the outbox.
     Delayed(&'a anyhow::Error),
-    /// Its bureau no longer has it, or has left the network, so it goes again.
+    /// Its bureau has no sound copy of it, or has left the network, so it goes again.
     Lost,
     /// Nobody to whom it was sealed still edits its story, so it goes again.
     Orphaned,

@@ -11,11 +11,12 @@ use alibi_protocol::upload::UploadId;
 use alibi_records::receipts::Attempts;
 use anyhow::Context;
 use foldhash::HashMap;
+use tokio::task::spawn_blocking;
 
-use super::asking::{CLOSE_PATIENCE, Counter, disowned, is_cleared, masthead};
+use super::asking::{CLOSE_PATIENCE, Counter, Unjudged, disowned, is_cleared, masthead};
 use super::entry::{self, Entry, TURN_POLL};
 use super::sending::{Attempt, Wanted};
-use super::{Facts, Host, Interrupted, Item, News, State, Stuck, pause, roster, unless_stopped};
+use super::{Facts, Fetched, Host, Interrupted, Item, News, State, Stuck, pause, roster, unless_stopped};
 use crate::transfer::Line;
 use crate::{Bureaus, Profile, Refusal, Reporter, Settings};
 
@@ -89,14 +90,17 @@ impl<'a> Outbox<'a> {
         Ok(entry::contents(&self.folder.join(id.to_string()), self.reporter)?.message)
     }
 
-    /// Destroys her copy of the item whose id starts so. A bureau keeps what it has.
+    /// Destroys her copy of the item whose id starts so, or her note of it if an editor has it. A bureau keeps what it has.
     ///
     /// This and the next two block until any program that is sending the item has let go of it.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
-        let id = ItemId::pick(typed, self.ids()?, "in the outbox")?;
+        let fetched = Fetched::of(self.reporter);
+        let id = ItemId::pick(typed, BTreeSet::from_iter([self.ids()?, fetched.ids()?].concat()), "in the outbox")?;
         let folder = self.folder.join(id.to_string());
-        let _lock = entry::seize(&folder)?.context("that item has just left the outbox")?;
-        Ok(discard(&folder).map(|()| id)?)
+        if let Some(_lock) = entry::seize(&folder)? {
+            discard(&folder)?;
+        }
+        fetched.forget(id).map(|()| id)
     }
 
     /// Lets the items go on that stopped at her `--stop-after`.
@@ -266,6 +270,7 @@ impl<'a> Outbox<'a> {
                 _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
                 false => News::Lost,
                 true if standing.orphaned.contains(&item.id) => News::Orphaned,
+                true if self.went_damaged(item, host).await? => News::Lost,
                 true if standing.disowned.contains_key(&item.id) => News::Disowned,
                 true if standing.cleared.contains(&item.id) => {
                     let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item);
@@ -279,7 +284,11 @@ impl<'a> Outbox<'a> {
             };
             let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
             match news {
-                News::Fetched => entry.remove()?,
+                News::Fetched => {
+                    let had_fallen = item.undisowned.is_some() && !standing.cleared.contains(&item.id);
+                    Fetched::of(self.reporter).note(item, had_fallen || standing.disowned.contains_key(&item.id))?;
+                    entry.remove()?
+                }
                 News::Disowned => {
                     let facts = Facts::of(&standing.disowned[&item.id]);
                     entry.change(|item| {
@@ -298,6 +307,14 @@ impl<'a> Outbox<'a> {
         Ok(())
     }
 
+    /// Release 0.7.0 sent an item without reading it through. That is made up for once.
+    async fn went_damaged(&self, item: &Item, host: &impl Host) -> anyhow::Result<bool> {
+        let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item && !it.is_checked());
+        let Some(entry) = entry else { return Ok(false) };
+        let reporter = self.reporter.clone();
+        unless_stopped(host, async { Ok(spawn_blocking(move || entry.went_damaged(&reporter)).await?) }).await
+    }
+
     async fn standing(&self, line: &Line, items: &[Item]) -> anyhow::Result<Standing> {
         let (mut standing, mut editors) = (Standing::default(), HashMap::default());
         let list = async |counter: &mut Counter| {
@@ -309,10 +326,15 @@ impl<'a> Outbox<'a> {
             Ok(())
         };
         Counter::visit(line, list).await?;
-        for item in items {
-            standing.disowned.extend(disowned(line, item.tag).await?.map(|attempts| (item.id, attempts)));
-            if item.undisowned.is_some() && !standing.disowned.contains_key(&item.id) {
-                standing.cleared.extend(is_cleared(line, item.tag).await?.then_some(item.id));
+        let has_disownings = roster::ask(line).await?.disownings.is_some();
+        for item in items.iter().filter(|_| has_disownings) {
+            match disowned(line, item.tag).await? {
+                Ok(Some(attempts)) => _ = standing.disowned.insert(item.id, attempts),
+                Ok(None) if item.undisowned.is_some() => {
+                    standing.cleared.extend(is_cleared(line, item.tag).await?.unwrap_or(false).then_some(item.id))
+                }
+                // The item keeps its facts as last judged, and her next run asks again.
+                Ok(None) | Err(Unjudged) => {}
             }
         }
         for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {

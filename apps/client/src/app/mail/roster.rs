@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alibi_base::codec;
+use alibi_base::{Hash, codec};
 use alibi_proof::{Borders, Disc, Policy};
 use alibi_protocol::service::{Reply, Request};
 use alibi_stream::Carrier;
@@ -15,13 +15,17 @@ use crate::platform::store::{self, Slot};
 use crate::transfer::Line;
 use crate::{Bureaus, Profile, Refusal, Reporter, bureau_names};
 
-/// Each instance's bureau and place.
 #[derive(Debug, Deserialize)]
-pub struct Roster(Vec<(String, Disc)>);
+pub struct Roster {
+    /// Each one's bureau and place.
+    instances: Vec<(String, Disc)>,
+    /// It changes whenever the operator disowns an anchor, or corrects that.
+    pub(super) disownings: Option<Hash>,
+}
 
 impl Roster {
     pub fn contains(&self, bureau: &str) -> bool {
-        self.0.iter().any(|(name, _)| name == bureau)
+        self.instances.iter().any(|(name, _)| name == bureau)
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -31,7 +35,7 @@ impl Roster {
     /// Those with an instance outside the forbidden regions. Any other would pass on her request for a plan, and read it.
     pub fn outside(&self, policy: &Policy) -> Vec<String> {
         let regions = Borders::current().regions(policy).ok();
-        let allowed = self.0.iter().filter(|(_, place)| regions.as_ref().is_none_or(|it| !it.touches(*place)));
+        let allowed = self.instances.iter().filter(|(_, place)| regions.as_ref().is_none_or(|it| !it.touches(*place)));
         BTreeSet::from_iter(allowed.map(|(name, _)| name.clone())).into_iter().collect()
     }
 }
@@ -45,18 +49,29 @@ pub async fn ask(line: &Line) -> anyhow::Result<Roster> {
     .context("cannot learn which bureaus the network has")
 }
 
-/// The same in a session of its own, with any bureau that her policy allows.
+/// The same in a session of its own.
 pub async fn learn(reporter: &Reporter, profile: Profile, host: &impl Host) -> anyhow::Result<Roster> {
-    let known = Roster(reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect());
+    at_any_bureau(reporter, profile, host, async |line| ask(&line).await).await
+}
+
+/// Does some work in a session that names no story, with any bureau that her policy allows.
+pub async fn at_any_bureau<T, F: Future<Output = anyhow::Result<T>>>(
+    reporter: &Reporter,
+    profile: Profile,
+    host: &impl Host,
+    work: impl FnOnce(Line) -> F,
+) -> anyhow::Result<T> {
+    let instances = reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect();
+    let known = Roster { instances, disownings: None };
     let allowed = known.outside(&profile.policy);
     anyhow::ensure!(!allowed.is_empty(), "your policy rules out every bureau that you know");
     let bureaus = if allowed == known.names() { Bureaus::Any } else { Bureaus::Named(allowed.into_iter().collect()) };
     let profile = Profile { bureaus, story: None, item: None, ..profile };
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;
-    let roster = unless_stopped(host, ask(&line)).await;
+    let done = unless_stopped(host, work(line.clone())).await;
     line.client().hush();
     line.close(CLOSE_PATIENCE).await.1.ok();
-    roster
+    done
 }
 
 /// Whether a bureau that has left could be `why` she cannot connect.

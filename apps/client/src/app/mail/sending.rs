@@ -123,6 +123,7 @@ impl<H: Host> Attempt<'_, H> {
         }
         let (upload, bureau) = stored.inspect_err(|why| self.note(why))?;
         let stored_as = Some(upload.id());
+        self.entry.note_checked();
         let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
         self.entry.change(|item| {
             item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() };

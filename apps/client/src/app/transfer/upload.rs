@@ -111,7 +111,7 @@ impl Upload {
             .transpose()?;
         let item = *profile.item.get_or_insert(own);
         let (record, choice) = (Record::open(&reporter.home, item)?, format!("{service} at {}", profile.bureaus));
-        let fresh = || (Hash::of("alibi upload secret 2", &(seed, item, &manifest)), None);
+        let fresh = || (secret(reporter, item, &manifest), None);
         let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
             profile.bureaus = Bureaus::one(bureau);
@@ -207,20 +207,22 @@ impl Upload {
     /// that a copy of her home made meanwhile, and before the line is closed.
     pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
         let known = |record: &Record| record.kept().sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
-        let own = known(&self.record.lock());
-        let attempts = timeout(LOG_PATIENCE, line.client().attempts(own)).await.ok()??;
-        let Some((item, record)) = &self.as_typed else { return Some(attempts) };
-        let ask = async {
-            loop {
-                match line.call(Request::Attempts { item: *item, known: known(record) }).await.ok()? {
-                    Reply::Done => sleep(FIRST_WAIT).await,
-                    reply => return codec::decode::<Attempts>(reply.cargo()).ok(),
+        let mut released = Attempts::default();
+        if let Some((item, record)) = &self.as_typed {
+            let ask = async {
+                loop {
+                    match line.call(Request::Attempts { item: *item, known: known(record) }).await.ok()? {
+                        Reply::Done => sleep(FIRST_WAIT).await,
+                        reply => return codec::decode::<Attempts>(reply.cargo()).ok(),
+                    }
                 }
-            }
-        };
-        let mut released = timeout(LOG_PATIENCE, ask).await.ok()??;
-        released.is_partial |= record.kept().lacks_an_attempt;
-        Some(attempts.and(released))
+            };
+            released = timeout(LOG_PATIENCE, ask).await.ok()??;
+            released.is_partial |= record.kept().lacks_an_attempt;
+        }
+        // This comes last, since it answers only for the round trips before it.
+        let own = known(&self.record.lock());
+        Some(timeout(LOG_PATIENCE, line.client().attempts(own)).await.ok()??.and(released))
     }
 
     /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
@@ -374,6 +376,11 @@ impl Upload {
         };
         tokio::try_join!(write, read).map(drop)
     }
+}
+
+/// That of a new upload.
+pub(crate) fn secret(reporter: &Reporter, item: ItemTag, manifest: &Manifest) -> Hash {
+    Hash::of("alibi upload secret 2", &(reporter.identity.seed(), item, manifest))
 }
 
 async fn next_answer(inbox: &mut (impl AsyncRead + Unpin)) -> Result<Answer, Setback> {

@@ -1,0 +1,150 @@
+//! What her home keeps of an item that an editor has: enough to learn that its proofs have fallen.
+//!
+//! That is an empty file, whose name is a [`Note`]. So no note can be half written, and a change needs no lock or room.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::Hash;
+use alibi_parcel::make_folder;
+use alibi_protocol::mail::ItemId;
+use alibi_records::receipts::ItemTag;
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::asking::{Unjudged, disowned, is_cleared};
+use super::{Host, Item, Mailbox, roster};
+use crate::transfer::Line;
+use crate::{Profile, Reporter};
+
+/// Each item takes a round trip. Her next command goes on with the rest.
+const ASKING_TIME: Duration = Duration::from_secs(30);
+const UNASKED: &str = "cannot ask whether the proofs of your earlier items still hold";
+
+pub struct Fetched<'a> {
+    reporter: &'a Reporter,
+    folder: PathBuf,
+}
+
+/// An item that an editor has, and that a disowned anchor timed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Fallen {
+    pub id: ItemId,
+    pub posted_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Note {
+    tag: ItemTag,
+    posted_ms: u64,
+    /// The disownings to which it was last held.
+    judged_by: Hash,
+    has_fallen: bool,
+}
+
+impl Note {
+    fn parse(name: &str) -> Option<Self> {
+        let [tag, posted_ms, judged_by, has_fallen] = Vec::from_iter(name.split('-'))[..] else { return None };
+        Some(Self {
+            tag: tag.parse().ok()?,
+            posted_ms: posted_ms.parse().ok()?,
+            judged_by: judged_by.parse().ok()?,
+            has_fallen: has_fallen.parse().ok()?,
+        })
+    }
+}
+
+impl<'a> Fetched<'a> {
+    pub fn of(reporter: &'a Reporter) -> Self {
+        Self { reporter, folder: reporter.home.path().join("fetched") }
+    }
+
+    /// As last judged, the newest first. It uses no network.
+    pub fn fallen(&self) -> anyhow::Result<Vec<Fallen>> {
+        let fallen = self.notes()?.into_iter().filter(|note| note.has_fallen);
+        Ok(fallen.map(|note| Fallen { id: self.id_of(&note), posted_ms: note.posted_ms }).collect())
+    }
+
+    /// Holds them to the operator's present disownings, under [her usual policy](Mailbox::settings).
+    pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
+        if self.notes()?.is_empty() {
+            return Ok(());
+        }
+        let usual = || Ok::<_, anyhow::Error>(self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?);
+        self.judge_under(usual().context(UNASKED)?, host).await
+    }
+
+    /// The same under this profile's policy, if any has yet to be held to these `disownings`.
+    pub(super) async fn heed(&self, disownings: Hash, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
+        if self.notes()?.iter().all(|note| note.judged_by == disownings) {
+            return Ok(());
+        }
+        self.judge_under(profile, host).await
+    }
+
+    async fn judge_under(&self, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
+        roster::at_any_bureau(self.reporter, profile, host, |line| self.judge_by(line)).await.context(UNASKED)
+    }
+
+    async fn judge_by(&self, line: Line) -> anyhow::Result<()> {
+        let Some(judged_by) = roster::ask(&line).await?.disownings else { return Ok(()) };
+        let (give_up, mut outcome) = (Instant::now() + ASKING_TIME, Ok(()));
+        for note in self.notes()?.into_iter().filter(|note| note.judged_by != judged_by) {
+            ensure!(Instant::now() < give_up, Unjudged);
+            let Ok(found) = disowned(&line, note.tag).await? else {
+                outcome = Err(Unjudged.into());
+                continue;
+            };
+            // A log that has been pruned since shows no disowned anchor either.
+            let has_fallen = match found.is_some() || !note.has_fallen {
+                true => Some(found.is_some()),
+                false => is_cleared(&line, note.tag).await?.ok().map(|is_cleared| !is_cleared),
+            };
+            let Some(has_fallen) = has_fallen else { continue };
+            unless_gone(fs::rename(self.path_of(&note), self.path_of(&Note { judged_by, has_fallen, ..note })))?;
+        }
+        outcome
+    }
+
+    /// Call it before the item leaves the outbox, with its lock.
+    pub(super) fn note(&self, item: &Item, has_fallen: bool) -> anyhow::Result<()> {
+        self.forget(item.id)?;
+        let note = Note { tag: item.tag, posted_ms: item.posted_ms, judged_by: Hash::ZERO, has_fallen };
+        make_folder(&self.folder)?;
+        File::create(self.path_of(&note))?;
+        Ok(File::open(&self.folder)?.sync_all()?)
+    }
+
+    pub(super) fn forget(&self, id: ItemId) -> anyhow::Result<()> {
+        let mut notes = self.notes()?.into_iter().filter(|note| self.id_of(note) == id);
+        Ok(notes.try_for_each(|note| unless_gone(fs::remove_file(self.path_of(&note))))?)
+    }
+
+    pub(super) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
+        Ok(self.notes()?.iter().map(|note| self.id_of(note)).collect())
+    }
+
+    fn notes(&self) -> anyhow::Result<Vec<Note>> {
+        let read = || self.folder.read_dir()?.collect::<io::Result<Vec<_>>>();
+        let entries = unless_gone(read()).with_context(|| self.folder.display().to_string())?;
+        let mut notes = Vec::from_iter(entries.iter().filter_map(|it| Note::parse(it.file_name().to_str()?)));
+        notes.sort_by_key(|note| Reverse(note.posted_ms));
+        Ok(notes)
+    }
+
+    fn id_of(&self, note: &Note) -> ItemId {
+        ItemId::new(&self.reporter.identity.public(), note.tag)
+    }
+
+    fn path_of(&self, Note { tag, posted_ms, judged_by, has_fallen }: &Note) -> PathBuf {
+        self.folder.join(format!("{tag}-{posted_ms}-{judged_by}-{has_fallen}"))
+    }
+}
+
+fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|why| if why.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(why) })
+}

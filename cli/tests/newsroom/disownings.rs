@@ -1,0 +1,74 @@
+//! What a sender learns when an anchor is disowned just after it has timed her, or long after.
+
+use std::fs;
+
+use alibi_base::Home;
+use alibi_client::transfer::Line;
+use alibi_client::transfer::upload::Upload;
+use alibi_client::{Client, Reporter};
+
+use crate::common::eventually;
+use crate::pages::Page;
+use crate::{Newsroom, STORY, ids};
+
+/// After a reboot, the bureau's disc rests on the landmark.
+fn resting_on_the_tower() -> Newsroom {
+    let mut room = Newsroom::start();
+    room.network.kill("endpoint-7400");
+    room.network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
+    room.network.start_node("endpoint-7400");
+    room.network.await_status("has a proved disc");
+    room
+}
+
+fn disown_the_tower(room: &Newsroom) {
+    room.run("admin resurvey paris").ok();
+    room.run("admin disown tower --from 2020-01-01").ok();
+}
+
+#[test]
+fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
+    let room = resting_on_the_tower();
+    fs::write(room.path("note"), "news").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let mut profile = ana.profile(Default::default(), None).unwrap();
+    let upload = Upload::prepare(&[room.path("note")], &ana, &mut profile, "inbox".into()).unwrap();
+    let line = Line::new(Client::start(&ana, profile).unwrap());
+    runtime.block_on(upload.send(&line, |_| {})).unwrap();
+    disown_the_tower(&room);
+    let told = eventually("the log's count", || {
+        runtime.block_on(upload.other_attempts(&line)).filter(|told| !told.is_unanswered).ok_or(())
+    });
+    assert!(told.is_exposed && told.unproved > 0, "{told:?}");
+}
+
+#[test]
+fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_item() {
+    let room = resting_on_the_tower();
+    let hand_over = |message: &str| {
+        let item = room.seal(&format!("--message {message}"));
+        room.tend_outbox();
+        room.fetch_all("edna");
+        assert_eq!(room.tend_outbox(), [""; 0]);
+        item
+    };
+    let timed = hand_over("first");
+    // A stall can leave its last receipts to her next command.
+    room.succeed("send note --home ana");
+    disown_the_tower(&room);
+    let mut page = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    page.tab.shows("#fallen", "have fallen");
+    page.assert_clean();
+    drop(page);
+    hand_over("second");
+    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*timed]);
+    assert!(!room.shows("ana/fetched", STORY.as_bytes()));
+
+    room.run("admin disown tower --from 2140-01-01").ok();
+    room.until("replies --home ana", |told| told["fallen"].as_array().is_some_and(Vec::is_empty));
+    room.run("admin disown tower --from 2021-01-01").ok();
+    room.run_until("outbox --home ana", |ran| ran.err.contains(&format!("a machine that timed {timed:.8}")));
+    room.run(&format!("outbox --home ana --remove {timed:.8}")).ok();
+    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [""; 0]);
+}
