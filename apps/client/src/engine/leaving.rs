@@ -87,7 +87,7 @@ impl Core {
                 _ if circuit.proving.is_none() || !is_stopped && self.counts.spent().is_none() => {}
                 // A kernel would go on sending, and resending, what the circuit had given it.
                 Link::Tcp => circuit.close(),
-                Link::Udp => circuit.wire.stop_both_ways(turn.now, self.counts.is_strict()),
+                Link::Udp => circuit.wire.stop_both_ways(turn.now),
             }
         }
     }

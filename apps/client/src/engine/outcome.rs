@@ -79,6 +79,7 @@ impl Core {
 
     pub(super) fn reply_began(&mut self, id: LinkId, trip: Trip) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
+        proving.last_replied = proving.last_replied.max(trip);
         if let Some(Flight { left: Some(left), .. }) = proving.flights.get_mut(&trip) {
             left.owed.reply_began(&proving.course);
         }
@@ -109,9 +110,12 @@ impl Core {
         now: Stamp,
     ) {
         let Some(proving) = &self.circuits[id].proving else { return };
-        let Some(Flight { ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
+        let Some(Flight { attempt, ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
+        // Replies leave in order, so it is a download's last ones that her own stop keeps back.
+        let is_last_fetch = trip >= proving.last_replied && attempt.offer.request.cargo().is_empty();
         match outcome.map(|timings| slack_us(&proving.course, &timings)) {
             Ok(Some(spare_us)) => self.traffic.pace.answered(*ticket, left.first_payload, passage, spare_us, now),
+            Err(Flaw::Lost) if is_last_fetch && self.counts.has_stopped(&self.circuits[id].relays) => {}
             Err(Flaw::Lost) => self.traffic.pace.lost(*ticket, passage, now),
             _ => {}
         }

@@ -84,6 +84,8 @@ pub struct Proving {
     pub lookout: Lookout,
     /// The cells of its latest reply.
     pub reply_cells: u32,
+    /// The last round trip of which a reply cell has come.
+    pub last_replied: Trip,
     pub least_rtt_us: u32,
     /// The latest times of a probe or round trip.
     pub last: Option<Timings>,
@@ -104,6 +106,7 @@ impl Proving {
             slowness: Slowness::default(),
             lookout: Lookout::default(),
             reply_cells: 1,
+            last_replied: 0,
             least_rtt_us: u32::MAX,
             last: None,
         })

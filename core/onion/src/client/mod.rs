@@ -278,10 +278,8 @@ impl ClientCircuit {
     }
 
     /// The same, and tells the endpoint to send no more of those replies. What it has sent by then is still timed.
-    ///
-    /// Unless it is `at_once`, that word waits until the replies that are already streaming have had time to end.
-    pub fn stop_both_ways(&mut self, now: Stamp, at_once: bool) {
-        self.stop_due.get_or_insert(if at_once { now } else { now + self.shared.grace() });
+    pub fn stop_both_ways(&mut self, now: Stamp) {
+        self.stop_due.get_or_insert(now);
         self.stop_payload();
     }
 

@@ -170,7 +170,7 @@ fn a_client_that_stops_at_a_flaw_lets_no_resend_leave_either_end() {
 
 #[test]
 fn a_stop_keeps_back_the_replies_that_have_yet_to_leave_even_if_its_first_word_is_lost() {
-    for (at_once, is_lost) in [(true, false), (true, true), (false, false)] {
+    for is_lost in [false, true] {
         let mut net = Network::open(7, Own);
         net.service_time = ms(400);
         let slow = net.send(request(400, 400), 1);
@@ -181,7 +181,7 @@ fn a_stop_keeps_back_the_replies_that_have_yet_to_leave_even_if_its_first_word_i
         if is_lost {
             net.drop_nth(0, |packet| packet.from == CLIENT);
         }
-        net.client.stop_both_ways(net.now(CLIENT), at_once);
+        net.client.stop_both_ways(net.now(CLIENT));
         net.run(ms(1000));
         assert!(net.outcome(prompt).is_ok() && net.outcome(slow).is_err());
         assert!(!net.log.iter().any(|packet| packet.from == ENDPOINT && packet.tag == 1));

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Stamp, codec};
-use alibi_onion::Endpoint;
-use alibi_onion::endpoint::{Event, Handle};
+use alibi_onion::client::Trip;
+use alibi_onion::endpoint::{Decision, Event, Handle};
+use alibi_onion::{Endpoint, Incoming};
 use alibi_proof::{Borders, Reason, Verdict};
 use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
-use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, Token};
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, ServiceList, Slice, Step, Token, Welcome};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
@@ -58,12 +59,17 @@ pub struct Bureau {
     pub runs: usize,
     pub answers_streams: bool,
     pub fills_replies: bool,
+    /// Those that it names.
+    pub services: Vec<String>,
     /// Those that were opened at this instance. What they carry is thrown away.
     pub streams: BTreeSet<u64>,
     /// The number of each session's latest opening.
     pub openings: BTreeMap<SessionId, u32>,
     pub counts: BTreeMap<SessionId, u64>,
     pub contexts: BTreeMap<(Handle, Hash), Context>,
+    pub service_time: Duration,
+    /// Each with when it is ready.
+    pub replies: Vec<(Stamp, Handle, Trip, Reply)>,
     /// Answers: when each is ready, and how long it may then wait for a cell.
     pub answers: Vec<(Stamp, Handle, Down, Stamp)>,
 }
@@ -73,17 +79,34 @@ pub fn snapshot_key() -> Identity {
 }
 
 impl Bureau {
+    pub fn receive(&self, endpoint: &mut Endpoint<()>, packet: Incoming<'_>, now: Stamp) {
+        endpoint.receive(now, packet, |_| {
+            let services = ServiceList::new(self.services.iter().map(|name| (name, true)));
+            let welcome =
+                Welcome { record: self.record, date_s: now.raw_ns / 1_000_000_000, services, ..Welcome::default() };
+            Decision::Accept { data: (), welcome: welcome.encode() }
+        });
+    }
+
+    pub fn timers(&self, endpoint: &Endpoint<()>) -> impl Iterator<Item = Stamp> {
+        let replies = self.replies.iter().map(|(ready, ..)| *ready);
+        self.answers.iter().map(|(ready, ..)| *ready).chain(replies).chain(endpoint.deadline())
+    }
+
     pub fn serve(&mut self, endpoint: &mut Endpoint<()>, now: Stamp) {
         while let Some(event) = endpoint.next_event() {
             match event {
                 Event::Request { circuit, trip, request } => {
                     if let Some(reply) = Request::decode(&request).and_then(|(request, _)| self.reply(request)) {
-                        endpoint.reply(circuit, trip, codec::encode(&reply)).ok();
+                        self.replies.push((now + self.service_time, circuit, trip, reply));
                     }
                 }
                 Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
                 Event::Closed { .. } => {}
             }
+        }
+        for (_, circuit, trip, reply) in self.replies.extract_if(.., |(ready, ..)| *ready <= now) {
+            endpoint.reply(circuit, trip, codec::encode(&reply)).ok();
         }
         for (_, circuit, answer, deadline) in self.answers.extract_if(.., |(ready, ..)| *ready <= now) {
             endpoint.send_control(circuit, codec::encode(&answer), deadline).ok();

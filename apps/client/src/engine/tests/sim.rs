@@ -9,13 +9,12 @@ use std::time::Duration;
 use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_earth::{Bottleneck, Direction};
 use alibi_onion::client::Cause;
-use alibi_onion::endpoint::Decision;
 use alibi_onion::relay::{Application, Host, Relay};
 use alibi_onion::survey::{Load, sign};
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy, Timing};
 use alibi_protocol::Contacts;
-use alibi_protocol::service::{Request, Welcome};
+use alibi_protocol::service::Request;
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -31,7 +30,7 @@ pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
 pub const CLIENT: usize = RELAYS + 1;
-/// Another instance of her bureau, which runs only in place of the first.
+/// Another instance of her bureau.
 pub const SIBLING: usize = RELAYS + 2;
 pub const LINK: Duration = Duration::from_millis(3);
 /// Berlin is too near Paris for never-twice. If she is here, every middle is a landmark in her town and every exit one in
@@ -141,6 +140,8 @@ pub struct Sim {
     endpoint: Endpoint<()>,
     /// The node that `endpoint` is.
     instance: usize,
+    /// The sibling, if it runs beside the first.
+    pub beside: Option<(Endpoint<()>, Bureau)>,
     in_flight: BTreeMap<(u64, u64), Packet>,
     storing: Option<(Stamp, u64)>,
     wake: Stamp,
@@ -214,6 +215,7 @@ impl Sim {
                 .collect(),
             endpoint: Endpoint::new(keys[ENDPOINT].clone(), Default::default(), &mut random),
             instance: ENDPOINT,
+            beside: None,
             now,
             random,
             profile,
@@ -321,6 +323,22 @@ impl Sim {
         self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
     }
 
+    /// The second instance answers too, and knows what the first knows now.
+    pub fn run_beside(&mut self, keys: NodeKeys) -> &mut Bureau {
+        let Bureau { listed, planned, routes, rtt_us, snapshot, answers_streams, .. } = &self.bureau;
+        let bureau = Bureau {
+            listed: listed.clone(),
+            planned: planned.clone(),
+            routes: routes.clone(),
+            rtt_us: *rtt_us,
+            snapshot: *snapshot,
+            answers_streams: *answers_streams,
+            process: keys.circuit_key(),
+            ..Bureau::default()
+        };
+        &mut self.beside.insert((Endpoint::new(keys, Default::default(), &mut self.random), bureau)).1
+    }
+
     pub fn offer(&mut self) -> u64 {
         let body = vec![(self.offered + 1) as u8; self.request_bytes];
         self.offer_request(Request::Message { service: "echo".into(), body })
@@ -350,8 +368,9 @@ impl Sim {
         let (end_ns, mut spins) = ((self.now + time).raw_ns, 0);
         self.turn();
         loop {
-            let far = self.bureau.answers.iter().map(|(ready, ..)| *ready).chain(self.endpoint.deadline());
-            let timers = far.chain(self.storing.map(|(at, _)| at));
+            let far = self.bureau.timers(&self.endpoint);
+            let beside = self.beside.iter().flat_map(|(endpoint, bureau)| bureau.timers(endpoint));
+            let timers = far.chain(beside).chain(self.storing.map(|(at, _)| at));
             let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
             let next_ns =
                 timers.map(|timer| timer.raw_ns).fold(arrival_ns.min(self.clock.when_ns(self.wake)), u64::min);
@@ -382,16 +401,9 @@ impl Sim {
                     Some((link, heard)) => self.core.receive_by_tcp(link, heard, self.own_now()),
                     None => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
                 },
+                SIBLING if let Some((endpoint, bureau)) = &mut self.beside => bureau.receive(endpoint, packet, now),
                 ENDPOINT | SIBLING if to != self.instance => {}
-                ENDPOINT | SIBLING => {
-                    let welcome = Welcome {
-                        record: self.bureau.record,
-                        date_s: now.raw_ns / 1_000_000_000,
-                        ..Welcome::default()
-                    }
-                    .encode();
-                    self.endpoint.receive(far_now, packet, |_| Decision::Accept { data: (), welcome });
-                }
+                ENDPOINT | SIBLING => self.bureau.receive(&mut self.endpoint, packet, far_now),
                 relay => {
                     if let Some((question, sign)) = sign::Question::decode(packet.bytes).zip(self.signs.get(&relay)) {
                         sent.0.push((from, sign::Answer { nonce: question.nonce, sign }.encode().unwrap(), 0));
@@ -410,6 +422,15 @@ impl Sim {
             |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
         sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
         self.post(self.instance, sent);
+        if let Some((endpoint, bureau)) = &mut self.beside {
+            let mut sent = Sent::default();
+            bureau.serve(endpoint, now);
+            endpoint.transmit(now, &mut |packet| sent.send(packet));
+            // They share one log.
+            self.bureau.openings.append(&mut bureau.openings);
+            self.bureau.receipts.extend(std::mem::take(&mut bureau.receipts));
+            self.post(SIBLING, sent);
+        }
         if let Some((_, number)) = self.storing.take_if(|(at, _)| *at <= now) {
             self.disk.insert(Slot::Snapshot, codec::encode(&number));
             self.core.snapshot_stored(number);

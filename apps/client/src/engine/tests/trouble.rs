@@ -1,9 +1,10 @@
 //! What a client does when its circuit turns late, loses cells or dies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_proof::{Reason, Timing};
 use alibi_protocol::advice::Hops;
 use alibi_records::snapshot::Kind;
@@ -11,7 +12,7 @@ use alibi_records::snapshot::Kind;
 use super::history::Trip;
 use super::sim::{CLIENT, ENDPOINT, RELAYS, Sim, place};
 use super::{RTT, ask_twice, working, working_with};
-use crate::{Offer, Refusal};
+use crate::{Event, Offer, Refusal};
 
 /// A client whose exit has just turned slow.
 fn slowed(seed: u64, ms: RangeInclusive<u64>) -> Sim {
@@ -205,6 +206,25 @@ fn a_lost_request_is_sent_again_after_two_round_trips_and_a_little() {
     assert!(trip.replied.unwrap().at_most_since(offered) < 4 * RTT + RTT / 4);
 }
 
+/// Whether each circuit's count has ever passed three, worked out from her events in tenths of a round trip.
+fn passed_by_the_rule(sim: &Sim, may_fade: bool) -> Vec<(Vec<PublicKey>, bool)> {
+    let (mut circuits, mut counts, mut passed) = (BTreeMap::new(), BTreeMap::<_, u32>::new(), BTreeSet::new());
+    for (_, event) in &sim.events {
+        match event {
+            Event::Sent { tag, relays, .. } => _ = circuits.insert(tag, relays),
+            Event::Counted { tag } => {
+                let count = counts.entry(circuits[tag]).and_modify(|count| *count += 10).or_insert(10);
+                passed.extend((*count > 30).then_some(circuits[tag]));
+            }
+            Event::Ended { tag, verdict, .. } if verdict.is_proved() && may_fade && passed.len() >= 2 => {
+                counts.entry(circuits[tag]).and_modify(|count| *count = count.saturating_sub(1));
+            }
+            _ => {}
+        }
+    }
+    counts.into_keys().map(|relays| (relays.clone(), passed.contains(relays))).collect()
+}
+
 #[test]
 fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_never_twice() {
     for (max_unproved, never_twice, fades) in [(None, false, true), (Some(3), false, false), (None, true, false)] {
@@ -216,12 +236,15 @@ fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_ne
             sim.last_mile = (0.01, Duration::from_micros(200));
             sim.load(300, 10.0);
             sim.run_s(5);
-            let (trips, mut unproved) = (sim.history(), std::collections::BTreeMap::<_, u32>::new());
+            let (trips, mut unproved) = (sim.history(), BTreeMap::<_, u32>::new());
             for trip in trips.values().filter(|trip| trip.counted.is_some()) {
                 *unproved.entry(trip.circuit()).or_default() += 1;
             }
             assert!(trips.values().all(|trip| trip.refused.is_none()), "seed {seed}");
             assert_eq!(unproved.values().any(|count| *count > 6), fades, "seed {seed}: {unproved:?}");
+            for (relays, has_passed) in passed_by_the_rule(&sim, fades) {
+                assert_eq!(sim.core.counts.has_stopped(&relays), has_passed, "seed {seed}");
+            }
             assert!(fades || unproved.len() > 3, "seed {seed}: {unproved:?}");
             unproved.len()
         }));
@@ -442,4 +465,19 @@ fn a_message_whose_reply_was_withheld_is_sent_again_after_a_pause() {
     let trips = sim.history();
     let retries = || trips.range(Offer::TAGS..).map(|(_, trip)| trip);
     assert!(retries().all(|trip| trip.refused.is_none()) && retries().any(|trip| trip.replied.is_some()));
+}
+
+#[test]
+fn under_the_default_count_too_no_reply_leaves_once_word_of_the_stop_could_have_come() {
+    let mut sim = working_with(1, |profile| profile.max_unproved = None);
+    sim.bureau.service_time = Duration::from_millis(200);
+    let slow = sim.offer();
+    sim.run(RTT);
+    sim.bureau.service_time = Duration::ZERO;
+    sim.detour = Box::new(|from, _, _| Some(Duration::from_millis(42) * u32::from(from == ENDPOINT)));
+    (0..4).for_each(|_| _ = sim.offer());
+    sim.run(Duration::from_millis(150));
+    assert_eq!(sim.history().values().filter(|trip| trip.counted.is_some()).count(), 4);
+    sim.run_s(5);
+    assert!(!sim.detoured.contains(&slow));
 }
