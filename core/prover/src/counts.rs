@@ -477,7 +477,7 @@ mod tests {
     #[test]
     fn a_relay_that_delays_verdicts_never_lowers_a_count() {
         let (mut random, mut outlasted) = (StdRng::seed_from_u64(902), 0);
-        for _ in 0..2000 {
+        for _ in 0..5000 {
             let (diverted, longest_ms) = (random.random_range(0.02..0.3), random.random_range(1..120));
             let (mut parts, mut largest, mut by_rule, mut verdicts) = (0_u64, 1_u32, Vec::new(), Vec::new());
             for ms in 0..300 {
@@ -506,6 +506,6 @@ mod tests {
             }
             outlasted += u32::from(counts.unproved > fading().unproved + 4);
         }
-        assert!(outlasted > 200, "counts faded in only {outlasted} runs");
+        assert!(outlasted > 500, "counts faded in only {outlasted} runs");
     }
 }

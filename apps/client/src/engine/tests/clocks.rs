@@ -290,6 +290,7 @@ fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
     assert!((62..122).all(|seed| proved(seed, false) > 500));
     // With so little slack, one run proves anything from 85 to 220 by its draws alone.
     let each = Vec::from_iter((62..122).map(|seed| proved(seed, true)));
+    assert!(each.iter().filter(|count| **count > 150).count() > 30, "{each:?}");
     assert!(each.iter().sum::<usize>() / 60 > 150 && each.iter().all(|count| *count > 50), "{each:?}");
 }
 
