@@ -17,6 +17,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use rand::Rng;
 
+use super::level::Level;
 use crate::turn::Turn;
 
 /// The time over which her usual rate of offers is taken, and the cells a second that she needs beside them.
@@ -31,7 +32,7 @@ const FIRST_CELLS: f32 = 6.5;
 /// No queue cuts her rate below this, or one who sends seldom could not find out that it has passed.
 const LEAST_PER_S: f32 = 1.0;
 /// A shorter queue than this may be her own, at a small relay.
-const CROWD_QUEUE: Duration = Duration::from_millis(12);
+pub(super) const CROWD_QUEUE: Duration = Duration::from_millis(12);
 /// A queue of this length halves her rate. Answers that come within the second time met the same one.
 const HALVING_S: f32 = 0.05;
 const ONE_QUEUE: Duration = Duration::from_millis(200);
@@ -48,8 +49,9 @@ const OVERLOADED_S: f32 = 1.0;
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// A queue stands once so many answers in a row have met it, over at least this time. Jitter and hiccups let some by.
 const STANDING: (u32, Duration) = (12, Duration::from_secs(2));
+const BETWEEN_TRACES: Duration = Duration::from_secs(1);
 /// A link's ordinary jitter is shorter than this.
-const LONG_QUEUE: Duration = Duration::from_millis(100);
+pub(super) const LONG_QUEUE: Duration = Duration::from_millis(100);
 /// How long it waits for any answer at all. By then an overload would have let one through.
 const AWAITS: Duration = Duration::from_millis(1_200);
 /// How long she leaves a relay alone that has shed her, on average.
@@ -83,10 +85,14 @@ pub struct Allowance {
     /// Until then she has lately met a queue.
     wary_until: Stamp,
     last_queue: Duration,
+    level: Level,
     /// How many of the latest answers in a row met one, however short, and when the first came.
     in_a_row: Option<(u32, Stamp)>,
     /// Until then she has lately met one that stands, or an overload's long one.
     swamped_until: Stamp,
+    /// The latest such queue, and when she may next ask whether it is before her entry.
+    swamping: Duration,
+    trace_at: Stamp,
     /// Until then nothing but messages leaves.
     quiet_until: Stamp,
     per_s: f32,
@@ -123,6 +129,22 @@ impl Allowance {
     /// Whether the network's queues may be why her claims are not saved.
     pub fn is_swamped(&self, now: Stamp) -> bool {
         now < self.swamped_until
+    }
+
+    /// Whether to ping her entry now, to learn where the queue is.
+    pub fn traces_queue(&mut self, turn: &mut Turn) -> bool {
+        let traces = self.is_swamped(turn.now) && turn.reached(self.trace_at) && self.take(turn);
+        if traces {
+            self.trace_at = turn.after(BETWEEN_TRACES);
+        }
+        traces
+    }
+
+    /// Takes the queue that a ping of her entry met. If that is all of the queue, it is her own link's and swamps nobody else.
+    pub fn entry_answered(&mut self, queue: Duration) {
+        if queue >= self.swamping && std::mem::take(&mut self.swamped_until) != Stamp::default() {
+            self.in_a_row = None;
+        }
     }
 
     pub fn is_in_force(&self, now: Stamp) -> bool {
@@ -215,7 +237,7 @@ impl Allowance {
     /// Takes word of an answer that met so long a queue.
     pub fn answered(&mut self, queue: Duration, now: Stamp) {
         self.update(now);
-        if queue.is_zero() {
+        if queue.is_zero() || self.level.is_shift(queue, now) {
             if self.is_in_force(now) && self.saved < 1.0 {
                 self.per_s += 1.0 / self.caution_s.max(LEAST_CAUTION_S);
             }
@@ -245,7 +267,7 @@ impl Allowance {
         self.in_a_row = (!queue.is_zero()).then_some((count.saturating_add(1), since));
         let stands = self.in_a_row.is_some_and(|(count, since)| count >= STANDING.0 && since + STANDING.1 <= now);
         if stands && queue > CROWD_QUEUE || queue > LONG_QUEUE && now < self.overloaded_until {
-            self.swamped_until = now + REMEMBERED;
+            (self.swamped_until, self.swamping) = (now + REMEMBERED, queue);
         }
     }
 

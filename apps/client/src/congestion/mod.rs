@@ -3,6 +3,7 @@
 pub mod allowance;
 pub mod backlog;
 pub mod lateness;
+mod level;
 mod look;
 pub mod own_link;
 pub mod pace;

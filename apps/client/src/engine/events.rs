@@ -100,6 +100,11 @@ impl Core {
                 {
                     chooser.pinged(&mut proving.choice, hop, micros(rtt));
                 }
+                if hop == 0
+                    && let Some(least) = self.progress.chooser().and_then(|it| it.least_ping(&circuit.relays[0]))
+                {
+                    self.traffic.allowance.entry_answered(rtt.saturating_sub(least));
+                }
                 if rtt <= circuit.rtt() {
                     self.traffic.lateness.prompt(turn.now);
                 }

@@ -191,6 +191,11 @@ impl Core {
         let bar = self.bar(turn);
         let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause));
         self.report(&ready, bar.is_some(), turn);
+        if let (Err(Refusal::OutboxFull(_)), Some(active)) = (&ready, self.circuits.in_role(Role::Active))
+            && self.traffic.allowance.traces_queue(turn)
+        {
+            self.circuits[active].wire.ping(0);
+        }
         match ready.as_ref().ok().and_then(|&id| self.circuits[id].path()) {
             Some(path) => self.traffic.pace.follow(path),
             None => self.offers.backlog.hold(),

@@ -194,16 +194,17 @@ fn on_a_network_that_queues_she_stops_sending_what_is_not_saved() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down() {
+fn a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down() {
     for log_down in [false, true] {
         let mut sim = usual(7);
         (sim.bureau.log_down, sim.slow) = (log_down, Some((CLIENT, 20..=24)));
+        let start = sim.now;
         sim.load(40, USUAL_PER_S);
         let is_held = |trip: &Trip| matches!(trip.refused, Some(Refusal::OutboxFull(_)));
         let held = sim.history().values().filter(|trip| is_held(trip)).count();
-        assert!(held == 0 || log_down);
-        assert_eq!(held, 0, "a known issue: she takes it for the network's");
+        assert_eq!(held, 0);
+        let sent = sent_since(&sim, start).len();
+        assert!(sent > 32 * USUAL_PER_S as usize, "{sent}");
     }
 }
 
@@ -274,4 +275,34 @@ fn a_lone_message_waits_for_an_overload_to_pass() {
         sim.run_s(12);
         assert!(sim.history()[&tag].is_proved(), "seed {seed}");
     }
+}
+
+/// The largest share of her messages that is refused, as she speeds up and her route turns 10 ms longer each way and back.
+fn refused_for_shifts(jitter: Duration) -> f64 {
+    let share = |(seed, every_s)| {
+        let mut sim = usual(seed);
+        sim.last_mile.1 = jitter;
+        sim.load(10, USUAL_PER_S);
+        let before = sim.history().len();
+        for turn in 0..12 / every_s {
+            sim.slow = (turn % 2 == 1).then_some((ENDPOINT, 20..=20));
+            sim.load(every_s, 8.0 * USUAL_PER_S);
+        }
+        sim.run_s(12);
+        let trips = sim.history();
+        trips.values().filter(|trip| trip.refused.is_some()).count() as f64 / (trips.len() - before) as f64
+    };
+    (490..494).flat_map(|seed| [(seed, 1), (seed, 6)]).map(share).fold(0.0, f64::max)
+}
+
+#[test]
+fn small_shifts_in_delay_get_no_message_refused_of_one_that_has_sped_up() {
+    assert_eq!([0, 300].map(Duration::from_micros).map(refused_for_shifts), [0.0; 2]);
+}
+
+/// No two answers are late by the same time, so she takes each rise for a queue of her own making.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_small_shifts_in_delay_get_few_messages_refused_on_a_link_with_jitter() {
+    assert!(refused_for_shifts(Duration::from_millis(2)) < 0.05, "a known issue");
 }

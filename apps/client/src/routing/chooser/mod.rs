@@ -274,6 +274,10 @@ impl Chooser {
         }
     }
 
+    pub fn least_ping(&self, relay: &alibi_base::PublicKey) -> Option<Duration> {
+        self.pings.least_us_to(relay.into()).map(crate::turn::time)
+    }
+
     /// Takes word that a circuit has passed its probes.
     pub fn accepted(&mut self, choice: &Choice) {
         self.memory.guards.adopt(choice.relays[0]);
