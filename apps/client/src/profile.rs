@@ -23,7 +23,7 @@ pub struct Profile {
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
-    /// Her consent to start through a relay in a forbidden region, if no other answers. It sees her address, and no payload.
+    /// Her consent to start through a relay in a forbidden region, if she knows no other. It sees her address, and no payload.
     pub start_anywhere: bool,
     /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
     pub purpose: Purpose,
@@ -51,7 +51,7 @@ pub enum Bureaus {
 #[derive(Clone)]
 pub struct Hiding {
     pub policy: Policy,
-    /// One may, if no other that she knows answers.
+    /// One may, if she knows no other.
     pub yields: bool,
 }
 

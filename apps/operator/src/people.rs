@@ -77,7 +77,10 @@ impl Session {
         let (network, view) = self.present_keys().await?;
         check_people(&view.roster, names)?;
         let draws =
-            Vec::from_iter(names.iter().take(DRAWS).map(|_| Contacts::sample(view.entries.values(), rand::random())));
+            Vec::from_iter(names.iter().take(DRAWS).map(|_| Contacts {
+                snapshot: view.number(),
+                ..Contacts::sample(view.entries.values(), rand::random())
+            }));
         if let Some(contacts) = draws.iter().find(|contacts| !contacts.suffice()) {
             let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
             bail!(

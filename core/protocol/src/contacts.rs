@@ -26,6 +26,9 @@ pub struct Contacts {
     /// An endpoint's plain list leaves these out, and [`Self::to_bytes`] does not.
     #[serde(skip)]
     pub operators: Operators,
+    /// The snapshot that an invitation's are from. It is 0 for any others, and in those of releases up to 0.7.0.
+    #[serde(skip)]
+    pub snapshot: u64,
 }
 
 /// The start of each volunteer's operator's key. Releases up to 0.7.0 stored none.
@@ -128,16 +131,19 @@ impl Contacts {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        codec::encode(&(self, Vec::from_iter(self.volunteers.iter().map(|(relay, _)| self.operators.get(&relay.key)))))
+        let operators = Vec::from_iter(self.volunteers.iter().map(|(relay, _)| self.operators.get(&relay.key)));
+        codec::encode(&(self, operators, self.snapshot))
     }
 
     /// Whatever follows them is ignored.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (contacts, rest): (Self, _) = codec::decode_prefix(bytes).ok()?;
-        let listed: Vec<Option<u32>> = if rest.is_empty() { Vec::new() } else { codec::decode_prefix(rest).ok()?.0 };
+        let (listed, rest): (Vec<Option<u32>>, _) =
+            if rest.is_empty() { (Vec::new(), rest) } else { codec::decode_prefix(rest).ok()? };
+        let (snapshot, _) = codec::decode_prefix(rest).unwrap_or_default();
         let operators =
             contacts.volunteers.iter().zip(listed).filter_map(|((relay, _), it)| Some((relay.key, it?))).collect();
-        Some(Self { operators, ..contacts })
+        Some(Self { operators, snapshot, ..contacts })
     }
 
     /// The entries of its volunteers, as far as `listed` has them.
@@ -180,19 +186,14 @@ impl Contacts {
             }
             bureaus.extend(kept.into_iter().cloned());
         }
-        Self {
-            volunteers: self.volunteers.clone(),
-            landmarks: self.landmarks.clone(),
-            bureaus,
-            operators: Operators::new(),
-        }
+        Self { volunteers: self.volunteers.clone(), landmarks: self.landmarks.clone(), bureaus, ..Self::default() }
     }
 
     /// These, and then whatever else the older ones name.
     pub fn before(mut self, older: &Self) -> Self {
-        let Self { mut volunteers, mut landmarks, mut bureaus, mut operators } = older.clone();
+        let Self { mut volunteers, mut landmarks, mut bureaus, mut operators, snapshot } = older.clone();
         operators.append(&mut self.operators);
-        self.operators = operators;
+        (self.operators, self.snapshot) = (operators, self.snapshot.max(snapshot));
         for relays in [&mut volunteers, &mut landmarks] {
             relays
                 .retain(|(it, _)| self.volunteers.iter().chain(&self.landmarks).all(|(known, _)| known.key != it.key));

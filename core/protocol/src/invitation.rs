@@ -82,7 +82,7 @@ mod tests {
             directory: vec![],
             witnesses: None,
         };
-        let invitation = Invitation::new(&key, network, Contacts::default());
+        let invitation = Invitation::new(&key, network, Contacts { snapshot: 300, ..Contacts::default() });
         let text = invitation.to_string();
         let folded = format!("\u{feff}> <{}\r\n> {}>.\n", &text[..40], &text[40..]);
         assert!(folded.parse::<Invitation>().is_ok_and(|read| read == invitation));

@@ -102,7 +102,7 @@ fn join_again(
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
     match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
-        Ok(()) => reporter.start_from(&contacts)?,
+        Ok(()) => reporter.take_hosts(contacts, &Contacts::default(), hidden_from)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
             redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
         }

@@ -72,6 +72,11 @@ struct StoredContacts {
     kinds_known: bool,
     #[serde(default)]
     operators: Operators,
+    #[serde(default)]
+    snapshot: u64,
+    /// Whether she has forgotten every volunteer but these.
+    #[serde(default)]
+    are_all: bool,
     /// The hashes of the stored lists that these replace. A program that was running may write its own again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     replaced: Vec<Hash>,
@@ -80,8 +85,8 @@ struct StoredContacts {
 }
 
 impl From<StoredContacts> for Contacts {
-    fn from(StoredContacts { kinds_known, operators, mut contacts, .. }: StoredContacts) -> Self {
-        contacts.operators = operators;
+    fn from(StoredContacts { kinds_known, operators, snapshot, mut contacts, .. }: StoredContacts) -> Self {
+        (contacts.operators, contacts.snapshot) = (operators, snapshot);
         if !kinds_known && contacts.volunteers.len() == 1 {
             contacts.landmarks.append(&mut contacts.volunteers);
         }
@@ -158,7 +163,7 @@ impl Reporter {
     }
 
     pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
-        write_contacts(&contacts_path(&self.home), &self.contacts, Vec::new())
+        write_contacts(&contacts_path(&self.home), &self.contacts, Vec::new(), false)
     }
 
     /// What the latest command that connected was told, and then whatever else her invitation names.
@@ -173,8 +178,9 @@ impl Reporter {
 
     /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
     fn first_contacts(&self) -> Arc<Contacts> {
-        read_contacts(&found_path(&self.home))
-            .map_or(self.contacts.clone(), |found| found.before(&self.contacts).into())
+        let path = found_path(&self.home);
+        let are_all = read::<StoredContacts>(&path).is_ok_and(|found| found.are_all);
+        read_contacts(&path).map_or(self.contacts.clone(), |found| merged(found, &self.contacts, are_all).into())
     }
 
     /// Whether a later invitation or a landmark has given her hosts in place of this stored list.
@@ -184,10 +190,15 @@ impl Reporter {
     }
 
     /// Makes these the contacts that her next command starts from.
-    pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
+    pub(crate) fn start_from(&self, contacts: &Contacts, are_all: bool) -> anyhow::Result<()> {
         let stored = store::peek_all(&self.home.data())?;
         let lists = stored.iter().filter_map(|values| values.get(&(self.identity.public(), Slot::Contacts)));
-        write_contacts(&found_path(&self.home), contacts, lists.map(|list| Hash::of_parts(&[list])).collect())?;
+        write_contacts(
+            &found_path(&self.home),
+            contacts,
+            lists.map(|list| Hash::of_parts(&[list])).collect(),
+            are_all,
+        )?;
         let (mut store, _) = Store::open(&self.home.data(), || {})?;
         store.write(self.identity.public(), Slot::Contacts, Some(contacts.to_bytes()), true);
         store.close().context(Refusal::Storage)
@@ -254,12 +265,20 @@ fn found_path(home: &Home) -> PathBuf {
     home.path().join("found.toml")
 }
 
-fn write_contacts(path: &Path, contacts: &Contacts, replaced: Vec<Hash>) -> anyhow::Result<()> {
+/// The `new` contacts and then the `older`, but for its volunteers if the new ones `are_all`.
+pub(super) fn merged(new: Contacts, older: &Contacts, are_all: bool) -> Contacts {
+    let volunteers = if are_all { Vec::new() } else { older.volunteers.clone() };
+    new.before(&Contacts { volunteers, ..older.clone() })
+}
+
+fn write_contacts(path: &Path, contacts: &Contacts, replaced: Vec<Hash>, are_all: bool) -> anyhow::Result<()> {
     write(
         path,
         &StoredContacts {
             kinds_known: true,
             replaced,
+            are_all,
+            snapshot: contacts.snapshot,
             operators: contacts.operators.clone(),
             contacts: contacts.clone(),
         },
@@ -307,6 +326,32 @@ mod tests {
     }
 
     #[test]
+    fn new_volunteers_replace_the_old_only_if_she_needs_her_consent_for_all_of_them() {
+        for (yields, claimed, kept) in [(true, "39.9,116.4", 1), (false, "39.9,116.4", 2), (true, "50.9,7.0", 2)] {
+            let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+            let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, settings) = Default::default();
+            let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+            let [old, new] = [(1, "50.9,7.0"), (2, claimed)].map(|(number, place)| {
+                let relay =
+                    Peer { key: alibi_base::PublicKey([number; 32]), address: ([10, 0, 0, number], 9000).into() };
+                Contacts {
+                    volunteers: vec![(relay, place.parse().unwrap())],
+                    snapshot: number.into(),
+                    ..Contacts::default()
+                }
+            });
+            let reporter =
+                Reporter { home: Home::new(folder.path()), identity, network, contacts: old.into(), settings };
+            let hiding = Hiding { policy: Policy::new(["CN".parse().unwrap()], false), yields };
+            reporter.take_hosts(new, &reporter.contacts, Some(&hiding)).unwrap();
+            assert_eq!(
+                (reporter.all_contacts().unwrap().volunteers.len(), reporter.first_contacts().snapshot),
+                (kept, 2)
+            );
+        }
+    }
+
+    #[test]
     fn a_relay_that_was_only_guessed_to_be_a_volunteer_is_no_entry() {
         let folder = tempfile::tempdir().unwrap();
         let (path, key) = (folder.path().join("contacts.toml"), Identity::from_seed([1; 32]).public());
@@ -314,7 +359,7 @@ mod tests {
         let contacts = Contacts { volunteers: vec![relay], ..Contacts::default() };
         write(&path, &contacts).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), Contacts { landmarks: vec![relay], ..Contacts::default() });
-        write_contacts(&path, &contacts, Vec::new()).unwrap();
+        write_contacts(&path, &contacts, Vec::new(), false).unwrap();
         assert_eq!(read_contacts(&path).unwrap(), contacts);
     }
 }

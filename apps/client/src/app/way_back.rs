@@ -10,7 +10,7 @@ use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
-use super::reporter::contacts_path;
+use super::reporter::{contacts_path, merged};
 use crate::platform::address;
 use crate::platform::nat64::{self, Prefix};
 use crate::routing::dial::outside;
@@ -66,7 +66,7 @@ pub fn find_hosts(
         if !volunteers.is_empty() && !bureaus.is_empty() {
             let is_unnamed = |name: &str| entries.iter().all(|entry| entry.endpoint_name() != Some(name));
             bureaus.extend(contacts.bureaus.iter().filter(|known| is_unnamed(&known.name)).cloned());
-            return Ok(Contacts { volunteers, bureaus, operators, landmarks: contacts.landmarks.clone() });
+            return Ok(Contacts { volunteers, bureaus, operators, ..contacts.clone() });
         }
     }
     ensure!(is_answered, "no landmark answers either, so this network is down or blocks UDP; try another");
@@ -92,6 +92,23 @@ impl Reporter {
         let known = self.all_contacts()?;
         let found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
         // The landmark may be cut off from the directory, and know less than she does.
-        self.start_from(&found.before(&known))
+        self.take_hosts(found, &known, hidden_from)
+    }
+
+    /// Has her next command start from the `new` contacts, and then the `older`. But if only her consent lets her call any of
+    /// the new volunteers, she forgets all others: one outside her regions would rule that consent out, however long dead.
+    pub(super) fn take_hosts(
+        &self,
+        new: Contacts,
+        older: &Contacts,
+        hidden_from: Option<&Hiding>,
+    ) -> anyhow::Result<()> {
+        let needs_consent =
+            |it: &Hiding| it.yields && outside(Some(&it.policy), new.volunteers.iter().copied()).is_empty();
+        let are_all = hidden_from.is_some_and(needs_consent);
+        if are_all {
+            self.forget_plans()?;
+        }
+        self.start_from(&merged(new, older, are_all), are_all)
     }
 }

@@ -90,8 +90,6 @@ pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
     hidden_from: Option<Hiding>,
-    /// Whether every door has been silent, since a circuit was last open.
-    are_doors_dead: bool,
     /// The volunteers outside that policy's regions. No packet goes to any other relay.
     doors: Vec<Contact>,
     /// Volunteers of her earlier plans, which stand in for the contacts that her policy takes away.
@@ -136,7 +134,6 @@ impl Dialer {
             invited,
             cached,
             hidden_from,
-            are_doors_dead: false,
             doors: Vec::new(),
             spares: None,
             shut_in: None,
@@ -164,7 +161,8 @@ impl Dialer {
 
     /// Takes the relays of her earlier plans.
     pub fn stand_by<'a>(&mut self, planned: impl Iterator<Item = &'a Entry> + Clone) {
-        if self.doors.len() < self.volunteers().count() {
+        let policy = self.hidden_from.as_ref().map(|hiding| &hiding.policy);
+        if outside(policy, self.volunteers()).len() < self.volunteers().count() {
             self.spares = Some(Contacts::naming(planned.filter(|relay| !relay.is_anchor())).into());
             self.find_doors();
         }
@@ -179,15 +177,12 @@ impl Dialer {
             }
         }
         doors.truncate(self.volunteers().count());
-        if self.may_yield() && (doors.is_empty() || self.are_doors_dead) {
+        // Silence is no reason to yield: only by showing her address could she tell dead relays from a dead link.
+        if doors.is_empty() && self.hidden_from.as_ref().is_some_and(|hiding| hiding.yields) {
             doors = self.volunteers().collect();
         }
         self.shut_in = policy.filter(|_| doors.is_empty()).map(|policy| self.why_shut_in(policy).into());
         self.doors = doors;
-    }
-
-    fn may_yield(&self) -> bool {
-        self.hidden_from.as_ref().is_some_and(|hiding| hiding.yields)
     }
 
     /// No other relay would help if she forbids every bureau too.
@@ -289,15 +284,6 @@ impl Dialer {
         racing: impl Iterator<Item = &'a [PublicKey]>,
         turn: &mut Turn,
     ) -> Option<Route> {
-        let calls = &self.lanes[link as usize].roll_call;
-        if self.may_yield()
-            && !self.are_doors_dead
-            && calls.has_tried(turn.now)
-            && !self.lanes.iter().any(|lane| lane.roll_call.is_answered())
-        {
-            self.are_doors_dead = true;
-            self.hide_from(self.hidden_from.clone());
-        }
         let volunteers = of_family(self.doors.iter().copied(), call.ipv6_only);
         let (cached, lane) = (&self.cached, &mut self.lanes[link as usize]);
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
@@ -388,9 +374,11 @@ impl Dialer {
             lane.attempts = 0;
         }
         (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
-        if std::mem::take(&mut self.are_doors_dead) {
-            self.find_doors();
-        }
+    }
+
+    /// Whether any volunteer answered at once, since a circuit was last open.
+    pub fn had_quick_answer(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.roll_call.was_quick)
     }
 
     /// Whether an endpoint has turned her key away, which it does only on the directory's word.

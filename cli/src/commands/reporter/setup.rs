@@ -59,7 +59,7 @@ pub struct Defaults {
     /// Take that statement back
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
-    /// Let a relay in a forbidden region see your address, if no other that you know answers. It gets no payload
+    /// Let a relay in a forbidden region see your address, if you know no other. It gets no payload
     #[arg(long)]
     start_anywhere: bool,
     /// Take that consent back

@@ -214,14 +214,23 @@ fn her_first_circuit_has_no_two_relays_of_one_operator() {
 }
 
 #[test]
-fn her_consent_counts_only_once_no_other_relay_answers() {
-    let mut sim = with_volunteers_in_a_forbidden_country(1, 6, true);
-    sim.dead = (ENDPOINT..=ENDPOINT).collect();
-    assert!(sim.try_one().refused.is_some() && sim.shown_to.iter().all(|&node| node >= 6));
-    let mut sim = with_volunteers_in_a_forbidden_country(1, 6, true);
-    sim.dead = (6..RELAYS).collect();
-    sim.run_s(10);
-    assert!(sim.core.leases.snapshot().is_some());
+fn her_consent_does_not_count_while_she_knows_a_relay_elsewhere_whatever_is_silent() {
+    for (has_sent, silent) in
+        [false, true].into_iter().flat_map(|it| [(it, ENDPOINT..ENDPOINT + 1), (it, 0..RELAYS), (it, 6..RELAYS)])
+    {
+        let mut sim = with_volunteers_in_a_forbidden_country(1, 6, true);
+        let abroad = sim.bureau.listed[..6].iter_mut().filter(|relay| !relay.is_anchor());
+        abroad.for_each(|relay| relay.kind = Kind::Volunteer { claimed: place("39.9,116.4"), ipv6: None });
+        sim.bureau.planned = sim.bureau.listed[..RELAYS].to_vec();
+        sim.bureau.routes.retain(|route| route.iter().all(|&relay| relay >= 6));
+        assert!(!has_sent || sim.try_one().is_proved());
+        sim.dead = silent.clone().collect();
+        sim.load(30, 1.0);
+        sim.dead.clear();
+        sim.run_s(30);
+        assert!(sim.try_one().is_proved());
+        assert!(sim.shown_to.iter().all(|&node| node >= 6), "{silent:?}: {:?}", sim.shown_to);
+    }
 }
 
 #[test]

@@ -185,7 +185,7 @@ impl Sim {
             hint: Some(place("52.52,13.40").into()),
             timing: Timing::Own,
             bureaus: crate::Bureaus::one("paris"),
-            contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
+            contacts: Arc::new(Contacts { snapshot: bureau.snapshot, ..Contacts::sample(bureau.listed.iter(), seed) }),
             policy: Policy::new(["CN".parse().unwrap()], false),
             start_anywhere: false,
             max_unproved: Some(3),
