@@ -204,7 +204,7 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
 }
 
 #[test]
-fn a_connection_outlasts_a_silence_of_both_instances_but_not_the_death_of_its_own() {
+fn a_connection_outlasts_a_silence_of_either_instance_or_both_but_not_a_restart_of_its_own() {
     let (mut network, instances) = (Network::start(), [ENDPOINT, "endpoint-7401"]);
     add_endpoint(&mut network, "paris", 2, &format!("services.echo.address = \"{}\"", echo_service()));
     let (_proxy, address) = start(&network, "blip");
@@ -218,14 +218,27 @@ fn a_connection_outlasts_a_silence_of_both_instances_but_not_the_death_of_its_ow
         instances.iter().for_each(|name| network.signal(name, Signal::CONT));
         connection.read_exact(&mut [0]).unwrap();
     }
-    let was_reset = instances.iter().any(|name| {
+    // Her key picks her instance, so each is silent in turn. What waits for it must leave the window to a new connection.
+    let (bulk, mut echoed) = (vec![7; 200_000], vec![0; 200_000]);
+    for name in instances {
+        network.signal(name, Signal::STOP);
+        connection.write_all(&bulk).unwrap();
+        let mut other = eventually("another instance serves", || {
+            Some(by_name(&address, "echo")).filter(|it| it.1 == SUCCEEDED).ok_or(())
+        })
+        .0;
+        other.write_all(&bulk).and_then(|()| other.read_exact(&mut echoed)).unwrap();
+        network.signal(name, Signal::CONT);
+        connection.read_exact(&mut echoed).unwrap();
+        echoes(&mut other).unwrap();
+        network.await_status("2 endpoints");
+    }
+    for name in instances {
         network.kill(name);
-        let was_reset = echoes(&mut connection).is_err_and(|error| error.kind() == ErrorKind::ConnectionReset);
         network.start_node(name);
         network.await_status("2 endpoints");
-        was_reset
-    });
-    assert!(was_reset);
+    }
+    assert_eq!(echoes(&mut connection).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Lateness {
     by: Duration,
     queued_until: Stamp,
     prompt_until: Stamp,
+    /// Whether her latest circuit took seconds to open, and nothing has been prompt since.
+    pub is_crawling: bool,
 }
 
 impl Lateness {
@@ -43,7 +45,7 @@ impl Lateness {
 
     /// Takes word that a ping or a create was answered as soon as was expected.
     pub fn prompt(&mut self, now: Stamp) {
-        self.prompt_until = now + QUICK_FOR;
+        (self.prompt_until, self.is_crawling) = (now + QUICK_FOR, false);
     }
 
     /// Takes the time in which a circuit has opened.
@@ -67,6 +69,6 @@ impl Lateness {
 
     /// A round trip was Proved.
     pub fn in_time(&mut self) {
-        self.by = self.by * 2 / 3;
+        (self.by, self.is_crawling) = (self.by * 2 / 3, false);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::LinkId;
 use alibi_onion::client::Route;
 use alibi_protocol::advice::{Answer, Cause, Refusal};
@@ -109,23 +109,8 @@ impl Core {
         self.take_refuge_from(asker, turn)
     }
 
-    /// Gives the instance that has her programs' connections one more try, once she has a circuit to another. Its
-    /// silence may have been the way's, and the first step to reach the other would end them.
-    pub(super) fn return_to_streams(&mut self, turn: &mut Turn) {
-        let Some(theirs) = self.streams.of_programs() else { return };
-        if !self.streams.has_returned
-            && self.circuits.in_role(Role::Active).is_some_and(|id| self.circuits[id].endpoint != theirs)
-            && !self.renewal.gives_none(theirs)
-            && self.prospects.try_again(theirs)
-        {
-            self.streams.has_returned = true;
-            self.turn_to(theirs, turn);
-            turn.after(Duration::ZERO);
-        }
-    }
-
     /// Returns whether it is in the same place as the last.
-    fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
+    pub(super) fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
         self.leave_all(turn);
         let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
         let same_place = self.progress.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
@@ -250,6 +235,12 @@ impl Core {
         Some((proving.hops.clone(), proving.choice))
     }
 
+    pub(super) fn route_by(&self, hops: &[Entry], endpoint: Peer) -> Route {
+        let entry = hops[0].as_entry(self.is_ipv6_only()).unwrap_or(hops[0].peer());
+        let peers = [entry].into_iter().chain(hops[1..].iter().map(Entry::peer)).chain([endpoint]);
+        Route::new(Vec::from_iter(peers.map(Into::into)))
+    }
+
     /// Spends no more time on a silent instance. She goes to the next by the `way` that led to this one, since the
     /// relays of her contacts and of her plan may have died unseen, and a new route may not prove.
     pub(super) fn leave_instance(&mut self, endpoint: PublicKey, way: Option<Way>, turn: &mut Turn) {
@@ -260,9 +251,7 @@ impl Core {
         self.progress.enter(Activity::Free);
         let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
         let Some(((hops, choice), next)) = way.zip(next) else { return };
-        let entry = hops[0].as_entry(self.is_ipv6_only()).unwrap_or(hops[0].peer());
-        let peers = [entry].into_iter().chain(hops[1..].iter().map(Entry::peer)).chain([next]);
-        let mut route = Route::new(Vec::from_iter(peers.map(Into::into)));
+        let mut route = self.route_by(&hops, next);
         if self.turn_to(next.key, turn) {
             route.expected_rtt = choice.predicted_rtt() + self.traffic.lateness.get();
             self.progress.enter(Activity::Drawn { hops, choice });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_onion::LinkId;
 use alibi_protocol::Up;
 use alibi_records::receipts::Link;
 
@@ -20,6 +21,20 @@ const CONTACTS_WAIT: Duration = Duration::from_secs(5);
 const LULL_WAIT: Duration = Duration::from_secs(2);
 /// Volunteers leave and instances are added while a client runs.
 const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
+
+/// It borrows only what it needs of the core, so that the dialler can change meanwhile.
+macro_rules! call {
+    ($core:expr, $bureaus:expr) => {
+        Call {
+            from: $core.profile.hint.map(|hint| *hint),
+            policy: &$core.profile.policy,
+            bureaus: $bureaus,
+            ipv6_only: $core.is_ipv6_only(),
+            suspects: $core.progress.chooser.as_ref().map(|it| &it.suspects),
+            newest_used: $core.leases.newest(),
+        }
+    };
+}
 
 impl Core {
     /// Dials while no circuit is open, and otherwise closes those that are of no more use.
@@ -53,14 +68,32 @@ impl Core {
         if self.renewal.gives_none(self.circuits[control].endpoint) && !self.others_to_ask(turn.now).is_empty() {
             return self.dial(&self.others_to_ask(turn.now), turn);
         }
+        if self.renewal.gives_none(self.circuits[control].endpoint) {
+            self.seek_successor(control, turn);
+        } else {
+            self.dialer.end_search(turn);
+        }
         let answers_due = self.renewal.is_asking()
             || self.lacks_lease(turn.now).is_some()
             || self.dialer.stale && self.dialer.contacts_due > Some(turn.now);
         for circuit in self.circuits.iter_mut().filter(|circuit| circuit.id() != control) {
             let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
-            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited && !circuit.is_watched() {
+            let is_used = circuit.has_flights()
+                || circuit.is_watched()
+                || circuit.is_call
+                || self.calls.asked.is_some_and(|(via, _)| via == circuit.id());
+            if circuit.role == Role::Spare && !is_used && !awaited {
                 circuit.close();
             }
+        }
+    }
+
+    /// Her instance may give no lease because it was revoked, and then it never names the one that has replaced it.
+    fn seek_successor(&mut self, control: LinkId, turn: &mut Turn) {
+        let (call, circuit) = (call!(self, &[]), &self.circuits[control]);
+        let link = circuit.link();
+        if let Some(route) = self.dialer.search(&call, circuit.entry, link, turn) {
+            self.call(&route, link, turn);
         }
     }
 
@@ -84,13 +117,9 @@ impl Core {
         }
         let racing =
             self.circuits.iter().filter(|it| it.role == Role::Spare && it.link() == link).map(|it| &it.relays[..]);
-        let policy = &self.profile.policy;
-        let (from, suspects) =
-            (self.profile.hint.map(|hint| *hint), self.progress.chooser.as_ref().map(|it| &it.suspects));
-        let newest_used = self.leases.newest();
-        let call = Call { from, policy, bureaus, ipv6_only: self.is_ipv6_only(), suspects, newest_used };
+        let call = call!(self, bureaus);
         // A client that asks for nothing has no use for the network.
-        let needed = policy.check().is_ok() || !self.outbox.is_empty();
+        let needed = call.policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
             && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)
@@ -119,6 +148,9 @@ impl Core {
     /// A bootstrap circuit that answers when nothing did shows that the network is back, unless it was only queueing.
     pub(super) fn mind_comeback(&mut self, now: Stamp) {
         let answering = self.circuits.iter().find(|it| it.is_open() && !it.health.is_silent());
+        if self.dialer.is_cut_off {
+            self.dialer.back_at = now;
+        }
         let is_back = std::mem::replace(&mut self.dialer.is_cut_off, answering.is_none())
             && answering.is_some_and(|circuit| circuit.proving.is_none())
             && !self.traffic.allowance.has_met_queue(now);

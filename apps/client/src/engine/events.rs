@@ -20,6 +20,9 @@ use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::turn::{Turn, micros};
 
+/// No distance explains a circuit that takes longer to open.
+const CRAWL: Duration = Duration::from_secs(2);
+
 impl Core {
     /// Handles the circuits' events. Returns whether any of them calls for more decisions.
     pub(super) fn drain(&mut self, turn: &mut Turn) -> bool {
@@ -46,9 +49,14 @@ impl Core {
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.prospects.ails(circuit.endpoint, is_ailing, turn.now);
-                self.dialer.connected(turn);
                 self.traffic.lateness.opened(circuit.rtt());
+                // If relays answer at once, a long time was spent waiting for a hop that was silent.
+                self.traffic.lateness.is_crawling = circuit.built + CRAWL < turn.now && !self.dialer.had_quick_answer();
+                self.dialer.connected(turn);
                 let endpoint = circuit.endpoint;
+                if std::mem::take(&mut circuit.is_call) {
+                    self.call_answered(id, turn);
+                }
                 self.bureau_was_silent &= !self.is_her_bureau(endpoint);
                 if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(endpoint) {
                     self.renewal.ask_again();
@@ -125,6 +133,11 @@ impl Core {
 
     fn hear(&mut self, id: LinkId, message: Down, turn: &mut Turn) {
         match message {
+            Down::Lease(lease) if self.calls.asked == Some((id, lease.nonce)) => {
+                self.return_if_listed(id, &lease, turn)
+            }
+            Down::NoLease { nonce } if self.calls.asked == Some((id, nonce)) => {}
+            Down::ComeBack { .. } if self.calls.asked.is_some_and(|(via, _)| via == id) => {}
             Down::Lease(lease) => self.take_lease(id, &lease, turn),
             Down::ComeBack { after_ms } => {
                 let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
@@ -212,6 +225,9 @@ impl Core {
     }
 
     pub(super) fn closed(&mut self, id: LinkId, ending: &Ending, turn: &mut Turn) {
+        if self.circuits[id].is_call {
+            return self.circuits[id].role = Role::Gone;
+        }
         let far_end = self.circuits[id].relays.len();
         if let Ending::Hop { hop, cause: Cause::Silent } = *ending {
             self.traffic.lateness.timed_out(hop == far_end, turn.now);

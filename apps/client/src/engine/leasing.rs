@@ -10,7 +10,7 @@ use alibi_protocol::{Lease, Up};
 use super::state::Core;
 use crate::Refusal;
 use crate::routing::chooser::Ending;
-use crate::routing::circuit::Circuit;
+use crate::routing::circuit::{Circuit, Proving};
 use crate::routing::progress::Activity;
 use crate::routing::renewal::{Needs, Usage};
 use crate::turn::Turn;
@@ -23,9 +23,14 @@ const DISAGREEMENT: Duration = Duration::from_secs(1);
 impl Core {
     /// A circuit that may carry payload, and that the lease in hand will not serve.
     pub(super) fn lacks_lease(&self, now: Stamp) -> Option<&Circuit> {
-        let is_served = |ages: Option<[Duration; 2]>| ages.is_some_and(|[own, far]| far < own + DISAGREEMENT);
-        let mut open = self.circuits.chosen().filter(|(circuit, _)| circuit.is_open());
-        open.find(|(it, proving)| !is_served(self.leases.ages_on(&proving.course, &it.wire, now))).map(|(it, _)| it)
+        // Renewals go by the age of the latest lease, which may be another instance's.
+        let serves = |[own, far]: [Duration; 2], from| {
+            far < own + DISAGREEMENT && (own < FAILING_READ || self.leases.is_from(from))
+        };
+        let is_served = |(it, proving): &(&Circuit, &Proving)| {
+            self.leases.ages_on(&proving.course, &it.wire, now).is_some_and(|ages| serves(ages, it.endpoint))
+        };
+        self.circuits.chosen().find(|chosen| chosen.0.is_open() && !is_served(chosen)).map(|(it, _)| it)
     }
 
     /// The relays that payload takes, or is about to.

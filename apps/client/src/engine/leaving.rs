@@ -63,6 +63,12 @@ impl Core {
         self.circuits.ids().into_iter().for_each(|id| self.leave(id, Ending::Closed, turn));
     }
 
+    /// The same, for circuits that work, so that requests which have begun may finish.
+    pub(super) fn leave_all_gently(&mut self, turn: &mut Turn) {
+        self.circuits.iter_mut().filter(|it| it.is_chosen()).for_each(|circuit| circuit.finishes_requests = true);
+        self.leave_all(turn);
+    }
+
     /// Whether a circuit that the counts have stopped is kept, with no payload, for verdicts that may clear it.
     fn awaits_verdicts(&mut self, id: LinkId) -> bool {
         let circuit = &self.circuits[id];

@@ -5,6 +5,7 @@
 
 mod build;
 mod bureaus;
+mod calls;
 mod claims;
 mod control;
 mod events;

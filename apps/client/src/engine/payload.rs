@@ -22,6 +22,8 @@ const MOST_WAITING: usize = 1024;
 const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a message waits while excess is refused: about one cell's time on a slow link.
 const EXCESS_PATIENCE: Duration = Duration::from_millis(20);
+/// The time that a lease and a circuit may take, once the network answers again.
+const COMEBACK: Duration = Duration::from_secs(3);
 
 impl Core {
     /// Returns whether it calls for a turn.
@@ -84,19 +86,26 @@ impl Core {
         self.dialer.trouble(self.is_ipv6_only(), turn.now) == Some(Refusal::NoRelayAnswers)
     }
 
-    /// Names her bureau in place of circuits that fail, if that is where they stop. Another bureau may be serving her plans.
-    fn traced(&self, cause: Refusal) -> Refusal {
+    /// Names what is silent or slow, in place of the broken circuits or the old lease that come of that.
+    fn traced(&self, cause: Refusal, now: Stamp) -> Refusal {
+        let was_cut_off = self.dialer.is_cut_off || now < self.dialer.back_at + COMEBACK;
         let is_vague = match &cause {
             Refusal::Plan(plan) => plan.cause == Cause::ProbesFail,
+            Refusal::NoLease => was_cut_off && self.renewal.leaseless.is_empty(),
             other => *other == Refusal::NoCircuit,
         };
+        if !is_vague {
+            return cause;
+        }
         let heard = || self.circuits.iter().filter(|circuit| circuit.is_open() && !circuit.health.is_silent());
         let reaches = |hers| heard().any(|circuit| self.is_her_bureau(circuit.endpoint) == hers);
-        // Only an answer from elsewhere shows that the silence is not her own link's.
-        if is_vague && self.bureau_was_silent && reaches(false) && !reaches(true) {
-            Refusal::BureauSilent
-        } else {
-            cause
+        match self.dialer.trouble(self.is_ipv6_only(), now).filter(|_| self.dialer.is_cut_off) {
+            Some(trouble) if trouble != Refusal::NoCircuit => trouble,
+            // Another bureau may be serving her plans. Only its answers show that the silence is not her own link's.
+            _ if self.bureau_was_silent && reaches(false) && !reaches(true) => Refusal::BureauSilent,
+            _ if self.traffic.lateness.is_crawling => Refusal::RelaysAnswerLate,
+            _ if was_cut_off => Refusal::NoCircuit,
+            _ => cause,
         }
     }
 
@@ -187,9 +196,9 @@ impl Core {
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
         self.open_session(turn);
-        self.return_to_streams(turn);
         let bar = self.bar(turn);
-        let ready = bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause));
+        let ready =
+            bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause, turn.now));
         self.report(&ready, bar.is_some(), turn);
         if let (Err(Refusal::OutboxFull(_)), Some(active)) = (&ready, self.circuits.in_role(Role::Active))
             && self.traffic.allowance.traces_queue(turn)
@@ -260,7 +269,9 @@ impl Core {
         });
         let circuit = &mut self.circuits[id];
         let proving = circuit.proving.as_mut().expect("payload is cleared only where there is a proving");
-        if !attempt.may_leave(proving.memory, turn.now) {
+        if !attempt.may_leave(proving.memory, turn.now)
+            || self.streams.is_elsewhere(&attempt.offer.request, circuit.endpoint)
+        {
             return Some((attempt, Refusal::BureauChanged));
         }
         if attempt.is_message() && !self.traffic.allowance.allows_message(turn) {

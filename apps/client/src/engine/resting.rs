@@ -34,6 +34,7 @@ impl Core {
             self.progress.restart();
             self.progress.release_challenges(turn);
             self.dialer.connected(turn);
+            self.dialer.end_search(turn);
             self.dialer.resume();
             self.renewal.forget_asks();
             // She must not be refused, when she wakes, by a snapshot from before her rest.

@@ -55,6 +55,7 @@ impl Core {
             self.check_circuits(turn);
             self.mind_connections(turn);
             self.mind_comeback(now);
+            self.call_the_absent(turn);
             self.choose(turn);
             self.take_back(now);
             self.offers.refuse_unwanted(&self.streams, turn);

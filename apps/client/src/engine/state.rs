@@ -11,6 +11,7 @@ use alibi_records::credential::Credential;
 use alibi_records::receipts::{NotSaved, SessionId};
 use serde::de::DeserializeOwned;
 
+use super::calls::Calls;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use crate::attempt::PATIENCE;
@@ -65,6 +66,7 @@ pub struct Core {
     pub(super) renewal: Renewal,
     pub(super) listed: Listed,
     pub(super) prospects: Prospects,
+    pub(super) calls: Calls,
     pub(super) progress: Progress,
     pub(super) standby: standby::Search,
     pub(super) streams: OpenStreams,
@@ -158,6 +160,7 @@ impl Core {
             renewal: Renewal::default(),
             listed: Listed::default(),
             prospects: Prospects::default(),
+            calls: Calls::default(),
             progress: Progress::new(memories),
             standby: standby::Search::default(),
             streams: OpenStreams::default(),

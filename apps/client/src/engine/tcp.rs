@@ -36,7 +36,7 @@ impl Core {
     pub(super) fn mind_connections(&mut self, turn: &mut Turn) {
         match self.way.mind(&self.circuits, turn) {
             Some(Link::Tcp) => self.turn_to_tcp(),
-            Some(Link::Udp) => self.return_to_udp(turn),
+            Some(Link::Udp) => self.leave_all_gently(turn),
             None => {}
         }
         for id in Vec::from_iter(self.circuits.iter().filter(|it| it.link() == Link::Tcp).map(Circuit::id)) {
@@ -58,11 +58,6 @@ impl Core {
         self.circuits.iter_mut().filter(|it| it.link() == Link::Udp).for_each(Circuit::close);
         self.progress.restart();
         self.forget_path();
-    }
-
-    fn return_to_udp(&mut self, turn: &mut Turn) {
-        self.circuits.iter_mut().filter(|it| it.is_chosen()).for_each(|circuit| circuit.finishes_requests = true);
-        self.leave_all(turn);
     }
 
     /// A round trip's outcome, if it is final. Otherwise it is kept for the next turn. One that never left waits again.

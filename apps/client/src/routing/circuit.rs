@@ -61,10 +61,13 @@ pub struct Circuit {
     pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
-    /// Its entry, if that is reached by TCP, and whether the connection has failed.
-    pub tcp_entry: Option<Box<Peer>>,
+    pub entry: Peer,
+    link: Link,
+    /// Whether its TCP connection has failed.
     pub is_cut: bool,
-    /// Whether it is left only for a better link, so that requests which have begun may finish.
+    /// Whether it only asks if its endpoint is there, beside a circuit that works. Its failure says nothing of the network.
+    pub is_call: bool,
+    /// Whether it is left although it works, so that requests which have begun may finish.
     pub finishes_requests: bool,
 }
 
@@ -73,6 +76,7 @@ pub struct Proving {
     pub course: Course,
     pub gate: Gate,
     pub hops: Vec<Entry>,
+    pub instance: Peer,
     pub flights: HashMap<Trip, Flight>,
     /// Those of them that are timed, and wait for the word of both kernels.
     pub unsettled: Vec<(Trip, Outcome)>,
@@ -92,12 +96,14 @@ pub struct Proving {
 }
 
 impl Proving {
-    fn new(course: Course, hops: &[Entry], choice: Choice) -> Box<Self> {
+    fn new(course: Course, nodes: &[Entry], choice: Choice) -> Box<Self> {
+        let (endpoint, hops) = nodes.split_last().expect("a circuit has an endpoint");
         Box::new(Self {
             memory: Memory { process: course.process(), record: 0 },
             course,
             gate: Gate::default(),
             hops: hops.to_vec(),
+            instance: endpoint.peer(),
             flights: HashMap::default(),
             unsettled: Vec::new(),
             cells_per_s: hops.iter().map(|hop| hop.capacity).fold(u32::MAX, u32::min),
@@ -209,7 +215,7 @@ impl Circuit {
             (draw, hello(identity, credential, turn.shared.sender));
         let (course, wire) =
             Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
-        let proving = Proving::new(course, &nodes[..nodes.len() - 1], choice);
+        let proving = Proving::new(course, nodes, choice);
         let entry = nodes[0].as_entry(tuning.ipv6_only).ok_or(Reason::PastLimits)?;
         Ok(Self::new(
             wire,
@@ -243,7 +249,9 @@ impl Circuit {
             calendar: None,
             built: turn.now,
             carried: None,
-            tcp_entry: (link == Link::Tcp).then(|| entry.into()),
+            entry,
+            link,
+            is_call: false,
             is_cut: false,
             finishes_requests: false,
         }
@@ -254,7 +262,7 @@ impl Circuit {
     }
 
     pub fn link(&self) -> Link {
-        if self.tcp_entry.is_some() { Link::Tcp } else { Link::Udp }
+        self.link
     }
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {

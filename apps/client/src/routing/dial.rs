@@ -41,6 +41,8 @@ const CHANCE_M: f64 = 1e6;
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(30);
 /// One attempt in this many goes to any bureau, in case ours has moved.
 const ELSEWHERE_EVERY: usize = 4;
+/// The volunteers whom a search asks beside her entry. Each sees her address, and most often the directory is only down.
+const SEARCHED: usize = 3;
 
 /// Where a bootstrap circuit should lead.
 pub struct Call<'a> {
@@ -78,6 +80,11 @@ struct Lane {
 }
 
 impl Lane {
+    fn take(&mut self, relays: [Peer; LEAST_RELAYS], endpoint: Peer) -> Route {
+        relays.iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
+        Route::new(Vec::from_iter(relays.into_iter().chain([endpoint]).map(Into::into)))
+    }
+
     fn penalise(&mut self, relay: PublicKey, by_m: f64) {
         match self.penalties.iter_mut().find(|(key, _)| *key == relay) {
             Some((_, penalty_m)) => *penalty_m += by_m,
@@ -119,6 +126,10 @@ pub struct Dialer {
     sought_until: Stamp,
     /// Whether no circuit answered at the last turn.
     pub is_cut_off: bool,
+    /// When one last began to answer after that.
+    pub back_at: Stamp,
+    /// For an instance that she does not know, while a circuit is open.
+    search: Option<Box<RollCall>>,
 }
 
 impl Dialer {
@@ -148,6 +159,8 @@ impl Dialer {
             unvouched_since: None,
             sought_until: Stamp::default(),
             is_cut_off: false,
+            back_at: Stamp::default(),
+            search: None,
         };
         dialer.find_doors();
         dialer
@@ -155,8 +168,13 @@ impl Dialer {
 
     pub fn hide_from(&mut self, hiding: Option<Hiding>) {
         self.hidden_from = hiding;
-        self.lanes.iter_mut().for_each(|lane| lane.roll_call.is_outdated = true);
+        self.outdate_calls();
         self.find_doors();
+    }
+
+    fn outdate_calls(&mut self) {
+        let calls = self.lanes.iter_mut().map(|lane| &mut lane.roll_call).chain(self.search.as_deref_mut());
+        calls.for_each(|calls| calls.is_outdated = true);
     }
 
     /// Takes the relays of her earlier plans.
@@ -252,8 +270,8 @@ impl Dialer {
     pub fn start_afresh(&mut self) {
         for lane in &mut self.lanes {
             (lane.next_at, lane.attempts, lane.penalties) = Default::default();
-            lane.roll_call.is_outdated = true;
         }
+        self.outdate_calls();
         (self.trouble, self.reach) = Default::default();
     }
 
@@ -265,6 +283,7 @@ impl Dialer {
 
     /// Takes a datagram that is no circuit's.
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) {
+        self.search.iter_mut().for_each(|calls| _ = calls.receive(datagram, now));
         for lane in &mut self.lanes {
             if lane.roll_call.receive(datagram, now) {
                 lane.next_at = Stamp::default();
@@ -274,6 +293,7 @@ impl Dialer {
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         self.lanes.iter_mut().for_each(|lane| lane.roll_call.transmit(now, out));
+        self.search.iter_mut().for_each(|calls| calls.transmit(now, out));
     }
 
     /// The route to build now by this link, if one is due. `racing` are the relays of those that are being built by it.
@@ -290,7 +310,8 @@ impl Dialer {
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
         let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
         let is_due = hopeful.count() < RACERS && is_clear && turn.reached(lane.next_at);
-        let found = (is_clear && self.reach == Reach::AllRelays).then(|| self.find_bureau(call, link, turn)).flatten();
+        let asks = is_clear && self.reach == Reach::AllRelays;
+        let found = asks.then(|| find_bureau(&mut lane.roll_call, cached, &self.invited, call, turn)).flatten();
         if !is_due && found.is_none() {
             return None;
         }
@@ -303,18 +324,25 @@ impl Dialer {
         self.calling_since.get_or_insert(turn.now);
         let lane = &self.lanes[link as usize];
         let bureau = found.as_ref().or_else(|| self.destination(call, lane.attempts))?;
-        let ([entry, middle, exit], endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
-        [entry, middle, exit].iter().for_each(|relay| self.lanes[link as usize].penalise(relay.key, TRIED_M));
-        Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+        let (relays, endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
+        Some(self.lanes[link as usize].take(relays, endpoint))
     }
 
-    /// An instance that is new to her, if a volunteer has just named one.
-    fn find_bureau(&mut self, call: &Call, link: Link, turn: &mut Turn) -> Option<Bureau> {
-        let known = self.cached.iter().chain([&*self.invited]).flat_map(|contacts| &contacts.bureaus);
-        let is_known = |named: &Bureau| {
-            known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
-        };
-        self.lanes[link as usize].roll_call.find_bureau(call.newest_used, is_known, turn)
+    /// Asks her `entry` and a few other volunteers for an instance that is new to her, and gives the route to one.
+    pub fn search(&mut self, call: &Call, entry: Peer, link: Link, turn: &mut Turn) -> Option<Route> {
+        let others = of_family(self.doors.iter().copied(), call.ipv6_only).map(|(relay, _)| relay);
+        // One who has used no snapshot needs several answers.
+        let count = if call.newest_used == 0 { 3 * SEARCHED } else { SEARCHED };
+        let asked = [entry].into_iter().chain(others.filter(|relay| relay.key != entry.key).take(count));
+        let calls = self.search.get_or_insert_default();
+        calls.advance(asked.map(|relay| (relay, false)), link, turn);
+        let found = find_bureau(calls, &self.cached, &self.invited, call, turn)?;
+        let route = self.draw(call, &self.lanes[link as usize], &found, &mut turn.shared.random)?;
+        Some(self.lanes[link as usize].take(route, found.peer))
+    }
+
+    pub fn end_search(&mut self, turn: &mut Turn) {
+        self.search.take().into_iter().for_each(|mut calls| calls.end(turn));
     }
 
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
@@ -410,7 +438,12 @@ impl Dialer {
                     _ => None,
                 });
             }
-            _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
+            Ending::Endpoint { .. } => {
+                // One that was revoked may turn her away for ever.
+                self.reach = Reach::AllRelays;
+                self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take());
+            }
+            Ending::Idle | Ending::Local => {}
         }
     }
 
@@ -435,6 +468,7 @@ impl Dialer {
         let calls = &self.lanes.iter().find(is_heard).unwrap_or(&self.lanes[0]).roll_call;
         let silence = match self.reach {
             _ if calls.has_fallen_silent() => Refusal::NoRelayAnswers,
+            _ if calls.may_be_back(now) => Refusal::NoCircuit,
             // On such a link any hop can seem silent.
             _ if calls.is_answered() && !calls.is_clear() => Refusal::RelaysAnswerLate,
             Reach::AllRelays => Refusal::BureauSilent,
@@ -445,6 +479,21 @@ impl Dialer {
         };
         self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(calls.has_tried(now).then_some(silence))
     }
+}
+
+/// An instance that is new to her, if a volunteer has just named one.
+fn find_bureau(
+    calls: &mut RollCall,
+    cached: &Option<Contacts>,
+    invited: &Contacts,
+    call: &Call,
+    turn: &mut Turn,
+) -> Option<Bureau> {
+    let known = cached.iter().chain([invited]).flat_map(|contacts| &contacts.bureaus);
+    let is_known = |named: &Bureau| {
+        known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
+    };
+    calls.find_bureau(call.newest_used, |snapshot, named| snapshot < invited.snapshot || is_known(named), turn)
 }
 
 /// The relays that claim to be in none of the policy's regions.

@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_base::{Hash, Peer, PublicKey, Stamp};
 use alibi_proof::{Borders, Disc, Point, Policy, Terms};
 use alibi_protocol::Bureau;
 use alibi_protocol::advice::{Cause, Plan, Refusal};
@@ -57,6 +57,8 @@ struct Prospect {
     refusal: Option<Refusal>,
     /// What it said in its last welcome.
     services: Option<ServiceList>,
+    /// Whether she went to it for a service that no other is known to have, and it was silent.
+    is_sought: bool,
     /// From when it first said that it is ailing, until its latest word of that is old.
     ailing: Range<Stamp>,
 }
@@ -103,6 +105,7 @@ impl Prospects {
                 passed_until: Stamp::default(),
                 refusal: None,
                 services: None,
+                is_sought: false,
                 ailing: Range::default(),
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
@@ -291,7 +294,11 @@ impl Prospects {
     /// Takes word that every relay of a circuit answered and the endpoint did not. The exit could feign that, and
     /// moving would end her streams, so then it takes a second circuit. Returns whether it is passed over.
     pub fn silent(&mut self, key: PublicKey, errand: Errand) -> bool {
+        let known = || self.all.iter().flat_map(|it| &it.services);
+        let is_lacked =
+            errand.request.is_some_and(|request| known().map(|it| it.may_serve(request)).max() == Some(false));
         let Some(it) = self.get_mut(key) else { return false };
+        it.is_sought |= is_lacked;
         it.silences = it.silences.saturating_add(1);
         let is_passed = it.silences > u8::from(errand.has_streams);
         if is_passed {
@@ -308,9 +315,15 @@ impl Prospects {
         self.get_mut(key).into_iter().for_each(|it| it.silences = 0);
     }
 
-    /// Stops passing one over, until it is silent once more. Returns whether it is still allowed.
-    pub fn try_again(&mut self, key: PublicKey) -> bool {
-        self.get_mut(key).map(|it| (it.passed_until, it.silences) = (Stamp::default(), 1)).is_some()
+    /// Stops passing one over, until it is silent once more.
+    pub fn try_again(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| (it.passed_until, it.silences) = (Stamp::default(), 1));
+    }
+
+    /// Those that she passes over, although only they may have a service that she has asked for.
+    pub fn sought(&self, now: Stamp) -> impl Iterator<Item = Peer> {
+        let unmet = self.all.iter().filter(|it| it.is_sought && it.services.is_none());
+        unmet.filter(move |it| now < it.passed_until).map(|it| it.bureau.peer)
     }
 
     /// Takes word that she leaves a silent instance. Returns whether she has not just left another.
@@ -340,8 +353,6 @@ fn likely_slack_us(from: Option<Point>, to: Disc, policy: &Policy) -> f32 {
 #[cfg(test)]
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
-
-    use alibi_base::Peer;
 
     use super::*;
 
@@ -383,14 +394,6 @@ mod tests {
             prospects.welcomed(keys[1], ServiceList::new([(&service.into(), true)].into_iter()));
             assert_eq!(prospects.qualified(keys[0], &request, nowhere.clone()), *told);
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_an_instance_that_was_silent_once_is_still_asked_for_a_service_that_only_it_may_have() {
-        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
-        prospects.silent(keys[1], errand(keys[1], &request));
-        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1], "a known issue");
     }
 
     #[test]

@@ -38,6 +38,7 @@ pub struct RollCall {
     unanswered: u32,
     first_at: Option<Stamp>,
     next_at: Option<Stamp>,
+    first_answer_at: Option<Stamp>,
     /// Whether a prompt answer has come since the call before the latest.
     prompt: [bool; 2],
     /// Whether a relay answered its first challenge promptly. A later answer may be a late one to an earlier challenge.
@@ -96,11 +97,11 @@ impl RollCall {
     pub fn find_bureau(
         &mut self,
         newest_used: u64,
-        is_known: impl Fn(&Bureau) -> bool,
+        is_old: impl Fn(u64, &Bureau) -> bool,
         turn: &mut Turn,
     ) -> Option<Bureau> {
         let present = Vec::from_iter(self.roll.iter().filter(|it| it.answered).map(|it| (it.relay, it.nonce)));
-        self.directions.get_or_insert_default().advance(&present, newest_used, is_known, turn)
+        self.directions.get_or_insert_default().advance(&present, newest_used, is_old, turn)
     }
 
     /// Forgets who has answered.
@@ -126,6 +127,7 @@ impl RollCall {
             self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);
             self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + self.prompt_within);
             (called.answered, self.unanswered) = (true, 0);
+            self.first_answer_at.get_or_insert(now);
         }
         was_silent && self.is_answered()
     }
@@ -148,6 +150,11 @@ impl RollCall {
     /// Whether all has been silent for so long that earlier answers say nothing of her link now.
     pub fn has_fallen_silent(&self) -> bool {
         self.unanswered > SILENT_CALLS
+    }
+
+    /// Whether the first answer has only just come, after a silence. It may be a late one, or her link may be back.
+    pub fn may_be_back(&self, now: Stamp) -> bool {
+        !self.was_quick && self.first_answer_at.is_some_and(|at| now < at + FAIR_TRY)
     }
 
     pub fn is_answered(&self) -> bool {

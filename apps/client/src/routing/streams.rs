@@ -1,6 +1,6 @@
 //! The streams that are open or opening, which bind a client to one instance.
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_protocol::service::{Reply, Request, Step, UPLOAD_PORT};
 use alibi_stream::EXPIRY;
 
@@ -9,17 +9,15 @@ pub struct OpenStreams {
     /// The time of each one's latest step.
     steps: foldhash::HashMap<u64, Stamp>,
     endpoint: Option<PublicKey>,
-    /// Those that carry a program's connection, which no other instance can take over.
-    programs: foldhash::HashSet<u64>,
-    /// She has gone back to their instance, and nothing has left for it since.
-    pub has_returned: bool,
+    /// Those that carry programs' connections, by their instance. No other can take one over.
+    programs: Vec<(Peer, foldhash::HashSet<u64>)>,
 }
 
 impl OpenStreams {
     pub fn leaving(&mut self, request: &Request, endpoint: PublicKey, now: Stamp) {
         if let Request::Stream { id, step: Step::Open { .. } | Step::Exchange(_) } = request {
             self.steps.insert(*id, now);
-            (self.endpoint, self.has_returned) = (Some(endpoint), false);
+            self.endpoint = Some(endpoint);
         }
     }
 
@@ -27,21 +25,32 @@ impl OpenStreams {
     pub fn offered(&mut self, request: &Request, now: Stamp) {
         if let Request::Stream { id, step: Step::Close { .. } } = request {
             self.steps.retain(|open, at| open != id && now < *at + EXPIRY);
-            self.programs.retain(|open| self.steps.contains_key(open));
+            self.programs.iter_mut().for_each(|(_, ids)| ids.retain(|open| self.steps.contains_key(open)));
+            self.programs.retain(|(_, ids)| !ids.is_empty());
         }
     }
 
-    pub fn replied(&mut self, request: &Request, reply: &Reply) {
+    pub fn replied(&mut self, request: &Request, reply: &Reply, instance: Peer) {
         let Request::Stream { id, step: Step::Open { port, .. } } = request else { return };
         match reply {
             Reply::Failed(_) => _ = self.steps.remove(id),
-            _ => self.programs.extend(Some(*id).filter(|_| *port != UPLOAD_PORT)),
+            _ if *port == UPLOAD_PORT || !self.is_open(*id) => {}
+            _ => match self.programs.iter_mut().find(|(known, _)| known.key == instance.key) {
+                Some((_, ids)) => _ = ids.insert(*id),
+                None => self.programs.push((instance, [*id].into_iter().collect())),
+            },
         }
     }
 
-    /// The instance that has programs' connections, if there are any.
-    pub fn of_programs(&self) -> Option<PublicKey> {
-        self.endpoint.filter(|_| !self.programs.is_empty())
+    /// Those that have programs' connections.
+    pub fn instances(&self) -> impl Iterator<Item = Peer> {
+        self.programs.iter().map(|(instance, _)| *instance)
+    }
+
+    /// Whether it has bytes of a connection at another instance than this, whose answer would end that.
+    pub fn is_elsewhere(&self, request: &Request, instance: PublicKey) -> bool {
+        let Request::Stream { id, step: Step::Exchange(_) } = request else { return false };
+        self.programs.iter().any(|(its, ids)| its.key != instance && ids.contains(id))
     }
 
     pub fn has_had_any(&self) -> bool {

@@ -84,7 +84,7 @@ impl Way {
         }
         let answering = circuits.iter().filter(|it| it.is_open() && !it.health.is_silent());
         let (circuit, entry) =
-            answering.filter_map(|it| Some((it, **it.tcp_entry.as_ref()?))).min_by_key(|(it, _)| it.role)?;
+            answering.filter(|it| it.link() == Link::Tcp).min_by_key(|it| it.role).map(|it| (it, it.entry))?;
         let wait = circuit.wire.timeout().min(UDP_PATIENCE / 2);
         let latest = self.trial.as_ref().map(|trial| (trial.entry, trial.began));
         self.is_deciding = !self.is_tcp && self.doubts_udp(turn);

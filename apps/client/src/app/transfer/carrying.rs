@@ -9,11 +9,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::app::transfer::Line;
 use crate::app::transfer::line::Turn;
-use crate::{NoReply, Status};
+use crate::{NoReply, Refusal, Status};
 
-/// How long an open stream waits for a circuit.
-pub const PATIENCE: Duration = Duration::from_secs(120);
-const RETRY_WAIT: Duration = Duration::from_millis(500);
+/// How long an open stream waits for a circuit: an outage of two minutes, and then the longest wait between two tries.
+pub const PATIENCE: Duration = Duration::from_secs(160);
+pub const RETRY_WAIT: Duration = Duration::from_millis(500);
 
 impl Line {
     /// Sends a step until it has a reply, or there is no hope of one.
@@ -22,7 +22,9 @@ impl Line {
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
         let (give_up, mut lost) = (Instant::now() + PATIENCE, 0);
         let why = loop {
-            match self.attempt(request.clone()).await {
+            let answer = self.attempt(request.clone()).await;
+            self.park(matches!(answer, Err(NoReply::Refused(Refusal::BureauChanged))));
+            match answer {
                 Ok((reply, proof)) => {
                     // Only a slice is the same for a repeat.
                     if let Reply::Slice(slice) = &reply {
@@ -103,7 +105,6 @@ impl News {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Refusal;
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_stream_asks_as_soon_as_there_is_no_circuit_so_that_its_patience_runs() {

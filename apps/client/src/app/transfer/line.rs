@@ -14,7 +14,7 @@ const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Clones share one window and one tally.
 #[derive(Clone)]
-pub struct Line(Arc<State>);
+pub struct Line(Arc<State>, watch::Sender<Share>);
 
 struct State {
     client: Client,
@@ -27,7 +27,7 @@ struct State {
 }
 
 /// What is taken of the client's window.
-#[derive(Default)]
+#[derive(Default, Clone, Copy)]
 struct Window {
     cells: u32,
     /// The room in flight for bytes that may not exist. It has a window of its own, so that it never holds up bulk.
@@ -43,6 +43,14 @@ impl Window {
     }
 }
 
+/// What one connection has taken of the window.
+#[derive(Default)]
+struct Share {
+    taken: Window,
+    /// While it waits for its instance, that counts for nothing, and it takes no more.
+    is_parked: bool,
+}
+
 /// A place in the window, held until the reply has come.
 pub struct Turn {
     line: Line,
@@ -52,13 +60,40 @@ pub struct Turn {
 
 impl Line {
     pub fn new(client: Client) -> Self {
-        Self(Arc::new(State {
+        let state = State {
             client,
             gate: Mutex::default(),
             window: watch::Sender::default(),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
-        }))
+        };
+        Self(Arc::new(state), watch::Sender::default())
+    }
+
+    /// The same line, for one of several connections.
+    pub(crate) fn with_own_share(&self) -> Self {
+        Self(self.0.clone(), watch::Sender::default())
+    }
+
+    /// Changes this connection's share, and the window with it.
+    fn change_share(&self, change: impl FnOnce(&mut Share, Window)) {
+        let counted = |share: &Share| if share.is_parked { Window::default() } else { share.taken };
+        self.0.window.send_modify(|window| {
+            self.1.send_if_modified(|share| {
+                let (before, was_parked) = (counted(share), share.is_parked);
+                change(share, *window);
+                window.cells = window.cells - before.cells + counted(share).cells;
+                window.spare_cells = window.spare_cells - before.spare_cells + counted(share).spare_cells;
+                share.is_parked != was_parked
+            });
+        });
+    }
+
+    /// Takes whether this connection waits for its instance, so that it must not hold up those at another.
+    pub(crate) fn park(&self, is_parked: bool) {
+        if self.1.borrow().is_parked != is_parked {
+            self.change_share(|share, _| share.is_parked = is_parked);
+        }
     }
 
     /// Closes the client, and fails, unless payload can leave.
@@ -101,6 +136,7 @@ impl Line {
         let cell_bytes = self.flow().cell_bytes;
         let cells = (bytes as u32 + cell_bytes / 2) / cell_bytes;
         if cells > 0 {
+            self.1.subscribe().wait_for(|share| !share.is_parked).await.ok();
             let _first = self.0.gate.lock().await;
             let (mut flow, mut window) = (self.0.client.flow().clone(), self.0.window.subscribe());
             while window.borrow_and_update().cells >= flow.borrow_and_update().window_cells {
@@ -109,7 +145,7 @@ impl Line {
                     _ = window.changed() => {}
                 }
             }
-            self.0.window.send_modify(|window| window.cells += cells);
+            self.change_share(|share, _| share.taken.cells += cells);
         }
         Turn { line: self.clone(), cells, spare_cells: 0 }
     }
@@ -117,7 +153,10 @@ impl Line {
     /// A piece, unless many replies could then come in one burst. One cell is enough to learn what waits.
     pub(crate) fn spare_room(&self, turn: &mut Turn) -> usize {
         let flow = self.flow();
-        self.0.window.send_modify(|window| turn.spare_cells = window.spare(flow));
+        self.change_share(|share, mut window| {
+            turn.spare_cells = window.spare(flow);
+            share.taken.spare_cells += turn.spare_cells;
+        });
         Flow { piece_cells: turn.spare_cells.max(1), ..flow }.piece_bytes()
     }
 
@@ -183,9 +222,9 @@ impl Line {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.line.0.window.send_modify(|window| {
-            window.cells -= self.cells;
-            window.spare_cells -= self.spare_cells;
+        self.line.change_share(|share, _| {
+            share.taken.cells -= self.cells;
+            share.taken.spare_cells -= self.spare_cells;
         });
     }
 }

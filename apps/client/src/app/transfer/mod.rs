@@ -4,7 +4,7 @@
 //! and receipts are the client's.
 
 mod account;
-mod carrying;
+pub(crate) mod carrying;
 mod contents;
 mod estimate;
 mod headway;

@@ -2,22 +2,17 @@
 
 use std::time::Duration;
 
-use super::sim::{CLIENT, ENDPOINT, Sim};
-use crate::Refusal;
+use super::sim::{CLIENT, ENDPOINT, RELAYS, Sim};
+use crate::{Event, Refusal};
 
 /// The causes of a first offer's refusal under this fault, over many seeds, each once.
 fn causes(fault: impl Fn(&mut Sim)) -> Vec<Refusal> {
-    causes_but(fault, |_, _| false)
-}
-
-fn causes_but(fault: impl Fn(&mut Sim), is_left_out: impl Fn(&Refusal, &Sim) -> bool) -> Vec<Refusal> {
     let refusal = |seed| {
         let mut sim = Sim::new(seed, |_| {});
         fault(&mut sim);
-        let cause = sim.try_one().refused.expect("nothing can be sent");
-        (!is_left_out(&cause, &sim)).then_some(cause)
+        sim.try_one().refused.expect("nothing can be sent")
     };
-    let mut causes = Vec::from_iter((0..20).filter_map(refusal));
+    let mut causes = Vec::from_iter((0..20).map(refusal));
     causes.dedup();
     causes
 }
@@ -33,13 +28,7 @@ fn silence_is_blamed_on_the_first_thing_that_does_not_answer() {
 fn a_link_that_is_too_slow_for_a_circuit_is_not_taken_for_a_dead_bureau() {
     for delay_ms in [2_500, 3_000, 4_000, 5_000, 7_000] {
         let slow = move |from, _, _| Some(Duration::from_millis(if from == CLIENT { delay_ms } else { 0 }));
-        // Where a circuit did open, it is true that none has passed its probes yet.
-        let has_opened = |cause: &Refusal, sim: &Sim| *cause == Refusal::NoCircuit && sim.core.control().is_some();
-        assert_eq!(
-            causes_but(|sim| sim.detour = Box::new(slow), has_opened),
-            [Refusal::RelaysAnswerLate],
-            "{delay_ms} ms"
-        );
+        assert_eq!(causes(|sim| sim.detour = Box::new(slow)), [Refusal::RelaysAnswerLate], "{delay_ms} ms");
     }
 }
 
@@ -47,4 +36,41 @@ fn a_link_that_is_too_slow_for_a_circuit_is_not_taken_for_a_dead_bureau() {
 fn relays_that_cannot_reach_each_other_are_not_taken_for_a_dead_bureau() {
     let cut = |from, to, _| (from == CLIENT || to == CLIENT).then_some(Duration::ZERO);
     assert_eq!(causes(|sim| sim.detour = Box::new(cut)), [Refusal::NoCircuit]);
+}
+
+/// Each cause that she is told while these nodes are silent and after it, once she has been sending. That she has no
+/// circuit yet blames nothing.
+fn told_in_an_outage(silent: std::ops::Range<usize>) -> Vec<Refusal> {
+    let mut causes = Vec::new();
+    for seed in 0..40 {
+        let mut sim = super::working(seed);
+        sim.dead = silent.clone().collect();
+        // An idle client learns of the silence only when its lease is due.
+        if seed % 2 == 0 {
+            sim.load(20 + 2 * seed, 1.0)
+        } else {
+            sim.run_s(20 + 2 * seed)
+        }
+        sim.dead.clear();
+        sim.load(40, 1.0);
+        for (_, event) in sim.events {
+            if let Event::Blocked(cause) | Event::Refused { cause, .. } = event
+                && cause != Refusal::NoCircuit
+                && !causes.contains(&cause)
+            {
+                causes.push(cause);
+            }
+        }
+    }
+    causes
+}
+
+#[test]
+fn an_outage_of_her_own_link_is_blamed_on_nothing_else() {
+    assert_eq!(told_in_an_outage(0..RELAYS), [Refusal::NoRelayAnswers]);
+}
+
+#[test]
+fn the_death_of_her_bureau_is_blamed_on_nothing_else() {
+    assert_eq!(told_in_an_outage(ENDPOINT..CLIENT), [Refusal::BureauSilent]);
 }

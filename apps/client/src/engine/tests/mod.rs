@@ -1,5 +1,6 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
+mod absences;
 mod anyway;
 mod bureau;
 mod causes;

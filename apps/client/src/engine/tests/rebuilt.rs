@@ -93,28 +93,48 @@ fn two_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed_long_ago() {
     }
 }
 
-/// Her invitation names no snapshot, so she takes the newest of three signs for the present one.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_three_volunteers_cannot_lead_a_newcomer_to_a_host_that_was_listed_long_ago() {
-    let mut sim = Sim::new(0, |_| {});
-    rebuild(&mut sim);
-    let old = sign(&sim, 1);
-    sim.signs = [2, 3, 4].map(|relay| (relay, old.clone())).into();
-    assert!(!dials_it(&mut sim), "a known issue");
+fn no_number_of_volunteers_can_lead_a_newcomer_to_a_host_that_was_gone_before_her_invitation() {
+    for liars in [3, RELAYS] {
+        let mut sim = Sim::new(0, |_| {});
+        let (invited_at, new) = (sim.bureau.snapshot, rebuild(&mut sim));
+        for (sign, is_followed) in [(sign(&sim, 1), false), (sign(&sim, invited_at - 1), false), (new, true)] {
+            sim.signs = (RELAYS - liars..RELAYS).map(|relay| (relay, sign.clone())).collect();
+            assert_eq!(dials_it(&mut sim), is_followed);
+        }
+    }
 }
 
-/// She asks volunteers only while no circuit is open.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_revoked_instance_that_still_answers_does_not_keep_her_from_the_new_one() {
+fn a_revoked_instance_that_still_answers_does_not_keep_her_from_the_new_one() {
+    for seed in 0..12 {
+        let (has_sent, restarts, by_tcp) = (seed % 3 > 0, seed % 3 > 1, seed % 2 > 0);
+        let mut sim = Sim::new(seed, |_| {});
+        if by_tcp {
+            (sim.shared.has_tcp, sim.mtu) = (true, 0);
+        }
+        assert!(!has_sent || sim.try_one().is_proved());
+        let keys = sim.list_sibling_unannounced();
+        let new = sim.run_beside(keys);
+        new.listed.remove(ENDPOINT);
+        let (head, anchors) = new.head(new.snapshot);
+        sim.signs = (0..RELAYS).map(|relay| (relay, signpost::bureau_sign(head, &anchors, 0).unwrap())).collect();
+        sim.bureau.listed.pop();
+        (sim.bureau.snapshot, sim.bureau.cut_off_since) = (sim.bureau.snapshot - 1, Some(sim.now));
+        if restarts {
+            sim.restart();
+        } else if has_sent {
+            sim.run_s(40);
+        }
+        assert!(sim.try_one().is_proved(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_directory_that_is_down_has_her_call_few_volunteers() {
     let mut sim = working(1);
-    sim.list_sibling_unannounced();
-    sim.bureau.named = Some(sim.bureau.listed[..=ENDPOINT].to_vec());
+    let before = sim.shown_to.len();
     sim.bureau.cut_off_since = Some(sim.now);
-    sim.bureau.listed.remove(ENDPOINT);
-    let new = sign(&sim, sim.bureau.snapshot);
-    sim.signs = (0..RELAYS).map(|relay| (relay, new.clone())).collect();
-    sim.run_s(40);
-    assert!(dials_it(&mut sim), "a known issue");
+    sim.load(300, 0.1);
+    assert!(sim.shown_to.len() <= before + 3, "{:?}", sim.shown_to);
 }

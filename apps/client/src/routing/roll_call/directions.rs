@@ -2,7 +2,8 @@
 //!
 //! Only volunteers that have answered the roll call are asked, so nobody new sees her address. A volunteer cannot make
 //! up a sign, but it can keep an old one, for a host that was stolen and revoked since. So she heeds none from before the
-//! newest snapshot that she has used. If she has used none, the newest among several volunteers' signs stands in for it.
+//! newest snapshot that she has used, or from before her invitation. If she has used none, the newest among several
+//! volunteers' signs stands in for it.
 //!
 //! A sign is good for one payload-free circuit. Her contacts, snapshot and lease then come from its instance as ever.
 
@@ -54,13 +55,15 @@ impl Directions {
         &mut self,
         present: &[(Peer, u64)],
         newest_used: u64,
-        is_known: impl Fn(&Bureau) -> bool,
+        is_old: impl Fn(u64, &Bureau) -> bool,
         turn: &mut Turn,
     ) -> Option<Bureau> {
         self.check_answers(turn);
         let floor = Some(newest_used).filter(|&number| number > 0).or(self.newest_shown);
         let found = self.guides.iter().find_map(|guide| match &guide.step {
-            Step::Names(bureau) if guide.snapshot? >= floor? && !is_known(bureau) => Some(bureau.clone()),
+            Step::Names(bureau) if guide.snapshot? >= floor? && !is_old(guide.snapshot?, bureau) => {
+                Some(bureau.clone())
+            }
             _ => None,
         });
         let is_spent = |guide: &&mut Guide| matches!(&guide.step, Step::Names(it) if Some(it) == found.as_ref());

@@ -146,7 +146,7 @@ pub async fn serve(
                 Ok((connection, _)) => {
                     let program = Program::new(connection);
                     match guests.admit(&program.connection) {
-                        Ok(()) => _ = connections.spawn(attend(program, line.clone(), places.clone(), stopping.subscribe())),
+                        Ok(()) => _ = connections.spawn(attend(program, line.with_own_share(), places.clone(), stopping.subscribe())),
                         Err(Stranger::Gone) => _ = connections.spawn(hear_out(program)),
                         Err(stranger) => tell(Complaint::Stranger(stranger)),
                     }

@@ -1,0 +1,150 @@
+//! Programs' connections and services at an instance that falls silent beside one that does not.
+
+use std::time::Duration;
+
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step, Token};
+
+use super::sim::{ENDPOINT, LINK, RELAYS, SIBLING, Sim};
+use super::{TIMINGS, working_with};
+use crate::Event;
+use crate::app::transfer::carrying::{PATIENCE, RETRY_WAIT};
+
+fn open(host: &str) -> Step {
+    Step::Open { host: host.into(), port: 80 }
+}
+
+fn piece() -> Step {
+    let (token, bytes) = (Token::default(), vec![0; 100]);
+    Step::Exchange(Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 100 })
+}
+
+/// Offers a step as the proxy does, until it has a reply or the time is up.
+fn persist(sim: &mut Sim, id: u64, step: Step, patience: Duration) -> Option<Reply> {
+    let until = sim.now + patience;
+    while sim.now < until {
+        let (seen, ours) = (sim.events.len(), sim.offer_request(Request::Stream { id, step: step.clone() }));
+        let is_last = |it: &Event| matches!(it, Event::Replied { tag, .. } | Event::Ended { tag, .. } | Event::Refused { tag, .. } if *tag == ours);
+        let last = std::iter::repeat_with(|| {
+            sim.run(LINK);
+            sim.events[seen..].iter().map(|(_, event)| event).find(|it| is_last(it)).cloned()
+        });
+        match last.flatten().next() {
+            Some(Event::Replied { reply, .. }) => return Some(reply),
+            Some(Event::Refused { .. }) => sim.run(RETRY_WAIT),
+            _ => {}
+        }
+    }
+    None
+}
+
+fn within_s(sim: &mut Sim, id: u64, step: Step, seconds: u64) -> Option<Reply> {
+    let until = sim.now + Duration::from_secs(seconds);
+    persist(sim, id, step, Duration::from_secs(seconds)).filter(|_| sim.now <= until)
+}
+
+fn connect(sim: &mut Sim, id: u64) {
+    assert_eq!(within_s(sim, id, open("wiki"), 3), Some(Reply::Opened(Token::default())));
+}
+
+/// She has a connection at the first of two instances.
+fn connected(seed: u64) -> Sim {
+    let mut sim =
+        working_with(seed, |profile| (profile.timing, profile.max_unproved) = (TIMINGS[seed as usize % 2], None));
+    sim.bureau.answers_streams = true;
+    connect(&mut sim, 1);
+    let keys = sim.list_sibling();
+    sim.run_beside(keys);
+    sim
+}
+
+#[test]
+fn a_connection_waits_for_its_instance_while_new_ones_go_to_another() {
+    for seed in 0..16 {
+        let (mut sim, is_unlisted, silent_s) = (connected(seed), seed % 4 > 1, if seed < 8 { 8 } else { 110 });
+        let listed = sim.bureau.listed.clone();
+        sim.dead.insert(ENDPOINT);
+        let (_, other) = sim.beside.as_mut().unwrap();
+        other.listed.retain(|entry| !is_unlisted || *entry != listed[ENDPOINT]);
+        other.snapshot += 1;
+        assert_eq!(within_s(&mut sim, 1, piece(), silent_s), None, "seed {seed}");
+        connect(&mut sim, 2);
+
+        sim.dead.clear();
+        let (_, other) = sim.beside.as_mut().unwrap();
+        (other.listed, other.snapshot, sim.bureau.snapshot) = (listed, other.snapshot + 1, other.snapshot + 1);
+        for id in [1, 2, 1, 2] {
+            assert_eq!(within_s(&mut sim, id, piece(), 8), Some(Reply::Done), "seed {seed}, stream {id}");
+        }
+        within_s(&mut sim, 2, Step::Close { clean: true }, 1);
+        sim.run_s(8);
+        for _ in 0..30 {
+            assert_eq!(within_s(&mut sim, 1, piece(), 1), Some(Reply::Done), "seed {seed}");
+            sim.run_s(1);
+        }
+    }
+}
+
+#[test]
+fn a_connection_waits_for_an_instance_that_has_lost_the_directory() {
+    for seed in 0..4 {
+        let mut sim = connected(seed);
+        sim.bureau.cut_off_since = Some(sim.now);
+        sim.run_s(35);
+        assert_eq!(within_s(&mut sim, 1, piece(), 60), None, "seed {seed}");
+        connect(&mut sim, 2);
+        sim.bureau.cut_off_since = None;
+        assert_eq!(within_s(&mut sim, 1, piece(), 8), Some(Reply::Done), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_connection_that_has_waited_ends_as_soon_as_its_instance_has_restarted() {
+    for seed in 0..4 {
+        let mut sim = connected(seed);
+        sim.dead.insert(ENDPOINT);
+        assert_eq!(within_s(&mut sim, 1, piece(), 10), None, "seed {seed}");
+        sim.restart_endpoint();
+        sim.bureau.streams.clear();
+        sim.dead.clear();
+        let (_, other) = sim.beside.as_mut().unwrap();
+        (other.listed, other.snapshot) = (sim.bureau.listed.clone(), sim.bureau.snapshot);
+        assert_eq!(within_s(&mut sim, 1, piece(), 8), Some(Reply::Failed(Failure::StreamGone)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_service_that_only_one_instance_has_is_reached_soon_after_that_was_silent() {
+    for seed in 0..4 {
+        let mut sim = Sim::new(seed, |_| {});
+        (sim.bureau.answers_streams, sim.bureau.services) = (true, vec!["wiki".into()]);
+        assert!(sim.try_one().is_proved());
+        let keys = sim.list_sibling();
+        sim.run_beside(keys).services = vec!["git".into()];
+        for (id, is_silent) in [(1, true), (2, false)] {
+            sim.dead.extend(is_silent.then_some(SIBLING));
+            assert!(within_s(&mut sim, id, open("git"), 10).is_some(), "seed {seed}");
+            within_s(&mut sim, id, Step::Close { clean: false }, 1);
+            assert_eq!(sim.bureau.streams.contains(&id), is_silent, "seed {seed}");
+            sim.dead.clear();
+            sim.run_s(3);
+        }
+    }
+}
+
+#[test]
+fn a_connection_outlasts_two_minutes_without_her_own_link_by_udp_and_by_tcp() {
+    for seed in 0..20 {
+        let mut sim = Sim::new(seed, |profile| profile.max_unproved = None);
+        (sim.shared.has_tcp, sim.bureau.answers_streams) = (true, true);
+        sim.mtu = [0, usize::MAX][seed as usize % 2];
+        assert!(sim.try_one().is_proved());
+        connect(&mut sim, 1);
+        let (began, outage) = (sim.now, Duration::from_secs(120));
+        sim.dead = (0..RELAYS).collect();
+        persist(&mut sim, 1, piece(), outage - Duration::from_secs(11));
+        sim.run((began + outage).at_least_since(sim.now));
+        sim.dead.clear();
+        assert_eq!(persist(&mut sim, 1, piece(), PATIENCE), Some(Reply::Done), "seed {seed}");
+        assert!(sim.now < began + PATIENCE, "seed {seed}");
+    }
+}
