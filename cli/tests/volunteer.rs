@@ -100,6 +100,13 @@ fn caps_hold_across_restarts() {
     assert_eq!(flood(&network, 7600, &key, 50), 0);
     assert_eq!(status(&network, "capped")["totals"]["bytes"], 0);
 
+    // It rests from the start, and learns from the directory that the month which it spent is over.
+    network.kill("capped");
+    std::fs::write(network.path("capped/data/month.toml"), "format = 1\nyear = 2001\nmonth = 1\nbytes = 999999999")
+        .unwrap();
+    network.spawn("capped", &["relay", "--home", "capped", "--monthly-gb", "0.5"]);
+    await_words(&network, "capped", 0, "of 0.5 GB");
+
     restart(&mut network, "capped", &["--monthly-gb", "1"]);
     await_words(&network, "capped", 0, "of 1 GB");
     restart(&mut network, "capped", &["--no-monthly-cap"]);

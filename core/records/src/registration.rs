@@ -35,6 +35,8 @@ const NEGLECT: Duration = Duration::from_secs(20);
 const REFRESH: Duration = Duration::from_secs(300);
 /// The same for an anchor. Behind a router, only this shows the directory that its address has changed.
 const ANCHOR_REFRESH: Duration = Duration::from_secs(15);
+/// In the year 6325. Calendars end not long after.
+const NO_DATE_S: u64 = 1 << 37;
 const INQUIRY_MARK: &[u8] = b"alibi standing?";
 
 /// What a node says of itself. Its IP address is the one that its registration comes from.
@@ -170,6 +172,18 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// A replica's date follows its answer.
+    pub fn encode_dated(&self, wall: Duration) -> Vec<u8> {
+        codec::encode(&(self, wall.as_secs()))
+    }
+
+    /// `None` unless this is a ticket for that nonce. Release 0.7 gave no date with one.
+    pub fn date_of_ticket(bytes: &[u8], asked: u64) -> Option<Option<Duration>> {
+        let (Self::Ticket { nonce, .. }, rest) = codec::decode_prefix(bytes).ok()? else { return None };
+        let date_s = codec::decode(rest).ok();
+        (nonce == asked && date_s < Some(NO_DATE_S)).then(|| date_s.map(Duration::from_secs))
+    }
+
     pub fn reminder(ticket: Ticket) -> Vec<u8> {
         let mut bytes = codec::encode(&Self::Reminder(ticket));
         bytes.resize(REQUEST_BYTES, 0);

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, codec};
+use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_onion::survey::sign;
 use alibi_protocol::signpost::bureau_sign;
@@ -184,7 +185,7 @@ pub fn start(
                 }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
-                    outbox.push(datagram.peer, datagram.local, 0, &codec::encode(&answer));
+                    outbox.push(datagram.peer, datagram.local, 0, &answer.encode_dated(clock::wall()));
                 }
             }
             socket.send(&mut outbox);

@@ -4,6 +4,7 @@
 //! says why it is or isn't used. It keeps nothing on disk but the month's count of bytes, and logs no address.
 
 mod admission;
+mod calendar;
 mod callers;
 mod carrier;
 mod config;

@@ -3,7 +3,8 @@
 //! The file always holds a little more than has been used. It is rewritten when the true count catches up with it,
 //! which is a few thousand times a month at most, and a restart goes on from the file's figure.
 //!
-//! Any date may be wrong. So the relay follows the date both ways, and remembers the counts of the months that it left.
+//! Its date is the [calendar's](crate::calendar), and without one it stays in the month that it has. Two clocks may be
+//! wrong alike. So it follows the date both ways, and remembers the counts of the months that it left.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct Month {
     path: PathBuf,
     pub cap_bytes: u64,
     pub used_bytes: u64,
+    /// How many of them were counted with no date, and so may be another month's.
+    undated_bytes: u64,
     saved: Record,
     starts: Duration,
     /// When the month ends, as time since 1970.
@@ -62,10 +65,10 @@ pub struct Month {
 }
 
 impl Month {
-    pub fn open(data: &Path, cap_gb: f64, wall: Duration) -> anyhow::Result<Self> {
+    pub fn open(data: &Path, cap_gb: f64, date: impl Into<Option<Duration>>) -> anyhow::Result<Self> {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
-        let path = data.join("month.toml");
-        let saved = if path.try_exists()? { files::read_toml(&path)? } else { Record::at(wall)? };
+        let (path, date) = (data.join("month.toml"), date.into());
+        let saved = if path.try_exists()? { files::read_toml(&path)? } else { Record::at(date.unwrap_or_default())? };
         if saved.format != FORMAT {
             return Err(files::blame(&path, format!("format {} is not {FORMAT}", saved.format)).into());
         }
@@ -73,8 +76,9 @@ impl Month {
             return Err(files::blame(&path, "it is damaged; delete it, which clears this month's count").into());
         }
         let (starts, ends) = saved.span().map_err(|why| files::blame(&path, why))?;
-        let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes: saved.bytes, saved, starts, ends };
-        month.count(0, wall)?;
+        let (used_bytes, undated_bytes) = (saved.bytes, if starts.is_zero() { saved.bytes } else { 0 });
+        let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes, undated_bytes, saved, starts, ends };
+        month.count(0, date)?;
         Ok(month)
     }
 
@@ -82,14 +86,28 @@ impl Month {
         self.used_bytes >= self.cap_bytes
     }
 
+    /// Whether the relay may ask for the date. One that rests sends nothing while its machine's date is in this month.
+    pub fn may_ask(&self, wall: Duration) -> bool {
+        !self.is_spent() || !self.holds(wall)
+    }
+
+    fn holds(&self, date: Duration) -> bool {
+        (self.starts..self.ends).contains(&date)
+    }
+
     /// Counts bytes before they leave.
-    pub fn count(&mut self, bytes: u64, wall: Duration) -> anyhow::Result<()> {
-        let turns = !(self.starts..self.ends).contains(&wall);
-        if turns {
-            self.turn_to(wall)?;
+    pub fn count(&mut self, bytes: u64, date: impl Into<Option<Duration>>) -> anyhow::Result<()> {
+        let date = date.into();
+        let turns = date.is_some_and(|date| !self.holds(date));
+        if let Some(date) = date {
+            if turns {
+                self.turn_to(date)?;
+            }
+            self.saved.seen_s = date.as_secs();
         }
-        self.saved.seen_s = wall.as_secs();
-        self.used_bytes += if self.is_spent() { 0 } else { bytes };
+        let bytes = if self.is_spent() { 0 } else { bytes };
+        self.used_bytes += bytes;
+        self.undated_bytes = if date.is_some() { 0 } else { self.undated_bytes + bytes };
         if turns || self.used_bytes > self.saved.bytes {
             let most_bytes = AMPLE_ADVANCE_BYTES.max(self.used_bytes / WRITES_PER_CAP);
             self.saved.bytes =
@@ -118,6 +136,7 @@ impl Month {
             None if starts < self.starts => self.used_bytes,
             None => 0,
         };
+        next.brought = next.brought.max(self.undated_bytes);
         left.push((self.saved.year, self.saved.month, self.used_bytes));
         next.left = left.split_off(left.len().saturating_sub(MONTHS_KEPT));
         (self.used_bytes, self.starts, self.ends, self.saved) = (next.brought, starts, ends, next);
@@ -152,7 +171,11 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use alibi_base::{Stamp, codec};
+    use alibi_records::registration::{Answer, Request, Ticket};
+
     use super::*;
+    use crate::calendar::Calendar;
 
     fn at(time: &str) -> Duration {
         time.parse::<jiff::Timestamp>().unwrap().as_duration().unsigned_abs()
@@ -251,24 +274,88 @@ mod tests {
         assert!(open("2031-12-31").is_spent() && !open("2032-01-01").is_spent());
     }
 
-    /// It sees just the same dates if January's was the wrong one, and was put right within hours.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off() {
-        assert!(stays_spent("2031-12-31T00:00:00Z"), "a known issue");
+    /// A running relay with a cap of 1 GB.
+    struct Relay(Month, Calendar, Stamp);
+
+    impl Relay {
+        fn start(folder: &Path) -> Self {
+            Self(Month::open(folder, 1.0, None).unwrap(), Calendar::new(7), Stamp::default())
+        }
+
+        /// Has it carry so many bytes under its machine's date and the replicas', and returns whether it is then spent.
+        fn carry(&mut self, bytes: u64, own: &str, replicas: &[Option<&str>]) -> bool {
+            let Self(month, calendar, now) = self;
+            if let Some(question) = month.may_ask(at(own)).then(|| calendar.question(*now, at(own))).flatten() {
+                let nonce = Request::decode(&question).unwrap().unwrap().nonce;
+                let ticket = Answer::Ticket { nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
+                for (port, date) in (1..).zip(replicas) {
+                    let answer = date.map_or(codec::encode(&ticket), |date| ticket.encode_dated(at(date)));
+                    assert!(calendar.receive(([192, 0, 2, 1], port).into(), &answer, *now, at(own)));
+                    month.count(0, calendar.date(*now)).unwrap();
+                }
+            }
+            month.count(bytes, calendar.date(*now)).unwrap();
+            month.is_spent()
+        }
+
+        fn after(&mut self, hours: u64) -> &mut Self {
+            self.2 = self.2 + Duration::from_secs(3600 * hours);
+            self
+        }
     }
 
-    /// It sees just the same dates if April's was the right one, and then the cap must hold.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_the_month_ends_on_time_after_days_off_and_a_start_under_a_date_in_the_next() {
+    fn the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off() {
         let folder = tempfile::tempdir().unwrap();
-        let open = |day| Month::open(folder.path(), 1.0, at(&format!("{day}T00:00:00Z"))).unwrap();
-        for (day, bytes) in [("2031-03-10", 1), ("2031-04-13", 1), ("2031-03-13", 1 << 30)] {
-            open(day).count(bytes, at(&format!("{day}T00:00:00Z"))).unwrap();
+        let run = |bytes, own, truth| Relay::start(folder.path()).carry(bytes, own, &[Some(truth); 3]);
+        run(1, "2031-12-31T00:00:00Z", "2031-12-31T00:00:00Z");
+        assert!(!run(300_000_000, "2032-01-06T12:00:00Z", "2032-01-06T12:00:00Z"));
+        assert!(run(700_000_000, "2031-12-31T12:00:00Z", "2032-01-06T13:00:00Z"));
+        assert!(run(0, "2032-01-01T00:00:00Z", "2032-01-07T01:00:00Z"));
+    }
+
+    #[test]
+    fn the_month_ends_on_time_after_a_start_under_a_date_in_the_next_whether_it_was_new_or_off_for_days() {
+        for (replicas, is_new) in [(3, false), (3, true), (1, false), (1, true)] {
+            let folder = tempfile::tempdir().unwrap();
+            let run = |bytes, own: &str, truth: &str| {
+                let [own, truth] = [own, truth].map(|day| format!("2031-{day}T00:00:00Z"));
+                Relay::start(folder.path()).carry(bytes, &own, &vec![Some(&*truth); replicas])
+            };
+            assert!(is_new || !run(1, "03-10", "03-10"));
+            run(1, "04-13", "03-13");
+            assert!(run(1 << 30, "03-13", "03-13") && run(0, "03-31", "03-31") && !run(0, "04-01", "04-01"));
         }
-        assert!(open("2031-03-31").is_spent());
-        assert!(!open("2031-04-01").is_spent(), "a known issue");
+    }
+
+    #[test]
+    fn no_one_clock_clears_the_count_and_the_month_ends_on_time_with_the_directory_down() {
+        let (right, wrong) = ("2031-03-31T00:00:00Z", "2031-04-13T00:00:00Z");
+        for clock in 0..4 {
+            let (folder, mut dates) = (tempfile::tempdir().unwrap(), [Some(right); 4]);
+            assert!(Relay::start(folder.path()).carry(1 << 30, right, &dates[1..]));
+            dates[clock] = Some(wrong);
+            let mut relay = Relay(Month::open(folder.path(), 2.0, None).unwrap(), Calendar::new(7), Stamp::default());
+            assert!(relay.carry(1 << 30, dates[0].unwrap(), &dates[1..]), "clock {clock}");
+            assert!(relay.after(23).carry(0, wrong, &[]) && !relay.after(1).carry(0, right, &[]), "clock {clock}");
+        }
+    }
+
+    #[test]
+    fn what_it_carried_before_it_learned_the_date_counts_in_that_month() {
+        let (folder, [march, april]) = (tempfile::tempdir().unwrap(), ["2031-03-30T00:00:00Z", "2031-04-02T00:00:00Z"]);
+        Relay::start(folder.path()).carry(300_000_000, march, &[Some(march)]);
+        let mut relay = Relay::start(folder.path());
+        relay.carry(600_000_000, april, &[]);
+        relay.after(1).carry(0, april, &[Some(april)]);
+        assert_eq!((relay.0.used_bytes, relay.0.ends), (600_000_000, at("2031-05-01T00:00:00Z")));
+    }
+
+    #[test]
+    fn under_a_directory_that_gives_no_date_it_goes_by_its_own() {
+        let folder = tempfile::tempdir().unwrap();
+        assert!(Relay::start(folder.path()).carry(1 << 30, "2031-03-30T00:00:00Z", &[None; 3]));
+        assert!(!Relay::start(folder.path()).carry(0, "2031-04-01T00:00:00Z", &[None; 3]));
     }
 
     #[test]

@@ -14,6 +14,7 @@ use alibi_records::Network;
 use alibi_records::registration::Standing;
 use anyhow::Context;
 
+use crate::calendar::Calendar;
 use crate::carrier::{Carrier, Heard};
 use crate::crew::{Arrival, Crew, Gauge};
 use crate::door::Door;
@@ -37,6 +38,7 @@ pub struct Node<H> {
     gauge: Gauge,
     crew: Option<Crew>,
     month: Option<Month>,
+    calendar: Calendar,
     home: Home,
     handed_out: mpsc::Receiver<Network>,
     /// Until it is started.
@@ -65,7 +67,7 @@ impl<H: Hook> Node<H> {
             tracing::warn!("{doubt}");
         }
         let door = Door::open(&config, &identity, socket.local_addr())?;
-        let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
+        let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, None)).transpose()?;
         let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         carrier.see_time(started);
@@ -79,6 +81,7 @@ impl<H: Hook> Node<H> {
             gauge: Gauge::default(),
             crew: None,
             month,
+            calendar: Calendar::new(rand::random()),
             home: home.clone(),
             handed_out,
             survey,
@@ -131,7 +134,12 @@ impl<H: Hook> Node<H> {
                 door.send(&mut self.carrier);
             }
             if let Some(month) = &mut self.month {
-                month.count(self.carrier.uplink.totals.bytes - bytes_before, clock::wall())?;
+                let (wall, Carrier { registrar, uplink, .. }) = (clock::wall(), &mut self.carrier);
+                if let Some(question) = month.may_ask(wall).then(|| self.calendar.question(now, wall)).flatten() {
+                    uplink.local = None;
+                    registrar.registries().iter().for_each(|registry| uplink.push(*registry, 0, &question));
+                }
+                month.count(uplink.totals.bytes - bytes_before, self.calendar.date(now))?;
             }
             self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
@@ -160,7 +168,9 @@ impl<H: Hook> Node<H> {
     fn wait(&self, inbox: &mut Inbox) -> std::io::Result<bool> {
         let watched = self.door.as_ref().and_then(Door::watched);
         if self.is_resting() {
-            return self.socket.receive_beside(watched.map(|(callers, _)| callers), inbox, Some(REST));
+            let asks = self.month.as_ref().is_some_and(|month| month.may_ask(clock::wall()));
+            let rest = if asks { REST.min(clock::until(self.calendar.due)) } else { REST };
+            return self.socket.receive_beside(watched.map(|(callers, _)| callers), inbox, Some(rest));
         }
         let until = |due: Stamp, now_ns| Duration::from_nanos(due.raw_ns.saturating_sub(now_ns));
         let due = self.carrier.deadline();
@@ -205,6 +215,12 @@ impl<H: Hook> Node<H> {
         if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));
             return self.carrier.uplink.outbox.push(peer, local, 0, &status);
+        }
+        if self.month.is_some()
+            && self.carrier.registrar.is_registry(peer)
+            && self.calendar.receive(peer, bytes, now, clock::wall())
+        {
+            return self.carrier.uplink.count(peer, bytes);
         }
         if self.is_resting() {
             return;
@@ -252,7 +268,7 @@ impl<H: Hook> Node<H> {
             month: self.month.as_ref().map(|month| MonthStatus {
                 used_bytes: month.used_bytes,
                 cap_bytes: month.cap_bytes,
-                ends_in_s: month.ends.saturating_sub(clock::wall()).as_secs(),
+                ends_in_s: month.ends.saturating_sub(self.calendar.date(now).unwrap_or_else(clock::wall)).as_secs(),
             }),
             totals: self.carrier.uplink.totals,
         }
