@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use alibi_onion::survey::Challenge;
+use alibi_records::addresses::{Cursor, Question};
 use common::{Network, PLACE, eventually};
 use serde_json::Value;
 
@@ -71,6 +72,24 @@ fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used
     network.await_log("mine", "not in use: not listed: the network's operator banned it");
     network.kill("mine");
     network.run(&["relay", "status", "--home", "mine"]).fails(1, "not running");
+}
+
+#[test]
+fn a_replica_tells_the_listed_addresses_only_to_a_host_that_runs_a_node() {
+    let (mut network, host) = (Network::start(), common::own_ip());
+    let (question, registry) = (Question { nonce: 1, from: Cursor::default() }.encode(), network.address(7001));
+    let [listed, stranger] = [network.address(0), format!("{host}:0")].map(|own| UdpSocket::bind(own).unwrap());
+    let ask = |socket: &UdpSocket| {
+        socket.set_read_timeout(Some(Duration::from_millis(200)))?;
+        socket.send_to(&question, &registry).and_then(|_| socket.recv(&mut [0; 1200]))
+    };
+    for _ in 0..3 {
+        eventually("an answer", || ask(&listed));
+        assert!(ask(&stranger).is_err(), "a stranger was answered");
+    }
+    let listen = format!("{host}:7600");
+    network.spawn("new", &["relay", "--home", "new", "--network", NETWORK_TOML, "--listen", &listen, "--place", PLACE]);
+    eventually("an answer to the new relay's host", || ask(&stranger));
 }
 
 /// Challenges a relay as fast as it will answer, and returns how many answers came.

@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_a_stranger_cannot_recover_the_listed_addresses() {
+    fn known_issue_a_volunteer_cannot_recover_the_listed_addresses() {
         let (mut log, at) = (Log::new(1), |host| SocketAddr::from(([192, 0, 2, host], 7400)));
         log.follow([at(77)]);
         let told = log.answer(Question { nonce: 0, from: Cursor::default() }).changes;

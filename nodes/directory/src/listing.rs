@@ -255,6 +255,11 @@ impl Listing {
         }
     }
 
+    /// Whether a node has registered from this address, and has not been dropped since.
+    pub(crate) fn has_node_at(&self, ip: IpAddr) -> bool {
+        self.crowding.contains_key(&ip)
+    }
+
     /// The address and circuit key with which a node last registered.
     pub fn last_run(&self, key: &PublicKey) -> Option<(SocketAddr, CircuitKey)> {
         let Record { ip, descriptor, .. } = self.records.get(key)?;

@@ -45,8 +45,9 @@ struct Addresses {
 }
 
 impl Addresses {
-    fn answer(&mut self, state: &State, question: addresses::Question) -> Option<Vec<u8>> {
-        let newest = state.view.head?.head.number;
+    /// Trying every IPv4 address undoes the hashes, so a stranger gets none.
+    fn answer(&mut self, state: &State, question: addresses::Question, from: IpAddr) -> Option<Vec<u8>> {
+        let newest = state.view.head.filter(|_| state.listing.has_node_at(from))?.head.number;
         if std::mem::replace(&mut self.snapshot, newest) != newest {
             self.log.follow(state.view.entries.values().map(|entry| entry.address));
         }
@@ -163,7 +164,8 @@ pub fn start(
             }
             for datagram in inbox.datagrams() {
                 if let Some(question) = addresses::Question::decode(datagram.bytes)
-                    && let Ok(Some(answer)) = registry.replica.local(|state| listed.answer(state, question))
+                    && let Ok(Some(answer)) =
+                        registry.replica.local(|state| listed.answer(state, question, datagram.peer.ip()))
                 {
                     outbox.push(datagram.peer, datagram.local, 0, &answer);
                 }

@@ -124,7 +124,11 @@ impl<H: Hook> Carrier<H> {
 
     /// Asks the directory what is due, and takes in again the creates that have waited for it.
     fn follow_next_hops(&mut self, now: Stamp) -> Option<()> {
-        for (to, bytes) in &self.uplink.next_hops.as_mut()?.poll(now, self.registrar.registries()) {
+        let hops = self.uplink.next_hops.as_mut()?;
+        if let Some(standing) = self.registrar.standing() {
+            hops.see_registration(now, standing.is_listed());
+        }
+        for (to, bytes) in &hops.poll(now, self.registrar.registries()) {
             self.uplink.send(Outgoing { to: *to, bytes, tag: 0, purpose: Purpose::Setup });
         }
         loop {

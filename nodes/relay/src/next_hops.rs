@@ -41,6 +41,10 @@ pub struct NextHops {
     round: Option<Round>,
     /// The rounds that have run out since the last answer.
     silences: u32,
+    /// Whether the directory took its last registration. It answers no stranger.
+    is_registered: Option<bool>,
+    /// When to repeat a question that may have come before its registration.
+    repeat: Option<Stamp>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,8 +56,17 @@ struct Round {
 impl NextHops {
     /// The nonce must be random.
     pub fn new(nonce: u64) -> Self {
-        let (listed, as_of, missed, cursor, left, round, silences) = Default::default();
-        Self { listed, as_of, missed, cursor, left, turn: usize::from(nonce as u8), nonce, round, silences }
+        let (listed, as_of, missed, cursor, left, round, silences, is_registered, repeat) = Default::default();
+        let turn = usize::from(nonce as u8);
+        Self { listed, as_of, missed, cursor, left, turn, nonce, round, silences, is_registered, repeat }
+    }
+
+    /// Takes the directory's latest word on its registration.
+    pub fn see_registration(&mut self, now: Stamp, is_registered: bool) {
+        let is_news = self.is_registered.replace(is_registered) != Some(is_registered);
+        if is_news && is_registered && self.cursor == Cursor::default() {
+            self.repeat = Some(now + LEAST_GAP);
+        }
     }
 
     /// Until then the relay forwards nothing.
@@ -77,7 +90,10 @@ impl NextHops {
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Stamp {
         match (self.round, self.as_of) {
-            (Some(round), _) => round.began + (PATIENCE * (self.silences + 1)).min(LONGEST_PATIENCE),
+            (Some(round), _) if self.is_registered == Some(false) => round.began + REFRESH_EVERY,
+            (Some(round), _) => {
+                self.repeat.unwrap_or(round.began + (PATIENCE * (self.silences + 1)).min(LONGEST_PATIENCE))
+            }
             (None, Some(as_of)) if self.left == 0 => {
                 as_of + if self.missed > as_of { LEAST_GAP } else { REFRESH_EVERY }
             }
@@ -95,7 +111,7 @@ impl NextHops {
             self.silences += 1;
             self.turn += usize::from(self.silences >= MOST_SILENCES || self.cursor == Cursor::default());
         }
-        self.nonce = self.nonce.wrapping_add(1);
+        (self.nonce, self.repeat) = (self.nonce.wrapping_add(1), None);
         let question = |page| {
             let from = Cursor { offset: self.cursor.offset + page * PAGE, ..self.cursor };
             Some((registries[self.turn.checked_rem(registries.len())?], Question { nonce: self.nonce, from }.encode()))
@@ -110,6 +126,7 @@ impl NextHops {
         let is_next = nonce == self.nonce && from.offset == if is_same_log { self.cursor.offset } else { 0 };
         let Some(Round { began, awaited_pages }) = self.round.take_if(|_| is_next) else { return true };
         (self.cursor, self.left, self.silences) = (Cursor { offset: from.offset + changes.len(), ..from }, left, 0);
+        self.repeat = None;
         for (print, came) in changes {
             _ = if came { self.listed.insert(print, from.edition) } else { self.listed.remove(&print) };
         }

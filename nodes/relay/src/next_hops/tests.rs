@@ -164,6 +164,19 @@ fn a_relay_that_starts_while_the_directory_is_down_forwards_nothing_until_one_re
 }
 
 #[test]
+fn a_relay_that_is_refused_seldom_asks_and_once_it_is_listed_it_asks_at_once() {
+    let mut rig = Rig::new(&[at(NODE)]);
+    let replicas = std::mem::take(&mut rig.replicas);
+    rig.carrier.uplink.next_hops.as_mut().unwrap().see_registration(rig.now, false);
+    rig.run(REFRESH_EVERY + RTT);
+    assert_eq!(rig.questions.len(), 2);
+    rig.replicas = replicas;
+    rig.carrier.uplink.next_hops.as_mut().unwrap().see_registration(rig.now, true);
+    rig.run(LEAST_GAP + 2 * RTT);
+    assert!(rig.hops().are_known());
+}
+
+#[test]
 fn only_the_first_create_toward_a_newcomer_waits_and_the_directory_is_not_told_where_it_goes() {
     let asked = [NEWCOMER, "198.51.100.5:7400"].map(|next| {
         let mut rig = Rig::started(&[at(NODE)]);
