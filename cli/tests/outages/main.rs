@@ -104,6 +104,23 @@ fn nodes_register_although_their_nearest_directory_replica_is_cut_off() {
 }
 
 #[test]
+fn a_leap_of_a_relays_date_begins_no_new_month() {
+    let (mut network, switch) = start();
+    network.kill("volunteer-0");
+    network.spawn("volunteer-0", &["relay", "--home", "volunteer-0", "--monthly-gb", "1"]);
+    let year = || {
+        let record: toml::Table = fs::read_to_string(network.path("volunteer-0/data/month.toml")).ok()?.parse().ok()?;
+        record["year"].as_integer().filter(|year| *year > 1970)
+    };
+    let before = eventually("its month", || year().ok_or(()));
+    switch.step_date(7500, 1000);
+    for _ in 0..2 {
+        network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "40"]).ok();
+    }
+    assert!(year().unwrap() <= before + 1);
+}
+
+#[test]
 fn status_names_a_follower_that_is_cut_off_or_lagging_and_a_bureau_that_cannot_save() {
     let (network, switch) = start();
     let leader = leader(&network, 1);
