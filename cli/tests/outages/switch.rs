@@ -94,7 +94,7 @@ impl Switch {
     }
 
     /// For the node with this port, or for a command with 0.
-    fn seam(&self, node: u16) -> Seam {
+    pub fn seam(&self, node: u16) -> Seam {
         Seam { earth: self.address, workers: 1, own: Ipv4Addr::from_bits(OTHER_SOCKETS + u32::from(node.max(1))) }
     }
 
@@ -122,6 +122,10 @@ impl Switch {
         let mut datagram = Vec::new();
         frame.write(&[], &mut datagram);
         self.socket.send_to(&datagram, frame.to).unwrap();
+    }
+
+    pub fn mend(&self, from: u16, to: u16) {
+        self.cuts.lock().unwrap().remove(&(from, to));
     }
 
     pub fn heal(&self) {

@@ -104,22 +104,21 @@ mod tests {
     use alibi_base::Identity;
 
     use super::*;
-    use crate::calls::Survey;
+    use crate::calls::News;
 
     #[tokio::test]
     async fn a_call_finds_a_stand_in_and_later_calls_keep_to_it() {
         let bind = |seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap();
         let (calling, stand_in, planners) = (Calling::new(bind(9)), StandIn::default(), [0, 1, 2, 3, 4].map(bind));
-        let serve = |number: u64| planners[number as usize].serve(|_| true, move |_, Survey(_)| async move { number });
+        let serve = |number: u64| planners[number as usize].serve(|_| true, move |_, _: News| async move { number });
         let peers = planners.each_ref().map(Node::peer);
-        let call =
-            async || calling.call([peers[..1].to_vec(), peers[1..].to_vec()], &stand_in, &Survey(Vec::new())).await;
+        let call = async || calling.call([peers[..1].to_vec(), peers[1..].to_vec()], &stand_in, &News::default()).await;
         [3, 4].into_iter().for_each(serve);
         assert_eq!(call().await, Some(3));
         [0, 1].into_iter().for_each(serve);
         assert_eq!(call().await, Some(3));
         assert_eq!(peers.map(|peer| calling.is_avoided(&peer)), [true, false, false, false, false]);
-        calling.call_own(peers[0], &Survey(Vec::new())).await;
+        calling.call_own(peers[0], &News::default()).await;
         assert_eq!(call().await, Some(0));
     }
 
@@ -127,9 +126,9 @@ mod tests {
     async fn a_call_succeeds_while_any_planner_is_up() {
         let bind = |seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap();
         let (calling, planners) = (Calling::new(bind(9)), [0, 1, 2].map(bind));
-        planners[2].serve(|_| true, |_, Survey(_)| async { 2 });
+        planners[2].serve(|_| true, |_, _: News| async { 2 });
         let [own, dead, up] = planners.each_ref().map(Node::peer);
-        let reply = calling.call([vec![own], vec![dead, up]], &StandIn::default(), &Survey(Vec::new())).await;
+        let reply = calling.call([vec![own], vec![dead, up]], &StandIn::default(), &News::default()).await;
         assert_eq!(reply, Some(2));
     }
 
@@ -137,14 +136,14 @@ mod tests {
     async fn many_silent_planners_cost_a_call_one_time_out() {
         let bind = |seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap();
         let (calling, up, silent) = (Calling::new(bind(9)), bind(8), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
-        up.serve(|_| true, |_, Survey(_)| async { 8 });
+        up.serve(|_| true, |_, _: News| async { 8 });
         let paused =
             |seed| Peer { key: Identity::from_seed([seed; 32]).public(), address: silent.local_addr().unwrap() };
         let planners = [(0..3).map(paused).collect(), (3..7).map(paused).chain([up.peer()]).collect()];
         let called = AtomicUsize::new(0);
         let call = async |planner| {
             called.fetch_add(1, Relaxed);
-            calling.node.call(planner, &Survey(Vec::new()), TIMEOUT).await.ok()
+            calling.node.call(planner, &News::default(), TIMEOUT).await.ok()
         };
         assert_eq!((calling.call_by(planners, &StandIn::default(), call).await, called.load(Relaxed)), (Some(8), 2));
     }

@@ -9,7 +9,7 @@ use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Gains, Lot, Report};
+use crate::{Alarm, Briefing, Gains, Lot, Report};
 
 /// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
 #[derive(Serialize, Deserialize)]
@@ -56,14 +56,15 @@ impl Call for Tell {
     type Reply = ();
 }
 
-/// The reply changes whenever any planner starts.
+/// The reply's number changes whenever any planner starts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey(pub Vec<Timing>);
 
 impl Call for Survey {
     const NAME: &str = "planner.survey";
     const MAX_REQUEST: usize = 4 << 20;
-    type Reply = u64;
+    const MAX_REPLY: usize = 4 << 20;
+    type Reply = (u64, Briefing);
 }
 
 /// What another planner was told. The reply is a number that this one drew when it started.

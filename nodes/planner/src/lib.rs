@@ -19,7 +19,7 @@ mod tests;
 pub use calls::{GetAlarms, GetGains, ReadsDirectory};
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;
-pub use map::{Alarm, Area, Map, Report};
+pub use map::{Alarm, Area, Briefing, Map, Report, Way};
 pub use node::run;
 pub use planners::{Planners, own_and_others, ranked};
 pub use planning::{Demand, Gains, Lot, Planning, Settings, Settings as Config};

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Map, Planning};
+use crate::{Briefing, Map, Planning};
 use alibi_base::{BadInput, Home, PublicKey};
 use alibi_directory::{Fault, Finding, Follower, Update};
 use alibi_protocol::advice::Answer;
 use alibi_records::Network;
 use alibi_records::roster::Role;
 use alibi_rpc::Node;
+use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
@@ -25,14 +26,15 @@ const REUSED_BYTES: i32 = 1 << 20;
 /// Several times as long as a read takes.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(10);
 
-struct Planner(Arc<Desk>);
+/// The briefing is a copy, so that no call waits for the map.
+struct Planner(Arc<Desk>, Arc<Mutex<Briefing>>);
 
 /// Serves plans until the process is stopped.
 pub fn run(home: &Home) -> anyhow::Result<()> {
     let (config, identity, network): (Config, _, _) = (home.config()?, home.identity()?, Network::of(home)?);
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     alibi_net::memory::return_freed(REUSED_BYTES);
-    let planner = Planner(Desk::start(Planning::new(config))?);
+    let planner = Planner(Desk::start(Planning::new(config))?, Arc::default());
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
         let directory = Follower::of_home(&Node::caller(&identity, toward.address)?, &network, home)?;
         let mut updates = directory.subscribe();
@@ -93,11 +95,11 @@ impl Planner {
             intake.take(caller, News { surveys: Vec::new(), feedback });
             std::future::ready(())
         });
-        let (intake, hub) = (news.clone(), all.clone());
+        let (intake, hub, briefing) = (news.clone(), all.clone(), self.1.clone());
         node.serve(allow(), move |surveyor, Survey(timings)| {
             hub.timings(surveyor, &timings);
             intake.take(surveyor, News { surveys: vec![(surveyor, timings)], feedback: Vec::new() });
-            std::future::ready(hub.all_starts())
+            std::future::ready((hub.all_starts(), briefing.lock().part_for(surveyor)))
         });
         node.serve(allow(), move |caller, passed_on: News| {
             news.take(caller, passed_on);
@@ -130,8 +132,10 @@ impl Planner {
     fn tick(&self, directory: &Follower) {
         metrics::gauge!("alibi_planner_waiting_requests").set(self.0.waiting_requests() as f64);
         metrics::gauge!("alibi_planner_cut_off").set(u8::from(!directory.is_fresher_than(CUT_OFF_AFTER)));
-        let silent = self.0.change(Map::tick).into_iter();
+        let (silent, briefing) = self.0.change(|map: &mut Map| (map.tick(), map.briefing()));
+        *self.1.lock() = briefing;
         let findings: Vec<Finding> = silent
+            .into_iter()
             .map(|entry| Finding { key: entry.key, circuit_key: entry.circuit_key, fault: Fault::Silent })
             .collect();
         if !findings.is_empty() {

@@ -95,10 +95,10 @@ impl Planners {
     }
 
     /// Gives a surveyor's timings to every planner. Returns whether one of them has started since it was last given
-    /// any, and so knows none of the earlier ones.
-    pub async fn survey(&self, timings: Vec<Timing>) -> bool {
-        let starts = self.0.call_hub(&Survey(timings)).await;
-        starts.is_some_and(|starts| self.0.starts.lock().replace(starts) != Some(starts))
+    /// any, and so knows none of the earlier ones, and what its hub asks of it.
+    pub async fn survey(&self, timings: Vec<Timing>) -> Option<(bool, crate::Briefing)> {
+        let (starts, briefing) = self.0.call_hub(&Survey(timings)).await?;
+        Some((self.0.starts.lock().replace(starts) != Some(starts), briefing))
     }
 }
 

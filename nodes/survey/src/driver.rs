@@ -3,8 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Home, PublicKey, Stamp};
@@ -12,8 +11,8 @@ use alibi_directory::{Follower, Update};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::NodeKeys;
-use alibi_onion::survey::{Answer, SURVEY_BYTES};
-use alibi_planner::Planners;
+use alibi_onion::survey::Answer;
+use alibi_planner::{Briefing, Planners};
 use alibi_protocol::signpost::Signpost;
 use alibi_records::Network;
 use alibi_records::registration::Hold;
@@ -42,7 +41,9 @@ struct Driver {
     directory: Follower,
     planners: Planners,
     runtime: Handle,
-    planner_started: Arc<AtomicBool>,
+    /// The planners' answers, each with whether one of them has started.
+    briefings: mpsc::Receiver<(bool, Briefing)>,
+    brief: mpsc::Sender<(bool, Briefing)>,
     reporting: Option<JoinHandle<()>>,
 }
 
@@ -65,13 +66,15 @@ pub fn run(home: &Home, hold: Hold, keys: NodeKeys, signpost: Signpost) -> anyho
 /// that whatever supervises it starts it again.
 pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, keys: NodeKeys) -> io::Result<()> {
     let (home, key) = (home.clone(), node.peer().key);
+    let (brief, briefings) = mpsc::channel();
     let driver = Driver {
         surveyor: Surveyor::new(key, &mut rand::rng()),
         socket: Socket::bind(SocketAddr::new(node.peer().address.ip(), 0))?,
         planners: Planners::new(node, directory.clone()),
         directory,
         runtime: Handle::current(),
-        planner_started: Arc::default(),
+        briefings,
+        brief,
         reporting: None,
     };
     let survey = move || {
@@ -97,12 +100,15 @@ impl Driver {
             self.socket.receive(&mut inbox, Some(clock::until(due)))?;
             let reading = arrivals.read();
             for datagram in inbox.datagrams() {
-                if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
-                    if keeper.timer.answered(arrived, &answer).is_some() {
-                        keeper.enforce(reading.now);
-                    } else {
-                        self.surveyor.answered(arrived, &answer);
-                    }
+                let (arrived, answer) = (reading.arrival(&datagram), Answer::decode(datagram.bytes));
+                let timed = match &answer {
+                    Some(answer) => keeper.timer.answered(arrived, answer),
+                    None => keeper.timer.sounded(arrived, datagram.peer, datagram.bytes),
+                };
+                if timed.is_some() {
+                    keeper.enforce(reading.now);
+                } else if let Some(answer) = &answer {
+                    self.surveyor.answered(arrived, answer);
                 }
             }
             let now = reading.now;
@@ -122,6 +128,12 @@ impl Driver {
                 self.report_findings();
                 reported = now;
             }
+            for (has_started, briefing) in self.briefings.try_iter() {
+                has_started.then(|| self.surveyor.start_over(now));
+                keeper.timer.heed(now, &briefing);
+                self.surveyor.stand_in_for(now, briefing.mute);
+            }
+            self.send(keeper.timer.sound(clock::now()), &mut outbox);
             self.send(keeper.timer.poll(clock::now()), &mut outbox);
             polled = clock::now();
             let challenges = self.surveyor.poll(polled);
@@ -130,8 +142,8 @@ impl Driver {
         }
     }
 
-    fn send(&self, challenges: impl IntoIterator<Item = (SocketAddr, [u8; SURVEY_BYTES])>, outbox: &mut Outbox) {
-        challenges.into_iter().for_each(|(address, challenge)| outbox.push(address, None, 0, &challenge));
+    fn send(&self, challenges: impl IntoIterator<Item = (SocketAddr, impl AsRef<[u8]>)>, outbox: &mut Outbox) {
+        challenges.into_iter().for_each(|(address, challenge)| outbox.push(address, None, 0, challenge.as_ref()));
         self.socket.send(outbox);
     }
 
@@ -145,13 +157,10 @@ impl Driver {
     }
 
     fn report_timings(&mut self, now: Stamp) {
-        if self.planner_started.swap(false, Ordering::Relaxed) {
-            self.surveyor.start_over(now);
-        }
         let timings = self.surveyor.take_timings(now);
         if !timings.is_empty() {
-            let (planners, started) = (self.planners.clone(), self.planner_started.clone());
-            self.runtime.spawn(async move { started.fetch_or(planners.survey(timings).await, Ordering::Relaxed) });
+            let (planners, brief) = (self.planners.clone(), self.brief.clone());
+            self.runtime.spawn(async move { brief.send(planners.survey(timings).await?).ok() });
         }
     }
 

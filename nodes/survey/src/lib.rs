@@ -13,6 +13,7 @@ mod note;
 mod places;
 mod schedule;
 mod signs;
+mod sounding;
 mod surveyor;
 mod targets;
 mod timer;

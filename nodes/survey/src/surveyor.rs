@@ -1,6 +1,6 @@
 //! One surveyor, with no I/O: entries, answers and the time go in; challenges, timings and findings come out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -132,6 +132,14 @@ impl Surveyor {
             changed = self.keys();
         }
         changed.into_iter().for_each(|key| self.plan_first_visit(now, key));
+    }
+
+    /// Takes a planner's word on whose timings it does not get.
+    pub fn stand_in_for(&mut self, now: Stamp, mute: BTreeSet<PublicKey>) {
+        if self.targets.mute != mute {
+            self.targets.mute = mute;
+            self.keys().into_iter().for_each(|key| self.plan_first_visit(now, key));
+        }
     }
 
     /// Measures everything again, as after a start.

@@ -1,6 +1,6 @@
 //! Whom one surveyor challenges, as the directory changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::same_site;
@@ -41,6 +41,8 @@ pub(crate) struct Targets {
     pub areas: HashMap<Area, Neighbourhood>,
     /// The direction of each from the Earth's centre.
     pub surveyors: BTreeMap<PublicKey, [f64; 3]>,
+    /// The surveyors whose timings do not reach the planners. Each goes on watching, and the next nearest does too.
+    pub mute: BTreeSet<PublicKey>,
     /// How many endpoint instances each area has. They share the work of one, since they share its links.
     instances: HashMap<Area, u32>,
 }
@@ -116,7 +118,12 @@ impl Targets {
         };
         let own_rank = self.surveyors.get_key_value(own).filter(|_| own != key).map(rank);
         let watchers = if target.is_anchor { ANCHOR_WATCHERS } else { WATCHERS };
-        let others = || self.surveyors.iter().filter(|&(surveyor, _)| surveyor != key).map(rank);
+        let others = || {
+            self.surveyors
+                .iter()
+                .filter(|&(surveyor, _)| surveyor != key && (surveyor == own || !self.mute.contains(surveyor)))
+                .map(rank)
+        };
         let watched = own_rank.is_some_and(|own_rank| {
             others().filter(|&other| other > own_rank).nth(watchers - 1).is_none()
                 || target.is_anchor && self.outside_watchers(key, others().collect()).contains(own)

@@ -34,6 +34,8 @@ struct World {
     stutter: Option<(usize, f64)>,
     /// The surveyor whose place is not confirmed from that moment on.
     unconfirmed: Option<(usize, Stamp)>,
+    /// The surveyors that reach no planner.
+    mute: Vec<usize>,
     random: StdRng,
 }
 
@@ -64,9 +66,21 @@ impl World {
         let start = |it: &Entry| Surveyor::new(it.key, &mut random);
         let surveyors = entries[..anchors.len()].iter().map(start).collect();
         entries.iter().for_each(|entry| map.list(entry));
-        let (answers, dropped, unlisted, stutter, unconfirmed) = Default::default();
-        let mut world =
-            Self { now, entries, truth, surveyors, map, answers, dropped, unlisted, stutter, unconfirmed, random };
+        let (answers, dropped, unlisted, stutter, unconfirmed, mute) = Default::default();
+        let mut world = Self {
+            now,
+            entries,
+            truth,
+            surveyors,
+            map,
+            answers,
+            dropped,
+            unlisted,
+            stutter,
+            unconfirmed,
+            mute,
+            random,
+        };
         world.publish();
         world
     }
@@ -130,7 +144,11 @@ impl World {
 
     fn report(&mut self, from: usize) {
         let (key, surveyor) = (self.entries[from].key, &mut self.surveyors[from]);
-        self.map.surveyed(&key, &surveyor.take_timings(self.now));
+        let timings = surveyor.take_timings(self.now);
+        if !timings.is_empty() && !self.mute.contains(&from) {
+            self.map.surveyed(&key, &timings);
+            surveyor.stand_in_for(self.now, self.map.briefing().mute);
+        }
         self.dropped.extend(surveyor.findings().iter().map(|finding| finding.key.0[0]));
     }
 }
@@ -138,6 +156,27 @@ impl World {
 #[test]
 fn a_dead_relay_is_dropped_and_no_other() {
     assert_eq!(World::new().run(15, None, |_, node| node != 7), [7]);
+}
+
+#[test]
+fn a_dead_relay_is_dropped_although_none_of_its_watchers_reaches_a_planner() {
+    for (mute, seconds) in [(2, 50), (4, 110)] {
+        let mut world = World::new();
+        world.run(5, None, |_, _| true);
+        world.mute = (0..mute).collect();
+        assert_eq!(world.run(seconds, None, |_, node| node != 5), [5]);
+        world.mute.clear();
+        world.run(5, None, |_, _| true);
+        assert!(world.map.briefing().mute.is_empty());
+    }
+}
+
+#[test]
+fn a_planner_that_hears_nobody_asks_nobody_to_stand_in() {
+    let mut world = World::new();
+    world.run(5, None, |_, _| true);
+    world.mute = (0..5).collect();
+    assert!(world.run(100, None, |_, _| true).is_empty() && world.map.briefing().mute.is_empty());
 }
 
 #[test]

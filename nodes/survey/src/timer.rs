@@ -11,14 +11,18 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::surveys::{Boot, Conflict, Dispatch, Place, Progress, Surveys, Timing};
 use alibi_onion::NodeKeys;
+use alibi_onion::client::Hop;
 use alibi_onion::survey::{Answer, Bond, Pass, SURVEY_BYTES};
+use alibi_planner::Briefing;
 use alibi_records::registration::Standing;
 use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use crate::places::{beats_light, rtt_us};
+use crate::sounding::Sounding;
 
 /// A busy machine can only make an answer late, so news of an anchor has it challenged several times.
 const VOLLEYS: u8 = 5;
@@ -52,7 +56,16 @@ pub struct Timer {
     next_volley: Stamp,
     /// When the next of the round is due, and who was the last.
     round: (Stamp, PublicKey),
+    detour: Option<Detour>,
     random: StdRng,
+}
+
+/// The latest challenge by way of volunteers.
+struct Detour {
+    sounding: Box<Sounding>,
+    target: (PublicKey, CircuitKey),
+    unsent: Option<(SocketAddr, Vec<u8>)>,
+    sent: Stamp,
 }
 
 struct Target {
@@ -90,6 +103,7 @@ impl Timer {
             waiting,
             next_volley: now,
             round: (now, key),
+            detour: None,
             random: StdRng::from_rng(random),
         }
     }
@@ -181,7 +195,40 @@ impl Timer {
         self.waiting.remove(&answer.nonce);
         let rtt_us = rtt_us(sent, now);
         target.timing.rtt_us = target.timing.rtt_us.min(rtt_us);
-        let (Some(own), Some(other)) = (&self.own.1, &target.place) else { return Some(()) };
+        self.check(now, key, rtt_us);
+        Some(())
+    }
+
+    /// Makes ready to time one of the ways that reporters call too fast. That takes a while, so it is done beforehand.
+    pub fn heed(&mut self, now: Stamp, briefing: &Briefing) -> Option<()> {
+        let is_due = self.detour.as_ref().is_none_or(|last| last.sent + ROUND_GAP <= now);
+        let way = briefing.ways.get(&self.key).filter(|_| is_due)?.choose(&mut self.random)?;
+        let (&key, target) = self.targets.get_key_value(way.to.choose(&mut self.random)?)?;
+        let anchor = Hop { key, address: target.address, circuit_key: Some(target.timing.run.0) };
+        let (sounding, create) = Sounding::new(now, &way.through, anchor, way.is_last, &mut self.random)?;
+        let (sounding, target) = (sounding.into(), (key, target.timing.run));
+        self.detour = Some(Detour { sounding, target, unsent: Some(create), sent: now });
+        Some(())
+    }
+
+    /// The challenge that [`Self::heed`] made ready. It must leave no earlier than `now`.
+    pub fn sound(&mut self, now: Stamp) -> Option<(SocketAddr, Vec<u8>)> {
+        let detour = self.detour.as_mut()?;
+        detour.unsent.take().inspect(|_| detour.sent = now)
+    }
+
+    /// Takes a datagram that arrived no later than `now`, and may answer that challenge.
+    pub fn sounded(&mut self, now: Stamp, from: SocketAddr, bytes: &[u8]) -> Option<()> {
+        let detour = self.detour.as_mut().filter(|_| !now.slept_since(self.started))?;
+        let ((key, run), sent) = (detour.target, detour.sent);
+        self.targets.get(&key).filter(|it| it.timing.run == run && detour.sounding.is_answered_by(now, from, bytes))?;
+        self.check(now, key, rtt_us(sent, now));
+        Some(())
+    }
+
+    /// Notes a conflict, if the target's run has answered too soon.
+    fn check(&mut self, now: Stamp, key: PublicKey, rtt_us: u32) {
+        let (Some(own), Some(other)) = (&self.own.1, &self.targets[&key].place) else { return };
         let places = [own, other];
         let conflict = Conflict { target: key, roots: places.map(|place| (place.root.anchor, place.root.survey)) };
         if beats_light(places[0].disc.distance(places[1].disc), rtt_us) && self.surveys.contradict(&self.key, &conflict)
@@ -189,7 +236,6 @@ impl Timer {
             self.conflicts.push(conflict);
             self.aim(now);
         }
-        Some(())
     }
 
     fn is_declared(&self) -> bool {

@@ -7,7 +7,7 @@ use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::Scenery;
-use alibi_planner::{Map, NEWS_EVERY, Planning, Report, Settings, own_and_others, ranked, sample_feedback};
+use alibi_planner::{Briefing, Map, NEWS_EVERY, Planning, Report, Settings, own_and_others, ranked, sample_feedback};
 use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_records::snapshot::Entry;
@@ -93,8 +93,9 @@ impl Planners {
         self.running(hosts).any(|(id, _)| network.round_trip(caller, id).is_some())
     }
 
-    pub fn surveyed(&mut self, surveyor: PublicKey, timings: Vec<Timing>) {
+    pub fn surveyed(&mut self, surveyor: PublicKey, timings: Vec<Timing>) -> Briefing {
         self.surveys.push((surveyor, timings));
+        self.map.briefing()
     }
 
     pub fn heard(&mut self, feedback: Report) {

@@ -107,7 +107,7 @@ impl Survey {
         let timings = self.surveyor.take_timings(now);
         if !timings.is_empty() && planners.can_hear(id, hosts, network) {
             network.count(id, "reports of timings", 1);
-            planners.surveyed(self.key, timings);
+            self.surveyor.stand_in_for(now, planners.surveyed(self.key, timings).mute);
             if std::mem::replace(&mut self.planner_starts, planners.starts) != planners.starts {
                 self.surveyor.start_over(now);
             }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use alibi_base::plural::counted;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::surveys::Surveys;
-use alibi_directory::{Headcount, View};
+use alibi_directory::{Headcount, View, same_site};
 use alibi_planner::{Alarm, GetAlarms, ReadsDirectory};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
@@ -43,7 +43,7 @@ pub struct Listing {
     #[serde(skip)]
     is_log_full: bool,
     #[serde(skip)]
-    landmark_problems: Vec<Problem>,
+    anchor_problems: Vec<Problem>,
     #[serde(skip)]
     pub notes: Vec<String>,
 }
@@ -102,7 +102,7 @@ impl Session {
         let alarms = async |planner| self.node.call(planner, &GetAlarms, TIMEOUT).await.unwrap_or_default();
         let all = || view.roster.planners().into_iter();
         let (planners, alarms) = tokio::join!(join_all(all().map(planner)), join_all(all().map(alarms)));
-        let (alarms, notes) = too_fast(alarms.into_iter().flatten().collect(), view);
+        let notes = too_fast(alarms.into_iter().flatten().collect(), view);
         let full_shard = |node: &Member| match node.role {
             Role::Log { shard, full: true, .. } => Some(shard),
             _ => None,
@@ -123,30 +123,34 @@ impl Session {
             reporters: headcount.reporters,
             editors: people(|role| matches!(role, Role::Editor { .. })),
             invitations: headcount.invitations,
-            landmark_problems: landmark_problems.chain(alarms).collect(),
+            anchor_problems: landmark_problems.chain(wide_discs(view)).collect(),
             notes,
             planners,
         })
     }
 }
 
-/// One reporter may lie, so her word alone is a note. Stages of revoked landmarks are left out.
-fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> (Vec<Problem>, Vec<String>) {
+/// Reporters may lie, so their word is only a note. Stages of revoked landmarks are left out.
+fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> Vec<String> {
     let name = |key| Some(format!("landmark {} ({key:?})", view.roster.get(&key).filter(|it| it.role.is_node())?.name));
-    let (mut problems, mut notes) = (Vec::new(), Vec::new());
-    for Alarm { from, to, is_seconded } in alarms {
-        let Some((from, to)) = name(from).zip(to.map_or(Some("a bureau".into()), name)) else { continue };
-        if is_seconded {
-            let why = format!(
-                "several reporters say that they timed the way from there to {to} faster than light. Either a place is \
-                 wrong or they lie together, and no node can tell which: check both places"
-            );
-            problems.push(Cause::FasterThanLight.of(from, why));
-        } else {
-            notes.push(format!("a reporter says that she timed the way from {from} to {to} faster than light"));
-        }
-    }
-    (problems, notes)
+    let note = |Alarm { from, to }| {
+        let (from, to) = name(from).zip(to.map_or(Some("a bureau".into()), name))?;
+        Some(format!("a reporter says that she timed the way from {from} to {to} faster than light: check both places"))
+    };
+    alarms.into_iter().filter_map(note).collect()
+}
+
+/// A disc that only another site has proved is wider than the way between the two, so little is Proved by it.
+fn wide_discs(view: &View) -> impl Iterator<Item = Problem> {
+    view.anchors.entries().filter_map(|entry| {
+        let (Member { key, name, role }, disc) = view.roster.get(&entry.key).zip(entry.root().and(entry.surveyed()))?;
+        let why = format!(
+            "since its reboot its place is known only to {} km: check its place and run `alibi admin resurvey {key:?}`",
+            disc.radius_m.div_ceil(1000)
+        );
+        (!same_site(disc.centre, role.surveyed()?.centre))
+            .then(|| Cause::PlaceUnconfirmed.of(format!("{name} ({key:?})"), why))
+    })
 }
 
 fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {
@@ -235,7 +239,7 @@ impl Listing {
             let why = "not registered since the restore, and any that restarted after the copy are out until then";
             Cause::VolunteersUnheard.of(counted(self.unheard, "volunteer relay"), why)
         });
-        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
+        self.anchor_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
     }
 }
 

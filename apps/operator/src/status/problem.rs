@@ -45,7 +45,6 @@ pub enum Cause {
     LosesPackets,
     CannotSave,
     PlaceUnconfirmed,
-    FasterThanLight,
     AnchorUnlisted,
     LandmarkDown,
     VolunteersUnheard,

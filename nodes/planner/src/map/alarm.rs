@@ -1,30 +1,30 @@
 //! Telling the operator of a stage that a client timed faster than light.
 //!
 //! Anchors time each other too, but their direct way may be slower than one through a volunteer. A client can lie, so her
-//! word stops no anchor.
+//! word stops no anchor, and fails no `status`. It has the landmark time that way itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use alibi_base::PublicKey;
+use alibi_base::{Peer, PublicKey};
 use alibi_proof::Disc;
 use alibi_protocol::advice::{Feedback, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Map, Node, Report};
+use super::{Map, Node, Report, Way};
 
 /// No reporter can fill the log.
 const REPEAT_S: u32 = 60;
 /// An alarm stands this long after it was last raised, unless one of its discs changes.
 const STANDS_S: u32 = 3600;
+/// A landmark is asked to time a way for this long after it was last reported.
+const TIMED_FOR_S: u32 = 120;
 
-/// One of these two anchors is not in its disc. Feedback does not name its bureau, which ends the last stage.
+/// A reporter's word that one of these two anchors is not in its disc. Feedback does not name its bureau, which ends the last stage.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Alarm {
     pub from: PublicKey,
     pub to: Option<PublicKey>,
-    /// Reporters of two circles say so, which no one reporter can feign.
-    pub is_seconded: bool,
 }
 
 /// What reporters have said of the stages from one landmark.
@@ -40,29 +40,45 @@ struct Said {
     at_s: u32,
     /// The landmark's is first.
     discs: Vec<(PublicKey, Option<Disc>)>,
+    /// The volunteers between its ends.
+    through: Vec<Peer>,
 }
 
 impl Map {
-    fn too_fast(&self, feedback: &Feedback) -> Option<(&Node, Option<&Node>)> {
+    /// The stage's landmark, its volunteers, and the landmark at its end.
+    fn too_fast(&self, feedback: &Feedback) -> Option<(&Node, Vec<Peer>, Option<&Node>)> {
         let Outcome::TooFast { stage } = feedback.outcome else { return None };
-        let nodes = feedback.relays.iter().filter_map(|&id| self.node(id));
-        let mut ends = nodes.filter(|node| node.entry.is_anchor()).skip(stage.checked_sub(1)?.into());
-        Some((ends.next()?, ends.next()))
+        let mut nodes = feedback.relays.iter().filter_map(|&id| self.node(id)).peekable();
+        let from = nodes.by_ref().filter(|node| node.entry.is_anchor()).nth(stage.checked_sub(1)?.into())?;
+        let through = std::iter::from_fn(|| nodes.next_if(|node| !node.entry.is_anchor()));
+        Some((from, through.map(|node| node.entry.peer()).collect(), nodes.next()))
     }
 
     pub(super) fn note_if_too_fast(&mut self, Report { feedback, circle }: &Report) {
-        let Some((from, to)) = self.too_fast(feedback) else { return };
+        let Some((from, through, to)) = self.too_fast(feedback) else { return };
         let suspects = [from].into_iter().chain(to).chain(self.endpoints().filter(|_| to.is_none()));
-        let said =
-            Said { at_s: self.now_s, discs: suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect() };
-        let (from, to) = (from.id(), to.map(|node| node.entry.key));
+        let discs = suspects.map(|node| (node.entry.key, node.entry.surveyed())).collect();
+        let (from, to, said) = (from.id(), to.map(|node| node.entry.key), Said { at_s: self.now_s, discs, through });
         self.alarms.entry(from).or_default().said.entry(to).or_default().insert(*circle, said);
+    }
+
+    /// Anchors time the direct ways unasked.
+    pub(super) fn ways_to_time(&self) -> BTreeMap<PublicKey, Vec<Way>> {
+        let mut ways = BTreeMap::<_, Vec<_>>::new();
+        for (end, circles) in self.alarms.values().flat_map(|raised| &raised.said) {
+            for said in circles.values().filter(|it| self.now_s < it.at_s + TIMED_FOR_S && !it.through.is_empty()) {
+                let to = said.discs[1..].iter().map(|(key, _)| *key).collect();
+                let way = Way { through: said.through.clone(), to, is_last: end.is_none() };
+                ways.entry(said.discs[0].0).or_default().push(way);
+            }
+        }
+        ways
     }
 
     /// What to log for this feedback, unless its landmark has lately been logged.
     pub(crate) fn alarm(&mut self, feedback: &Feedback) -> Option<Alarm> {
-        let (from, to) = self.too_fast(feedback)?;
-        let alarm = Alarm { from: from.entry.key, to: to.map(|node| node.entry.key), is_seconded: false };
+        let (from, _, to) = self.too_fast(feedback)?;
+        let alarm = Alarm { from: from.entry.key, to: to.map(|node| node.entry.key) };
         let logged_s = &mut self.alarms.entry(from.id()).or_default().logged_s;
         logged_s.is_none_or(|at_s| self.now_s >= at_s + REPEAT_S).then(|| {
             *logged_s = Some(self.now_s);
@@ -76,8 +92,7 @@ impl Map {
             |(key, disc): &(PublicKey, _)| self.find(key).is_none_or(|node| node.entry.surveyed() == *disc);
         let stands = |it: &&Said| self.now_s < it.at_s + STANDS_S && it.discs.iter().all(is_as_it_was);
         let alarm = |(&to, circles): (_, &BTreeMap<u8, Said>)| {
-            let mut standing = circles.values().filter(stands);
-            Some(Alarm { from: standing.next()?.discs[0].0, to, is_seconded: standing.next().is_some() })
+            Some(Alarm { from: circles.values().find(stands)?.discs[0].0, to })
         };
         self.alarms.values().flat_map(|raised| &raised.said).filter_map(alarm).collect()
     }
@@ -86,7 +101,11 @@ impl Map {
 impl fmt::Display for Alarm {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let to = self.to.map_or("her bureau".into(), |key| format!("landmark {key}"));
-        write!(out, "a reporter timed the way from landmark {} to {to} faster than light; check both places", self.from)
+        write!(
+            out,
+            "a reporter says that she timed the way from landmark {} to {to} faster than light; check both places",
+            self.from
+        )
     }
 }
 
@@ -95,38 +114,25 @@ mod tests {
     use alibi_protocol::advice::Hops;
 
     use super::*;
-    use crate::tests::{id, key, landmark};
+    use crate::tests::{ENDPOINT, endpoint, id, key, landmark, map_of, volunteer};
 
     #[test]
-    fn one_reporter_can_neither_second_her_own_alarm_nor_displace_anothers() {
-        let mut map = Map::default();
-        (200..203).for_each(|number| map.list(&landmark(number, (40.4, -3.7))));
-        let mut after = |reporter, to| {
-            let (relays, outcome) = (Hops::from_iter([0, 200, to].map(id)), Outcome::TooFast { stage: 1 });
-            map.now_s += REPEAT_S;
+    fn no_reporter_displaces_an_alarm_and_each_has_its_landmark_time_the_way() {
+        let (place, between) = ((40.4, -3.7), volunteer(1, (40.4, -3.7)));
+        let mut map = map_of([&between, &endpoint(ENDPOINT, "madrid", place)]);
+        (200..203).for_each(|number| map.list(&landmark(number, place)));
+        for (reporter, relays) in [(0, &[0, 200, 1, 201][..]), (0, &[0, 200, 202]), (1, &[0, 200, 1])] {
+            let (relays, outcome) = (relays.iter().copied().map(id).collect(), Outcome::TooFast { stage: 1 });
             map.heard(&Report::new(
                 &key(reporter),
                 Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None },
             ));
-            BTreeMap::from_iter(map.alarms().into_iter().map(|alarm| (alarm.to.unwrap(), alarm.is_seconded)))
-        };
-        (0..5).for_each(|_| assert_eq!(after(0, 201), [(key(201), false)].into()));
-        (1..9).for_each(|reporter| drop(after(reporter, 202)));
-        assert_eq!(after(0, 201), [(key(201), false), (key(202), true)].into());
-    }
-
-    /// A seconded alarm fails `alibi status`.
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_two_reporters_cannot_second_an_alarm_about_a_circuit_that_nobody_built() {
-        let mut map = Map::default();
-        (200..202).for_each(|number| map.list(&landmark(number, (40.4, -3.7))));
-        let lie = |reporter| {
-            let (relays, outcome) = (Hops::from_iter([0, 200, 201].map(id)), Outcome::TooFast { stage: 1 });
-            Report::new(&key(reporter), Feedback { relays, outcome, pings_us: Hops::new(), late_stage: None })
-        };
-        map.heard(&lie(0));
-        map.heard(&(1..99).map(lie).find(|other| other.circle != lie(0).circle).unwrap());
-        assert!(map.alarms().iter().all(|alarm| !alarm.is_seconded), "a known issue");
+        }
+        let way = |to| Way { through: vec![between.peer()], to: vec![key(to)], is_last: to == ENDPOINT };
+        assert_eq!(map.briefing().part_for(key(200)).ways, [(key(200), vec![way(ENDPOINT), way(201)])].into());
+        assert!(map.briefing().part_for(key(201)).ways.is_empty());
+        map.now_s += TIMED_FOR_S;
+        assert!(map.briefing().ways.is_empty());
+        assert_eq!(map.alarms(), [None, Some(key(201)), Some(key(202))].map(|to| Alarm { from: key(200), to }).into());
     }
 }

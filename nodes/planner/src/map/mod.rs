@@ -2,6 +2,7 @@
 
 mod alarm;
 mod blame;
+mod briefing;
 mod links;
 mod node;
 mod pairs;
@@ -21,6 +22,7 @@ use foldhash::HashMap;
 
 pub use self::alarm::Alarm;
 pub use self::blame::Report;
+pub use self::briefing::{Briefing, Way};
 pub use self::links::Area;
 pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
@@ -71,6 +73,7 @@ pub struct Map {
     tables: Tables,
     now_s: u32,
     refitted_s: u32,
+    listening: briefing::Listening,
     /// When an alarm about a stage from each landmark was last given.
     alarms: HashMap<RelayId, alarm::Raised>,
 }
@@ -97,7 +100,7 @@ impl Map {
         }
         let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
-        node.blame = blame;
+        (node.blame, node.reported_s) = (blame, self.listening.now_s);
         node.site = entry.surveyed().map_or(0, |disc| self.sites.join(disc));
         self.supplies.add(&mut node);
         self.nodes.insert(id, node);
@@ -133,6 +136,7 @@ impl Map {
         self.tables = Tables::default();
         let surveyor = self.find(surveyor).filter(|node| node.entry.is_anchor());
         let Some((witness, from)) = surveyor.map(|node| (node.id(), node.spot)) else { return };
+        self.nodes.entry(witness).and_modify(|node| node.reported_s = self.listening.hear());
         for timing in timings {
             let Some(node) = self.nodes.get_mut(&timing.node) else { continue };
             let to = node.spot;
@@ -199,6 +203,7 @@ impl Map {
     pub fn tick(&mut self) -> Vec<Entry> {
         self.tables = Tables::default();
         self.now_s += 1;
+        self.listening.tick();
         self.refit_if_due();
         let surveyors = self.landmarks.len() + self.endpoints.len();
         let mut silent = Vec::new();

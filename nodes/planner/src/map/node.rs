@@ -61,6 +61,8 @@ pub(crate) struct Node {
     pub blame: Blame,
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
     pub missed_by: Vec<(RelayId, u32)>,
+    /// When an anchor was listed or last gave timings, in the seconds for which the planner has been listening.
+    pub(super) reported_s: u32,
     /// What the supplies hold of it.
     pub(super) counted: [Counted; Traffic::ALL.len()],
 }
@@ -81,6 +83,7 @@ impl Node {
             expected_wait_us: 0.0,
             blame: Blame::default(),
             missed_by,
+            reported_s: 0,
             counted,
         }
     }

@@ -1,3 +1,4 @@
 mod boots;
 mod conflicts;
+mod detours;
 mod world;
