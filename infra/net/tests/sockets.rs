@@ -29,6 +29,22 @@ fn a_batch_arrives_as_the_packets_that_were_sent() {
     assert_eq!(got, sent);
 }
 
+/// On loopback a train arrives whole, and a doze takes one.
+#[test]
+fn a_socket_without_trains_hands_over_each_packet_alone_even_on_a_new_port() {
+    let (mut sender, receiver) = (loopback().without_trains(), loopback());
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    for _ in 0..2 {
+        (0..3).for_each(|_| outbox.push(receiver.local_addr(), None, 0, &[7; 1200]));
+        sender.send(&mut outbox);
+        for _ in 0..3 {
+            assert!(receiver.doze(&mut inbox, PATIENCE.unwrap()).unwrap());
+            assert_eq!(inbox.datagrams().count(), 1);
+        }
+        sender.rebind().unwrap();
+    }
+}
+
 #[test]
 fn each_wake_ends_an_endless_wait() {
     let socket = loopback();

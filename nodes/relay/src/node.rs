@@ -28,7 +28,7 @@ use crate::{Config, Hook, Status, Survey, ipv6};
 const REST: Duration = Duration::from_secs(60);
 /// The least time between two updates of the log and the metrics. They wake nobody.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// Above this many packets a second, several are often waiting, and reading them in batches pays.
+/// Above this many packets a second, several are often waiting, and reading and sending them in batches pays.
 const BUSY_PER_S: u32 = 10_000;
 
 pub struct Node<H> {
@@ -63,6 +63,7 @@ impl<H: Hook> Node<H> {
             listen => Socket::bind(listen),
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
+        let socket = if config.offered_per_s() > BUSY_PER_S { socket } else { socket.without_trains() };
         if let Some(doubt) = udp::wrong_host(config.listen, socket.local_addr()) {
             tracing::warn!("{doubt}");
         }

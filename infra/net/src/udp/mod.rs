@@ -53,6 +53,7 @@ pub struct Socket {
     seam: Option<Attachment>,
     waker: OnceLock<Waker>,
     blocks_ms: AtomicU32,
+    sends_trains: bool,
 }
 
 impl Socket {
@@ -96,7 +97,21 @@ impl Socket {
     fn new(socket: UdpSocket, seam: Option<Seam>) -> io::Result<Self> {
         let (state, address) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?);
         let seam = seam.map(|seam| seam.attach(address));
-        Ok(Self { socket, state, address, seam, waker: OnceLock::new(), blocks_ms: AtomicU32::new(0) })
+        Ok(Self {
+            socket,
+            state,
+            address,
+            seam,
+            waker: OnceLock::new(),
+            blocks_ms: AtomicU32::new(0),
+            sends_trains: true,
+        })
+    }
+
+    /// Has it hand the kernel one packet at a time, for a machine that may have a VPN. Linux spoils the checksums of a
+    /// whole train that passes NAT on its way into a TUN device, and tells the sender nothing.
+    pub fn without_trains(self) -> Self {
+        Self { sends_trains: false, ..self }
     }
 
     /// Has the kernel pick among this socket's group of `count` by a packet's four bytes from `at` on.
@@ -113,7 +128,11 @@ impl Socket {
 
     /// Moves to another port, which the kernel picks. Its waker stays good.
     pub fn rebind(&mut self) -> io::Result<()> {
-        *self = Self { waker: self.waker.clone(), ..Self::bind(SocketAddr::new(self.address.ip(), 0))? };
+        *self = Self {
+            waker: self.waker.clone(),
+            sends_trains: self.sends_trains,
+            ..Self::bind(SocketAddr::new(self.address.ip(), 0))?
+        };
         Ok(())
     }
 

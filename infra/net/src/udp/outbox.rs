@@ -68,9 +68,10 @@ impl Outbox {
     fn send_trains(&mut self, socket: &Socket) {
         self.packets.sort_by_key(|packet| (packet.peer, packet.local));
         let alike = |a: &Packet, b: &Packet| (a.peer, a.local, a.at.len()) == (b.peer, b.local, b.at.len());
+        let most = if socket.sends_trains { socket.state.max_gso_segments() } else { 1 };
         for run in self.packets.chunk_by(alike) {
             let (Packet { peer, local, .. }, length) = (&run[0], run[0].at.len().max(1));
-            for packets in run.chunks((TRAIN_BYTES / length).clamp(1, socket.state.max_gso_segments())) {
+            for packets in run.chunks((TRAIN_BYTES / length).clamp(1, most)) {
                 self.train.clear();
                 packets.iter().for_each(|packet| self.train.extend_from_slice(&self.bytes[packet.at.clone()]));
                 transmit(socket, *peer, *local, (packets.len() > 1).then_some(length), &self.train);
