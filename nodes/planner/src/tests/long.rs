@@ -63,7 +63,7 @@ fn chain(landmarks: [u32; 6]) -> Map {
 
 fn survey_chain(map: &mut Map) {
     let number = |place: Point| CHAIN.iter().position(|&town| point(town).approx_distance_m(place) < 1e5).unwrap();
-    survey_all(map, |one, other| if number(one).abs_diff(number(other)) <= 1 { 1.0 } else { 5.0 });
+    survey_all(map, |one, other| if number(one).abs_diff(number(other)) <= 1 { 1.15 } else { 5.0 });
 }
 
 /// She forbids two far countries, and an area 1,500 km north of each town.
