@@ -53,10 +53,9 @@ async fn reporters_word_that_a_stage_beat_light_fails_status_only_once_the_landm
     switch.cut(&[MAST], &Vec::from_iter(VOLUNTEER_PORTS));
     network.await_status("2 landmarks");
     assert!(switch.seam(0).enter());
-    let (bureau, key) =
-        (Home::new(network.home_of("endpoint-7400")), |home| Home::new(home).identity().unwrap().public());
-    let file = alibi_records::Network::of(&bureau).unwrap();
-    let node = alibi_rpc::Node::caller(&bureau.identity().unwrap(), file.directory[0].address).unwrap();
+    let (caller, key) = (Home::new(network.home_of("relay-7300")), |home| Home::new(home).identity().unwrap().public());
+    let file = alibi_records::Network::of(&caller).unwrap();
+    let node = alibi_rpc::Node::caller(&caller.identity().unwrap(), file.directory[0].address).unwrap();
     let planners = Planners::new(node.clone(), alibi_directory::Follower::start(&node, &file));
     let report = |landmark| {
         let homes = [network.path("volunteer-0"), network.home_of(landmark), network.path("volunteer-1")];
