@@ -31,5 +31,5 @@ That table is for histories that leave the nodes in one state whatever is built,
 | Row | Who could know | Outcome |
 |---|---|---|
 | The old copy | The witnesses heard every day's root, and could keep those beside the head, where no write carries them. | An open bug, with its expected failure back |
-| Reporters who lie | The two anchors stamped the cells, so they know the true time. They keep and sign nothing of it. | An open bug |
+| Reporters who lie | The two anchors stamped the cells, so they know the true time. They keep and sign nothing of it. | [Mended since](bugs/two-reporters-fail-status.md) |
 | A [sum of marks](sums-of-marks.md) that nothing makes up | The directory knows the sums of the instances that share an inbox. The witnesses heard the sums for which the head has no room. | Two open bugs, each with an expected failure. The row stays for lost witnesses alone. |

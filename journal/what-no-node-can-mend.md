@@ -45,20 +45,17 @@ The others' own times do not settle it, since anyone on the path can delay those
 To a bureau that is cut off from the directory, an hour's pause and no pause read alike, and it has no other clock: the reporter is the one who would lie.
 Only a confirmed read for each request would end it, which is a lease of no length, and would stop all payload at every election. Nothing false is Proved by it, since the log refuses her claims.
 
-## Two reporters keep `status` failing with `faster_than_light`
+## Whoever runs a relay can recover the listed addresses
 
-Two liars send what two honest reporters would, whose volunteer has a straighter way than the anchors' own. Stamps are authenticated by keys that she shares, so she could forge any evidence that she passed on.
-A higher count only asks for more liars, and hides a true alarm. Signed stamps would settle it, at a signature for each cell at each landmark. That was not tried.
+A relay must be able to test whether an address is listed. While a create names only the address, whatever test it is given can be run on every IPv4 address. A replica now [gives it only to a relay](bugs/stranger-gets-listed-addresses.md).
 
-## A relay's month under a wrong date
+| Way to close the rest | Why it was not built |
+|---|---|
+| Each hash also covers a token from the next hop's key, which the create brings | It hides the list. But 0.7.0's relays need the old hashes, anyone can pass for one, and 0.7.0's creates have no token. So every volunteer and reporter would have to upgrade on one day. |
+| The directory is asked about each address, under a ration | Junk creates would use up an honest relay's ration, and no new circuit could be built while the directory is down. |
 
-Its two expected failures in `month.rs` each say which other history shows the relay the same dates, and wants the opposite. Nothing on its machine tells them apart.
-A date from the directory would, in most cases. That was not tried.
-
-## Anyone can recover the listed addresses
-
-A relay must be able to test whether an address is listed without naming it to the directory, and anyone may run a relay. Whatever test it is given, it can run on every IPv4 address.
-A test that needs the directory each time, such as an oblivious one, could be rationed, at a round trip for each new next hop. That was not tried.
+Neither would hide the addresses from a relay's owner. The directory names an instance to any listed relay, so that reporters can find a moved bureau. Landmarks challenge his relay, and each
+names up to 24 volunteers, drawn anew every 30 s among 6,000. By arithmetic, 64 landmarks give him nine in ten within five minutes.
 
 ## Two that did not show again
 

@@ -1,0 +1,14 @@
+# Behind NAT into a TUN device, an upload never finished
+
+**Found by** a test of uploads from a reporter's own network.
+
+**It showed** as wrong UDP checksums in a capture.
+
+**Cause.** Packets for one peer went to the kernel as one train. With a plain socket on Linux 7.3, all three packets of a train had wrong checksums after NAT into a TUN device.
+Single packets were right, and so were trains without NAT. The sender gets no error.
+
+**Fix.** A reporter's socket sends each packet alone. So does a relay that offers at most 10,000 packets a second, which is about 100 Mbit/s. The manual tells a larger one not to run so.
+
+**Tests.** `a_socket_without_trains_hands_over_each_packet_alone_even_on_a_new_port`.
+
+**Cost.** One system call for each packet. That was not measured.
