@@ -23,6 +23,8 @@ const CALL_TIME: Duration = Duration::from_secs(120);
 /// After this, the folder's own list of shards will do.
 const DIRECTORY_TIME: Duration = Duration::from_secs(3);
 const MOST_HOLDS: usize = 200;
+pub(crate) const ADVICE_ON_LOST_HOLDS: &str = "Every receipt is held until you have repeated any hold that `alibi \
+     retention show` lacks, and run `alibi retention release lost-holds`";
 
 type Holds = BTreeMap<String, Hold>;
 
@@ -190,6 +192,7 @@ impl Retention<'_> {
         done: &mut impl FnMut(&Pruned),
     ) -> anyhow::Result<bool> {
         let (_, holds) = self.spread().await?;
+        ensure!(!Hold::stands_in(&holds), "the log may have lost a hold. {ADVICE_ON_LOST_HOLDS}");
         for doomed in self.prunable(shard, age, &holds).await? {
             // The other shards were asked about these holds only. And one that was placed without the directory may
             // not have reached a new shard.

@@ -17,6 +17,26 @@ pub struct Hold {
     pub filter: Option<Filter>,
 }
 
+impl Hold {
+    /// The name of the hold on everything, which stands in for holds that were lost until the operator releases it.
+    pub const STAND_IN: &str = "lost-holds";
+
+    /// How many changes have led to these.
+    pub(crate) fn changes<'a>(versions: impl IntoIterator<Item = &'a u64>) -> u64 {
+        versions.into_iter().fold(0, |sum, version| sum.saturating_add(*version))
+    }
+
+    /// The stand-in for so many `lost` changes. It counts as that many, so a head that lacks it shows the loss again.
+    pub(crate) fn stand_in(holds: &BTreeMap<String, Self>, lost: u64) -> Option<(String, Self)> {
+        let version = holds.get(Self::STAND_IN).map_or(0, |hold| hold.version).saturating_add(lost);
+        (lost > 0).then(|| (Self::STAND_IN.into(), Self { version, filter: Some(Filter::default()) }))
+    }
+
+    pub fn stands_in(holds: &BTreeMap<String, Self>) -> bool {
+        holds.get(Self::STAND_IN).is_some_and(|hold| hold.filter == Some(Filter::default()))
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pruning {
     pub record: Pruned,

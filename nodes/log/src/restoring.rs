@@ -93,7 +93,7 @@ pub struct Plan {
     source: alibi_replica::Source,
     epoch: Epoch,
     commands: Vec<Command>,
-    /// Whether a hold was placed or released that neither the source nor the orders have.
+    /// Whether a hold was placed or released that may be in neither the source nor the orders. Everything is then held.
     pub lacks_a_hold: bool,
     /// The holds that stand, although the source or the orders may have their release.
     pub kept_holds: BTreeSet<String>,
@@ -140,8 +140,11 @@ impl Restoring<'_> {
             let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
             let mut known = orders.clone();
             known.learn(&[Retained { holds: copy.holds(), ..Retained::default() }]);
-            let lacks_a_hold = known.holds.values().map(|hold| hold.version).sum::<u64>() < hold_changes;
+            let lost = hold_changes.saturating_sub(Hold::changes(known.holds.values().map(|hold| &hold.version)));
+            let has_lost_holds = has_lost_holds || known.holds.contains_key(Hold::STAND_IN);
             kept_holds.extend(orders.join(copy.holds(), may_have_forked, has_lost_holds));
+            orders.holds.extend(Hold::stand_in(&orders.holds, lost));
+            let lacks_a_hold = Hold::stands_in(&orders.holds);
             let live = stores.as_ref().map_or(0, Vec::len);
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);

@@ -4,6 +4,7 @@ use alibi_base::plural::counted;
 use alibi_log::Plan;
 
 use crate::Folder;
+use crate::retention::ADVICE_ON_LOST_HOLDS;
 
 /// An empty file. It says that some copy of a shard may have a hold which this folder never knew.
 const LOST_HOLDS: &str = "lost-holds";
@@ -25,7 +26,7 @@ impl Folder {
 /// Each follows the shard's name.
 pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
     let lacking =
-        "had a hold placed or released that neither the copy nor this folder has: repeat it before you prune.";
+        format!("had a hold placed or released that the copy and this folder may both lack. {ADVICE_ON_LOST_HOLDS}.");
     let kept = plan.kept_holds.iter().map(|name| {
         format!("keeps the hold {name:?}, on which the copy and this folder differ: release it if it has ended.")
     });
@@ -47,5 +48,5 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
             (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
         ]
     });
-    archived.flatten().chain(plan.lacks_a_hold.then(|| lacking.to_owned())).chain(kept).chain(doubtful).chain(unpruned)
+    archived.flatten().chain(plan.lacks_a_hold.then_some(lacking)).chain(kept).chain(doubtful).chain(unpruned)
 }

@@ -8,8 +8,8 @@ use alibi_records::receipts::tree::{Nodes, TreeHead};
 use alibi_replica::Unavailable;
 
 use super::Log;
-use crate::Head;
 use crate::store::{ReadError, View};
+use crate::{Head, Hold};
 
 /// Some seconds of commands at full speed, which is more than the witnesses lag.
 const REMEMBERED: usize = 4096;
@@ -35,7 +35,7 @@ impl Log {
             tree: self.tree(),
             whole_tiles: self.state.tree.whole_tiles(),
             spans: self.spans(),
-            hold_changes: self.state.hold_versions.values().sum(),
+            hold_changes: self.hold_changes(),
         }
     }
 
@@ -53,7 +53,11 @@ impl Log {
     }
 
     pub(super) fn has_holds_of(&self, head: &Head) -> bool {
-        head.hold_changes <= self.state.hold_versions.values().sum()
+        head.hold_changes <= self.hold_changes()
+    }
+
+    pub(super) fn hold_changes(&self) -> u64 {
+        Hold::changes(self.state.hold_versions.values())
     }
 
     /// `None` if that takes what was dropped.

@@ -3,9 +3,9 @@
 use alibi_records::witness::Epoch;
 
 use super::{Command, Log, State};
-use crate::Loss;
 use crate::days::{Filed, Print, Span};
 use crate::head::{Bookmark, Head};
+use crate::{Hold, Loss};
 
 impl State {
     /// Its spans if the open segment were sealed, which adds no record.
@@ -30,16 +30,19 @@ impl Log {
         self.unrecorded(spans).into_iter().for_each(|span| self.state.missing.add(span));
     }
 
-    pub(super) fn note_going_back(&mut self, spans: Vec<Span>) {
-        self.state.has_gone_back |= spans.is_empty();
-        if !self.unrecorded(spans.clone()).is_empty() {
+    pub(super) fn note_loss(&mut self, spans: Vec<Span>, hold_changes: u64, is_of_this_epoch: bool) {
+        if let Some((name, hold)) = Hold::stand_in(&self.holds(), hold_changes.saturating_sub(self.hold_changes())) {
+            self.hold(name, hold);
+            self.state.has_gone_back |= is_of_this_epoch;
+        }
+        if is_of_this_epoch && !self.unrecorded(spans.clone()).is_empty() {
             tracing::error!(
                 "this shard has gone back together with its witnesses, and lacks receipts that it had saved"
             );
             self.fork(false);
             self.state.has_gone_back = true;
-            self.note_lacking(spans);
         }
+        self.note_lacking(spans);
     }
 
     fn unrecorded(&self, mut spans: Vec<Span>) -> Vec<Span> {
@@ -54,9 +57,10 @@ impl Log {
         self.unrecorded(head.spans[had..].into())
     }
 
-    /// For a head of this epoch: the record of what it is `lacking`, or of a change to the holds that it has lost.
-    pub fn going_back(&self, head: &Head, lacking: Vec<Span>) -> Option<Command> {
-        (!lacking.is_empty() || !self.has_holds_of(head) && !self.has_gone_back()).then_some(Command::GoneBack(lacking))
+    /// The record of the `spans` that it lacks of a head, and of any change to the holds that it has lost.
+    pub fn record_of_loss(&self, head: &Head, spans: Vec<Span>, is_of_this_epoch: bool) -> Option<Command> {
+        let is_lacking = !spans.is_empty() || !self.has_holds_of(head);
+        is_lacking.then_some(Command::Lacking { spans, hold_changes: head.hold_changes, is_of_this_epoch })
     }
 
     pub fn bookmark(&self, epoch: Epoch) -> Bookmark {

@@ -87,8 +87,13 @@ pub enum Command {
     Compare(Vec<Span>),
     Archive(Archival),
     Append(Append, Snapshots),
-    /// Spans that an endpoint or a witness has seen in this epoch, and that the shard lacks. With none, it lacks a hold.
-    GoneBack(Vec<Span>),
+    /// A head of an endpoint's or a witness's has these spans, which the shard lacks, and so many changes to the holds.
+    Lacking {
+        spans: Vec<Span>,
+        hold_changes: u64,
+        /// If so, the shard has gone back. Otherwise its restore lost them.
+        is_of_this_epoch: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -171,8 +176,8 @@ impl Machine for Log {
                 self.note_lacking(spans);
                 Ok(Outcome::Done)
             }
-            Command::GoneBack(spans) => {
-                self.note_going_back(spans);
+            Command::Lacking { spans, hold_changes, is_of_this_epoch } => {
+                self.note_loss(spans, hold_changes, is_of_this_epoch);
                 Ok(Outcome::Done)
             }
             Command::Archive(archival) => self.archive(archival).map(|()| Outcome::Done),
@@ -200,7 +205,7 @@ impl Machine for Log {
     fn own_up(&self, head: &[u8], _: bool) -> io::Result<Option<Command>> {
         let head = codec::decode(head).map_err(io::Error::other)?;
         let has_tree = self.has_tree_of(&head)?.unwrap_or_else(|| self.doubt(&head));
-        Ok(self.going_back(&head, self.lacking(&head, 0, has_tree)))
+        Ok(self.record_of_loss(&head, self.lacking(&head, 0, has_tree), true))
     }
 }
 

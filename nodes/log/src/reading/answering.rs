@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::{Reading, unavailable};
 use crate::days::Span;
 use crate::head::Bookmark;
-use crate::machine::{Command, starts_with};
+use crate::machine::starts_with;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub const ARCHIVE_TIME: Duration = Duration::from_secs(100);
@@ -41,10 +41,8 @@ impl Reading {
     pub async fn answer_for(&self, bookmark: &Bookmark, patience: Option<Duration>) -> Result<(), Unavailable> {
         let record = async || {
             let spans = self.lacking(bookmark, patience).await?;
-            match Some(bookmark.epoch) < self.replica.epoch() {
-                true => Ok((!spans.is_empty()).then_some(Command::Compare(spans))),
-                false => self.replica.local(|log| log.going_back(&bookmark.head, spans)),
-            }
+            let is_of_this_epoch = Some(bookmark.epoch) >= self.replica.epoch();
+            self.replica.local(|log| log.record_of_loss(&bookmark.head, spans, is_of_this_epoch))
         };
         if record().await?.is_some() {
             // A new leader may have yet to apply it, and a deposed one never will.

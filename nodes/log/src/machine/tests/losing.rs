@@ -175,3 +175,19 @@ async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_and_res
         }
     }
 }
+
+#[tokio::test]
+async fn a_head_of_any_epoch_that_had_another_hold_has_everything_held_once() {
+    for is_of_this_epoch in [true, false] {
+        let (mut ahead, mut shard) = (Shard::with_days([1, 2]).await, Shard::with_days([1, 2]).await);
+        hold(&mut ahead.log, "case", 3, Some(story(1)));
+        let record = |log: &Log| log.record_of_loss(&ahead.log.own_head(), Vec::new(), is_of_this_epoch);
+        let command = record(&shard.log).unwrap();
+        shard.apply(command.clone());
+        assert!(prunable(&shard.log, Day(9)).is_empty() && record(&shard.log).is_none());
+        assert_eq!(shard.log.has_gone_back(), is_of_this_epoch);
+        hold(&mut shard.log, Hold::STAND_IN, 4, None);
+        shard.apply(command);
+        assert_eq!(prunable(&shard.log, Day(9)).len(), 2);
+    }
+}
