@@ -46,6 +46,12 @@ impl Network {
         });
     }
 
+    #[tokio::main]
+    async fn prune_everything(&self) {
+        let session = Session::open(Folder::open(&self.path("alibi-network")).unwrap()).unwrap();
+        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
+    }
+
     fn restart_log(&mut self) {
         self.stop("log").iter().for_each(|name| self.start_node(name));
     }
@@ -148,11 +154,7 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
     });
     network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
     network.run(&["admin", "backup", "unpruned"]).ok();
-    let prune = async {
-        let session = Session::open(Folder::open(&network.path("alibi-network")).unwrap()).unwrap();
-        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
-    };
-    tokio::runtime::Runtime::new().unwrap().block_on(prune);
+    network.prune_everything();
     network.restart_log();
     network.await_status("archive: ");
     network.run(&["admin", "backup", "backup"]).ok();
@@ -164,4 +166,24 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
     network.restore(&["unpruned", "--group", "log-0"]);
     network.await_status("archive: ");
     assert!(network.audit("sued").1 >= 1);
+}
+
+#[test]
+fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.await_send();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.archive_in(["a", "b"]);
+    ["before", "sued", "after"].iter().for_each(|story| network.send_to_archive(story));
+    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    network.prune_everything();
+    let held = network.audit("sued").1;
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("archive: ");
+    let (audit, found) = network.audit("sued");
+    assert!(held > 0 && found == held, "{found} of {held}");
+    audit.fails(1, crate::losing::LOST);
+    network.run(&["admin", "backup", "backup"]).ok();
 }

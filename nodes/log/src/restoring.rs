@@ -147,23 +147,14 @@ impl Restoring<'_> {
             let lacks_a_hold = Hold::stands_in(&orders.holds);
             let live = stores.as_ref().map_or(0, Vec::len);
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
-            let pruned = orders.pruned.iter().map(|it| &it.record).filter(|gone| gone.shard == shard);
-            let last_pruned =
-                pruned.clone().map(|gone| gone.day).chain(copy.prunings(shard).iter().map(|it| it.record.day)).max();
+            let prunings = Vec::from_iter(orders.pruned.iter().filter(|it| it.record.shard == shard));
             let key = own_key.map(|own| copy.catalogue().map_or(own, |it| it.key));
-            let first = copy.segments().last().map_or(Day(0), |last| last.day);
-            let mut taken_back = key.map(|key| take_back(&mut copy, &archive, live, key, last_pruned)).transpose()?;
-            // Without the witnesses' spans, nothing shows that what was taken back makes any day whole.
-            if spans.is_empty() && taken_back.as_ref().is_some_and(|taken| !taken.commands.is_empty()) {
-                spans.extend(copy.segments().iter().map(|it| it.day).max().map(|last| Span {
-                    first,
-                    last,
-                    tree: None,
-                }));
-            }
+            let mut taken_back = key.map(|key| take_back(&mut copy, &archive, live, key, &prunings)).transpose()?;
+            spans.extend(taken_back.as_ref().and_then(|taken| taken.doubt(&spans)));
             let mut commands = Vec::from_iter(absent_on.map(Command::Date));
             taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
             commands.extend(carry_out(&mut copy, Some(archive), &orders, shard, spans)?);
+            let pruned = prunings.iter().map(|it| &it.record);
             let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
             Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days, taken_back })
         })

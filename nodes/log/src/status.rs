@@ -23,6 +23,14 @@ impl Totals {
         self.proved + self.unproved.values().sum::<u64>()
     }
 
+    pub(crate) fn add(&mut self, Self { runs, proved, unproved, closed_sessions, retries }: Self) {
+        self.runs += runs;
+        self.proved += proved;
+        unproved.into_iter().for_each(|(reason, count)| *self.unproved.entry(reason).or_default() += count);
+        self.closed_sessions += closed_sessions;
+        self.retries += retries;
+    }
+
     pub(crate) fn count(&mut self, record: &Record) {
         self.runs += 1;
         self.closed_sessions += u64::from(matches!(record.run.body, Body::Close { .. }));

@@ -42,9 +42,16 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
     let archived = plan.taken_back.iter().flat_map(|taken| {
         let unseen = "has an archive, in which this machine sees nothing. If a store has what came after the copy, put its files \
                       into the folder `archive` within the copy, and restore again before you start the replicas.";
+        let left = |(first, last)| {
+            format!(
+                "cannot take back {} that the archive has, of {first} to {last}. If a store is down or damaged, mend it, \
+                 and restore again before you start the replicas.",
+                counted(taken.left.len() as u64, "later segment")
+            )
+        };
         [
             (taken.receipts > 0).then(|| format!("takes back {} from the archive.", counted(taken.receipts, "receipt"))),
-            (taken.left > 0).then(|| format!("cannot take back {} that the archive has.", counted(taken.left as u64, "later segment"))),
+            taken.left.iter().min().zip(taken.left.iter().max()).map(left),
             (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
         ]
     });

@@ -25,14 +25,18 @@ impl Frontier {
     }
 
     /// Appends a leaf, and shows `completed` the level and hash of each node that this completes, lowest first.
-    pub fn push(&mut self, leaf: Hash, mut completed: impl FnMut(u32, &Hash)) {
-        let mut hash = leaf;
-        for level in 1..=self.size.trailing_ones() {
+    pub fn push(&mut self, leaf: Hash, completed: impl FnMut(u32, &Hash)) {
+        self.push_subtree(0, leaf, completed)
+    }
+
+    /// The same for the root of `2^height` leaves. The size must be a multiple of that.
+    pub fn push_subtree(&mut self, height: u32, mut hash: Hash, mut completed: impl FnMut(u32, &Hash)) {
+        for above in 1..=(self.size >> height).trailing_ones() {
             hash = node_hash(&self.peaks.pop().expect("one peak for each set bit of the size"), &hash);
-            completed(level, &hash);
+            completed(height + above, &hash);
         }
         self.peaks.push(hash);
-        self.size += 1;
+        self.size += 1 << height;
     }
 
     pub fn root(&self) -> Hash {

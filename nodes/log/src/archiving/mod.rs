@@ -42,8 +42,6 @@ use crate::store::{Archive, Catalogue, Key};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
-/// A piece of the tree then takes 4 MiB.
-const PIECE_LEVEL: u32 = 22;
 
 /// A replica's `archive.toml`, with its stores opened.
 pub(crate) struct Configured {
@@ -172,7 +170,7 @@ impl Keeper {
                 return Ok(catalogue);
             }
             let key = Key::new(self.log.network.log_keys.first(), &self.log.signing_key, self.log.shard);
-            self.order(Archival::Begin { key, level: PIECE_LEVEL }).await?;
+            self.order(Archival::begin(key)).await?;
         }
     }
 

@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use alibi_base::Hash;
+use alibi_records::receipts::Attempt;
 use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, State};
-use crate::Filter;
-use crate::store::{Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object, ObjectId, Recent, Segment, Source};
+use crate::store::{
+    Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object, ObjectId, Recent, Segment, Source, items,
+};
+use crate::{Filter, Totals};
 
 /// Each may come twice, or late.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -28,6 +32,25 @@ pub enum Archival {
     Checked(ObjectId, bool),
     /// Written by a restore, which is about to prune the dropped segment at this leaf again: it has nothing of these holds.
     Spare(u64, Vec<Filter>),
+    /// Written by a restore.
+    Adopt(Box<Adoption>),
+}
+
+impl Archival {
+    /// A piece of the tree then takes 4 MiB.
+    pub fn begin(key: Key) -> Self {
+        Self::Begin { key, level: 22 }
+    }
+}
+
+/// A later segment that the archive has, with all that replicas keep of one which they have dropped.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Adoption {
+    pub object: Object,
+    /// The root of each.
+    pub tiles: Vec<Hash>,
+    pub totals: Totals,
+    pub attempts: Vec<Attempt>,
 }
 
 /// What a shard keeps and has pruned, at one moment.
@@ -93,6 +116,7 @@ impl Log {
                     Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
                 }
             }
+            Archival::Adopt(adoption) => self.adopt(*adoption),
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));
                 if let Some(entry) = entry.filter(|entry| entry.custody != Custody::Copied) {
@@ -101,6 +125,21 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    fn adopt(&mut self, Adoption { object, tiles, totals, attempts }: Adoption) {
+        let Contents::Segment(segment) = object.contents.clone() else { return };
+        let (start, size, cut) = (segment.leaves.start, self.state.tree.size(), self.state.cut());
+        let Some(entries) = self.entries().filter(|_| start >= size) else { return };
+        entries.insert(object.contents.id(), Entry { object, custody: Custody::Dropped });
+        self.seal();
+        self.state.tree.push_tiles(&self.files, cut, start, &tiles);
+        self.state.totals.add(totals);
+        attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
+        self.recent.advance(segment.leaves.end - 1);
+        self.state.segments.push(segment);
+        self.state.open = true;
+        self.seal();
     }
 
     fn entries(&mut self) -> Option<&mut BTreeMap<ObjectId, Entry>> {

@@ -17,7 +17,7 @@ use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
-pub use archiving::{Archival, Inventory};
+pub use archiving::{Adoption, Archival, Inventory};
 use descent::Trail;
 pub use descent::starts_with;
 pub use lineage::Branch;

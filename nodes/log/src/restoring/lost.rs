@@ -1,4 +1,4 @@
-//! Saving the records of a segment again.
+//! Giving a copy the records of an archived segment.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,10 +9,12 @@ use alibi_records::receipts::{Context, Record};
 use alibi_records::snapshot::SnapshotId;
 use alibi_replica::{MAX_COMMAND, Machine};
 
-use crate::Filter;
 use crate::calls::Cursor;
-use crate::machine::{Append, Archival, Command, Log};
-use crate::store::{Segment, Snapshot, Snapshots, Source, View, needed_snapshots};
+use crate::machine::{Adoption, Append, Archival, Command, Log};
+use crate::store::{
+    Contents, Object, Segment, Snapshot, Snapshots, Source, TILE_LEAVES, View, needed_snapshots, tile_root,
+};
+use crate::{Filter, Totals};
 
 const RUNS_A_COMMAND: usize = 20_000;
 
@@ -50,6 +52,16 @@ impl Lost {
 
     pub fn receipts(&self) -> u64 {
         self.runs.iter().map(|(_, record)| record.verdicts.len() as u64).sum()
+    }
+
+    /// For a segment that was read whole from this object.
+    pub fn adoption(&self, named: &Object) -> Adoption {
+        let object = Object { contents: Contents::Segment(self.segment.clone()), hash: named.hash };
+        let root = |tile: &[(u32, Record)]| tile_root(tile.iter().map(|(_, record)| record.leaf()).collect());
+        let (tiles, mut totals) = (self.runs.chunks(TILE_LEAVES as usize).map(root).collect(), Totals::default());
+        self.runs.iter().for_each(|(_, record)| totals.count(record));
+        let (attempts, mut met) = (self.contexts.values().filter_map(|it| it.session.attempt()), BTreeSet::new());
+        Adoption { object, tiles, totals, attempts: attempts.filter(|(_, session)| met.insert(*session)).collect() }
     }
 
     /// Adds them to the copy, as the end of a segment, and the commands that did that to `done`.

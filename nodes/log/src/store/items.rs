@@ -5,18 +5,16 @@
 
 use std::io;
 
-use alibi_records::receipts::{Attempt, ItemMark, Session, SessionId};
+use alibi_records::receipts::{Attempt, ItemMark, SessionId};
 use alibi_replica::Files;
 
 const FILE: &str = "items";
 const ROW_BYTES: usize = size_of::<ItemMark>() + size_of::<SessionId>() + size_of::<u64>();
 const READ_BYTES: u64 = 100_000 * ROW_BYTES as u64;
 
-/// Takes a session that is new to the segment which starts at this leaf.
-pub fn note(files: &Files, session: &Session, segment: u64) {
-    if let Some((mark, session)) = session.attempt() {
-        files.append(FILE, &[&mark.0[..], &session.0, &segment.to_le_bytes()].concat());
-    }
+/// Takes an attempt that is new to the segment which starts at this leaf.
+pub fn note(files: &Files, (mark, session): Attempt, segment: u64) {
+    files.append(FILE, &[&mark.0[..], &session.0, &segment.to_le_bytes()].concat());
 }
 
 /// Where each read begins that [`find`] needs for all the rows that there are now.

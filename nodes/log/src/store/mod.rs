@@ -2,6 +2,8 @@
 //!
 //! The log is cut into segments of one day at most, each of which can be read, archived or deleted alone. The tree's hashes
 //! are kept apart, for ever, and only from the level of a *tile* up: lower ones are worked out from the records.
+//!
+//! Where a restore has lost a segment and taken back the next, the leaves between are all padding.
 
 mod ahead;
 mod archive;
@@ -42,7 +44,7 @@ use snapshots::Heads;
 pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};
 pub use source::Source;
 pub use spared::{Spared, with_eve};
-pub use tree::StoredTree;
+pub use tree::{StoredTree, tile_root};
 pub use view::{ReadError, View};
 pub use writer::Writer;
 

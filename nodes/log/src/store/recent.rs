@@ -58,12 +58,17 @@ impl Recent {
         current.or_else(|| self.previous.get(run).map(|&place| self.start() + u64::from(place)))
     }
 
-    pub fn insert(&mut self, leaf: u64, run: RunId) {
+    /// The log has come to this leaf.
+    pub fn advance(&mut self, leaf: u64) {
         while self.generation < leaf / self.leaves {
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
             self.generation += 1;
         }
+    }
+
+    pub fn insert(&mut self, leaf: u64, run: RunId) {
+        self.advance(leaf);
         let runs = if leaf / self.leaves == self.generation { &mut self.current } else { &mut self.previous };
         runs.insert(run, (leaf % self.leaves) as u32);
     }

@@ -1,5 +1,6 @@
 //! Writing and reading the tree's upper hashes.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::io;
 
@@ -17,6 +18,12 @@ const BLOCK_BYTES: u64 = 4096;
 /// The hash of the empty record, which pads a segment's last tile.
 pub fn padding() -> Hash {
     alibi_records::merkle::leaf_hash(&[])
+}
+
+/// That of a tile which has these leaves, and then padding.
+pub fn tile_root(mut leaves: Vec<Hash>) -> Hash {
+    leaves.resize(TILE_LEAVES as usize, padding());
+    alibi_records::merkle::root(&leaves)
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +55,22 @@ impl StoredTree {
         while !self.size().is_multiple_of(TILE_LEAVES) {
             self.push(files, cut, padding());
         }
+    }
+
+    /// Pads it up to the leaf `start`, and goes on with the tiles that have these roots.
+    pub fn push_tiles(&mut self, files: &Files, cut: Cut, start: u64, tiles: &[Hash]) {
+        self.pad(files, cut);
+        let empty = std::iter::repeat_n(tile_root(Vec::new()), ((start - self.size()) / TILE_LEAVES) as usize);
+        let mut added = BTreeMap::<_, Vec<u8>>::new();
+        for tile in empty.chain(tiles.iter().copied()) {
+            let end = self.size() + TILE_LEAVES;
+            let mut add = |level: u32, hash: &Hash| {
+                added.entry(cut.place(end - (1 << level), level).0).or_default().extend(hash.0)
+            };
+            add(TILE_LEVEL, &tile);
+            self.0.push_subtree(TILE_LEVEL, tile, add);
+        }
+        added.into_iter().for_each(|(file, bytes)| _ = files.append(&file.name(), &bytes));
     }
 
     /// What [`Self::pad`] would make of it.

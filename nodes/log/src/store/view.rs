@@ -82,6 +82,7 @@ impl View {
         }
     }
 
+    /// For a leaf between two, it is the later.
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
         self.segments.get(self.segments.partition_point(|segment| segment.end() <= leaf)).ok_or(ReadError::OutOfRange)
     }
@@ -94,6 +95,7 @@ impl View {
         let (mut searched, mut namesakes) = (0, BTreeSet::new());
         while cursor.leaf < size && searched < PAGE_SEGMENTS {
             let segment = self.segment_of(cursor.leaf)?;
+            cursor.leaf = cursor.leaf.max(segment.leaves.start);
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
                 searched += 1;
                 if cursor.leaf == segment.leaves.start {
@@ -288,7 +290,11 @@ impl View {
 
     /// The leaf hashes of the tile that starts here, as they are if nothing more is added to it.
     pub fn tile(&self, first: u64) -> Result<Vec<Hash>, ReadError> {
-        let search = self.search(self.segment_of(first)?)?;
+        let segment = self.segment_of(first)?;
+        if first < segment.leaves.start {
+            return Ok(vec![tree::padding(); TILE_LEAVES as usize]);
+        }
+        let search = self.search(segment)?;
         Ok(search.hashes(&search.records.read_as_stored(first, 1)?)?)
     }
 

@@ -67,7 +67,8 @@ impl Writer {
     pub fn flush(&mut self, files: &Files, segment: &mut Segment) {
         segment.parts_bytes += self.parts.len() as u64;
         segment.runs_bytes += self.runs.len() as u64;
-        self.with_items.drain(..).for_each(|session| items::note(files, &session, segment.leaves.start));
+        let attempts = self.with_items.drain(..).filter_map(|session| session.attempt());
+        attempts.for_each(|attempt| items::note(files, attempt, segment.leaves.start));
         let names = [segment.parts_file(), segment.runs_file(), segment.tiles_file()];
         for (name, bytes) in names.iter().zip([&mut self.parts, &mut self.runs, &mut self.tiles]) {
             if !bytes.is_empty() {

@@ -10,6 +10,7 @@ use tokio::time::{Instant, advance};
 use super::*;
 use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
+use crate::restoring::taking_back::take_back;
 use crate::store::{Archive, Contents, Custody, Key, Keyed, Object, Packer, SEALED_BYTES, Source};
 
 const BOTH: [usize; 2] = [0, 1];
@@ -242,31 +243,110 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
     .await;
 }
 
+/// As a restore does, with the orders that this log has had and the witnesses' `spans`. Returns the days that are left.
+fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Span>) -> Vec<Day> {
+    let (key, mut orders) = (log.catalogue().unwrap().key, Orders::default());
+    orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
+    let taken = take_back(copy, &stores.open(), 2, key, &Vec::from_iter(&orders.pruned)).unwrap();
+    spans.extend(taken.doubt(&spans));
+    carry_out(copy, Some(stores.open()), &orders, 0, spans).unwrap();
+    *copy = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
+    assert_eq!(copy.disk_bytes(), files(copy).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
+    taken.left
+}
+
 #[tokio::test]
 async fn a_restore_takes_back_what_the_archive_has_and_fails_only_the_days_after_that() {
     let days = [(1, 1), (2, 1), (3, 2), (1, 3), (4, 4), (9, 9)];
-    for (had, pruned, left) in [(0, None, 5), (1, None, 5), (2, None, 5), (3, Some(Day(1)), 5), (1, Some(Day(1)), 1)] {
+    for (had, pruned_before) in [(0, 0), (1, 0), (2, 0), (3, 2)] {
         let mut copy = log_of_days(&days[..had]).await;
-        with_archived_days(&days, move |log, stores, _| {
-            let key = log.catalogue().unwrap().key;
-            crate::restoring::taking_back::take_back(&mut copy, &stores.open(), 2, key, pruned).unwrap();
-            carry_out(&mut copy, None, &Orders::default(), 0, log.spans()).unwrap();
+        with_archived_days(&days, move |mut log, stores, _| {
+            stores.prune(&mut log, Day(pruned_before));
+            assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), []);
             let saved = read_in(stores.view(&log), &Filter::default(), log.tree());
-            assert!(read(&copy, &Filter::default(), copy.tree()) == saved[..left], "{had}");
-            assert_eq!(copy.losses().map(|loss| loss.from).min(), Some(Some(Day(days[left - 1].1))));
+            assert!(read_in(stores.view(&copy), &Filter::default(), copy.tree()) == saved[..saved.len() - 1], "{had}");
+            assert_eq!(copy.losses().map(|loss| loss.from).min(), Some(Some(Day(4))));
         })
         .await;
     }
 }
 
 #[tokio::test]
+async fn a_restore_takes_back_what_was_held_or_archived_after_a_pruned_day_and_nothing_that_was_pruned() {
+    let days = [(2, 1), (3, 1), (1, 2), (2, 3), (4, 4), (9, 9)];
+    for had in 0..4 {
+        let mut copy = log_of_days(&days[..had]).await;
+        with_archived_days(&days, move |mut log, stores, _| {
+            hold(&mut log, "case", 1, Some(story(1)));
+            stores.prune(&mut log, Day(4));
+            assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), []);
+            assert_eq!(days_left(&copy), [2, 4]);
+            let saved = read_in(stores.view(&log), &Filter::default(), log.tree());
+            assert!(read_in(stores.view(&copy), &Filter::default(), copy.tree()) == saved[..2], "{had}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_restore_goes_on_past_a_segment_that_is_missing_or_damaged_and_fails_its_day_whatever_the_witnesses_saw() {
+    let days = [(1, 1), (2, 2), (3, 3), (4, 4), (9, 9)];
+    for (is_damaged, witnessed) in [(true, 5), (false, 5), (false, 1), (false, 0)] {
+        let (mut copy, spans) = (log_of_days(&days[..1]).await, log_of_days(&days[..witnessed]).await.spans());
+        with_archived_days(&days, move |log, stores, dropped| {
+            let spoil =
+                |chunk: PathBuf| if is_damaged { flip(&chunk, SEALED_BYTES) } else { fs::remove_file(chunk).unwrap() };
+            BOTH.into_iter().map(|store| stores.chunk(store, &log, &dropped[1])).for_each(spoil);
+            assert_eq!(restore_beside(&mut copy, &log, &stores, spans), Vec::from_iter(is_damaged.then_some(Day(2))));
+            assert_eq!(days_left(&copy), [1, 3, 4]);
+            let lost = Filter { from: Some(Day(2)), to: Some(Day(2)), ..Filter::default() };
+            assert!(copy.losses().any(|loss| loss.touches(&lost)));
+            let mut view = stores.view(&copy);
+            for size in (1..copy.tree().size).step_by(7) {
+                let old = TreeHead { size, root: view.root(0..size).unwrap() };
+                assert!(copy.tree().extends(&old, &view.consistency(size, copy.tree().size).unwrap()));
+            }
+        })
+        .await;
+    }
+}
+
+/// So there is no limit to how much it takes.
+#[tokio::test]
+async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and_attempts() {
+    let limits = Limits { runs_bytes: 100_000, parts_bytes: 100_000, ..SMALL };
+    let (mut log, mut copy, mut rng) = (new_log(limits).await, new_log(limits).await, StdRng::seed_from_u64(0));
+    let stores = Stores::given_to(&mut log);
+    for client in 0..30 {
+        let mut context = context(client % 7, client);
+        context.session.item = Some(alibi_records::receipts::ItemTag([client % 2; 16]));
+        let runs = Vec::from_iter((0..100).map(|_| (context.clone(), run(&context, &mut rng))));
+        log.apply(append(&log, Day(1), &runs)).unwrap();
+    }
+    log.seal();
+    aside(|| {
+        stores.take_all(&mut log);
+        let taken = take_back(&mut copy, &stores.open(), 2, log.catalogue().unwrap().key, &[]).unwrap();
+        assert!(50 * codec::encode(&taken.commands).len() < log.stored_bytes() as usize);
+        let kept = |log: &Log| {
+            let attempts = log.files.read("items", 0, log.files.len("items") as usize).unwrap();
+            (log.own_head(), log.totals().clone(), log.segments().to_vec(), attempts, log.recent.start())
+        };
+        assert!(kept(&copy) == kept(&log) && log.files.len("items") > 0);
+        assert!(
+            read_in(stores.view(&copy), &story(1), copy.tree()) == read_in(stores.view(&log), &story(1), log.tree())
+        );
+    });
+}
+
+/// An earlier restore could not see the stores, and the shard then saved others under the same leaves.
+#[tokio::test]
 #[should_panic(expected = "a known issue")]
-async fn known_issue_a_restore_takes_back_what_was_archived_after_a_pruned_day() {
-    let mut copy = log_of_days(&[]).await;
-    with_archived_days(&[(1, 1), (2, 2), (9, 9)], move |log, stores, _| {
-        let key = log.catalogue().unwrap().key;
-        crate::restoring::taking_back::take_back(&mut copy, &stores.open(), 2, key, Some(Day(1))).unwrap();
-        assert_eq!(days_left(&copy), [2], "a known issue");
+async fn known_issue_a_restore_takes_back_a_segment_whose_leaves_another_history_has_taken() {
+    let mut copy = log_of_days(&[(3, 3), (4, 4)]).await;
+    with_archived_days(&[(1, 1), (9, 9)], move |log, stores, _| {
+        restore_beside(&mut copy, &log, &stores, log.spans());
+        assert!(days_left(&copy).contains(&1), "a known issue");
     })
     .await;
 }
