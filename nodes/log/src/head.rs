@@ -5,6 +5,7 @@ use alibi_records::receipts::tree::TreeHead;
 use alibi_records::witness::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::TILE_LEAVES;
 use crate::days::Span;
 
 /// How far a shard had come. It says nothing of any reporter or story.
@@ -32,5 +33,11 @@ pub struct Bookmark {
 impl Head {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         codec::decode(bytes).ok()
+    }
+
+    /// The spans of its own tree. Those that the shard lacked follow them.
+    pub(crate) fn filed(&self) -> &[Span] {
+        let is_last = |span: &Span| span.tree.is_some_and(|it| it.size == self.tree.size.next_multiple_of(TILE_LEAVES));
+        &self.spans[..self.spans.iter().position(is_last).map_or(0, |last| last + 1)]
     }
 }

@@ -1,5 +1,6 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
+mod histories;
 mod lost;
 pub(crate) mod taking_back;
 
@@ -8,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use alibi_base::{Home, Peer, files};
+use alibi_base::{Home, Identity, Peer, files};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{Epoch, Held};
@@ -17,7 +18,7 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::taking_back::{TakenBack, take_back};
+use self::taking_back::{TakenBack, TakingBack};
 use crate::archiving::Settings;
 use crate::calls::Retained;
 use crate::days::Span;
@@ -78,6 +79,8 @@ pub struct Restoring<'a> {
     pub archive: Option<&'a Path>,
     /// One replica's home, which says where the shard's own stores are.
     pub home: &'a Home,
+    /// All of the log's that the operator has, the oldest first.
+    pub signing_keys: &'a [Identity],
     pub shard: u16,
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
@@ -132,9 +135,9 @@ impl Restoring<'_> {
         let last = with_heads.max_by_key(|register| (register.epoch, register.committed));
         let may_have_forked = last.is_none_or(|last| last.epoch != source.epoch());
         let head = last.and_then(|last| Head::decode(&last.head));
-        let (mut spans, hold_changes) = head.map(|head| (head.spans, head.hold_changes)).unwrap_or_default();
+        let hold_changes = head.as_ref().map_or(0, |head| head.hold_changes);
         let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
-        let (stores, own_key) = self.own_archive().map_err(io::Error::other)?.unzip();
+        let (stores, keys) = self.own_archive().map_err(io::Error::other)?.unzip();
         let (absent_on, epoch, has_lost_holds) = (self.absent_on, self.moved.epoch, self.has_lost_holds);
         spawn_blocking(move || {
             let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
@@ -148,9 +151,12 @@ impl Restoring<'_> {
             let live = stores.as_ref().map_or(0, Vec::len);
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let prunings = Vec::from_iter(orders.pruned.iter().filter(|it| it.record.shard == shard));
-            let key = own_key.map(|own| copy.catalogue().map_or(own, |it| it.key));
-            let mut taken_back = key.map(|key| take_back(&mut copy, &archive, live, key, &prunings)).transpose()?;
-            spans.extend(taken_back.as_ref().and_then(|taken| taken.doubt(&spans)));
+            let (filed, seen) = head.as_ref().map(|head| (head.filed(), &head.spans[..])).unwrap_or_default();
+            let taking =
+                keys.as_deref().map(|keys| TakingBack { archive: &archive, live, keys, prunings: &prunings, filed });
+            let mut taken_back = taking.map(|taking| taking.give_to(&mut copy)).transpose()?;
+            let mut spans = head.as_ref().map(|head| copy.lacking(head, 0, false)).unwrap_or_default();
+            spans.extend(taken_back.as_ref().and_then(|taken| taken.doubt(seen)));
             let mut commands = Vec::from_iter(absent_on.map(Command::Date));
             taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
             commands.extend(carry_out(&mut copy, Some(archive), &orders, shard, spans)?);
@@ -161,11 +167,14 @@ impl Restoring<'_> {
         .await?
     }
 
-    /// The shard's stores, and the key with which its archive would begin today.
-    fn own_archive(&self) -> anyhow::Result<Option<(Vec<Store>, Key)>> {
+    /// The shard's stores, and the keys with which its archive may have begun.
+    fn own_archive(&self) -> anyhow::Result<Option<(Vec<Store>, Vec<Key>)>> {
         let Some(settings) = Settings::of(self.home)? else { return Ok(None) };
         let network: Network = files::read_toml(&self.home.network_path())?;
-        Ok(Some((settings.open()?, Key::new(network.log_keys.first(), &self.home.signing_key()?, self.shard))))
+        let own = self.home.signing_key()?;
+        let keys =
+            self.signing_keys.iter().chain([&own]).map(|key| Key::new(network.log_keys.first(), key, self.shard));
+        Ok(Some((settings.open()?, keys.collect())))
     }
 }
 

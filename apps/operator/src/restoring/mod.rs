@@ -322,6 +322,7 @@ impl Folder {
                     source: copy,
                     archive,
                     home: &own[0],
+                    signing_keys: &self.log_signing_keys(),
                     shard,
                     absent_on: *absent_on,
                     has_lost_holds: self.has_lost_holds()?,

@@ -1,5 +1,7 @@
 //! The days that a shard has filed, and those of which it may lack records.
 
+use alibi_base::Hash;
+use alibi_records::receipts::tree::Frontier;
 use alibi_records::witness::Epoch;
 
 use super::{Command, Log, State};
@@ -12,8 +14,8 @@ impl State {
     pub(super) fn filed_so_far(&self) -> Filed {
         let mut filed = self.filed.clone();
         if let Some(open) = self.segments.last().filter(|_| self.open) {
-            let sealed = self.tree.padded();
-            filed.note(open.day, Print::new(sealed.size, sealed.root));
+            let sealed = self.tree.padded([]);
+            filed.note(open.day, Print::new(sealed.size(), sealed.root()));
         }
         filed
     }
@@ -23,6 +25,11 @@ impl Log {
     /// Those of its tree, and those that it lacks.
     pub fn spans(&self) -> Vec<Span> {
         [&self.state.filed_so_far().0[..], &self.state.missing.0].concat()
+    }
+
+    /// Its tree, if its last segment ended with these leaves.
+    pub fn sealed_after(&self, leaves: impl IntoIterator<Item = Hash>) -> Frontier {
+        self.state.tree.padded(leaves)
     }
 
     /// Records those of another copy's spans that this one does not have.
@@ -53,7 +60,12 @@ impl Log {
 
     /// A log with the head's tree may still have lost the record of its last spans, which were `missing`.
     pub fn lacking(&self, head: &Head, missing: usize, has_tree: bool) -> Vec<Span> {
-        let had = if has_tree { head.spans.len().saturating_sub(missing) } else { 0 };
+        // Each may have joined other old days than the other has, but a span stands for all that were filed before it.
+        let shared = || {
+            let own = self.state.filed_so_far().0;
+            head.filed().iter().rposition(|span| own.iter().any(|own| own.tree == span.tree)).map_or(0, |last| last + 1)
+        };
+        let had = if has_tree { head.spans.len().saturating_sub(missing) } else { shared() };
         self.unrecorded(head.spans[had..].into())
     }
 

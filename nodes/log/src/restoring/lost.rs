@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::codec;
+use alibi_base::{Hash, codec};
 use alibi_records::receipts::{Context, Record};
 use alibi_records::snapshot::SnapshotId;
 use alibi_replica::{MAX_COMMAND, Machine};
@@ -54,11 +54,19 @@ impl Lost {
         self.runs.iter().map(|(_, record)| record.verdicts.len() as u64).sum()
     }
 
+    pub fn last_snapshot(&self) -> u64 {
+        self.snapshots.keys().map(|id| id.number).max().unwrap_or(0)
+    }
+
+    pub fn leaves(&self) -> Vec<Hash> {
+        self.runs.iter().map(|(_, record)| record.leaf()).collect()
+    }
+
     /// For a segment that was read whole from this object.
     pub fn adoption(&self, named: &Object) -> Adoption {
         let object = Object { contents: Contents::Segment(self.segment.clone()), hash: named.hash };
-        let root = |tile: &[(u32, Record)]| tile_root(tile.iter().map(|(_, record)| record.leaf()).collect());
-        let (tiles, mut totals) = (self.runs.chunks(TILE_LEAVES as usize).map(root).collect(), Totals::default());
+        let (tiles, mut totals) =
+            (self.leaves().chunks(TILE_LEAVES as usize).map(|it| tile_root(it.into())).collect(), Totals::default());
         self.runs.iter().for_each(|(_, record)| totals.count(record));
         let (attempts, mut met) = (self.contexts.values().filter_map(|it| it.session.attempt()), BTreeSet::new());
         Adoption { object, tiles, totals, attempts: attempts.filter(|(_, session)| met.insert(*session)).collect() }

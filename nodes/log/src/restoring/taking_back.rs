@@ -3,7 +3,6 @@
 //! Each keeps its leaves, so a pruning names what it always did. Up to the first gap that gives the tree which the shard
 //! had, and the witnesses' spans show which days are whole, as they do for any copy.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -11,6 +10,7 @@ use std::sync::Arc;
 use alibi_records::receipts::Day;
 use alibi_replica::Machine;
 
+use super::histories::{Found, witnessed_row};
 use super::lost::Lost;
 use crate::Pruning;
 use crate::days::Span;
@@ -31,6 +31,67 @@ pub struct TakenBack {
     unbroken_from: u64,
 }
 
+/// Where a shard's later segments are, and what is known of them.
+pub struct TakingBack<'a> {
+    pub archive: &'a Arc<Archive>,
+    /// So many of its first stores are the shard's own.
+    pub live: usize,
+    /// Those with which the shard may have begun its archive, if the copy is from before that.
+    pub keys: &'a [Key],
+    /// The shard's own. Nothing that they name is taken.
+    pub prunings: &'a [&'a Pruning],
+    /// The spans of the tree that the witnesses last saw.
+    pub filed: &'a [Span],
+}
+
+impl TakingBack<'_> {
+    pub fn give_to(&self, copy: &mut Log) -> io::Result<TakenBack> {
+        let mut taken = TakenBack::default();
+        let Some((key, mut found)) = self.read(copy, &mut taken) else { return Ok(taken) };
+        found.sort_by_key(Found::rank);
+        let row = witnessed_row(copy, &found, self.filed);
+        let whole_until = row.last().map(|&last| found[last].segment.day);
+        let (row, rest): (Vec<_>, Vec<_>) = found.into_iter().enumerate().partition(|(it, _)| row.contains(it));
+        row.into_iter().chain(rest).try_for_each(|(_, found)| taken.take(copy, found, key))?;
+        // A restore doubts the days from that of its last segment on, which may be of an older history.
+        if let Some(Day(day)) = whole_until.filter(|day| copy.segments().last().is_some_and(|last| last.day < *day)) {
+            taken.order(copy, Command::Date(Day(day.saturating_add(1))))?;
+        }
+        Ok(taken)
+    }
+
+    /// Reads through every segment that goes beyond the copy, and returns the key that opens the latest.
+    fn read(&self, copy: &Log, taken: &mut TakenBack) -> Option<(Key, Vec<Found>)> {
+        let keys = copy.catalogue().map_or(self.keys, |catalogue| std::slice::from_ref(&catalogue.key));
+        let (archive, folder) = (self.archive, keys.first()?.folder);
+        let stocks = archive.at_each(&Vec::from_iter(0..archive.stores.len()), |store, _| archive.stock(store, folder));
+        taken.saw_a_store = stocks[..self.live].iter().flatten().any(|stock| !stock.is_empty());
+        let mut named = BTreeMap::new();
+        for object in stocks.iter().flatten().flatten().filter_map(|(path, _)| Object::of_path(path)) {
+            if let Contents::Segment(Segment { leaves, day, .. }) = &object.contents
+                && leaves.end > copy.tree().size
+            {
+                named.insert((*day, leaves.start, object.hash), object);
+            }
+        }
+        let open = |key, object| Source::of_stray(copy.files(), archive, key, object).ok();
+        let opener = |object| keys.iter().copied().find(|key| open(*key, object).is_some());
+        let key = named.values().rev().find_map(opener).unwrap_or(keys[0]);
+        let pruned = self.prunings.iter().map(|it| ((it.record.day, it.record.leaves.start), it.forked));
+        let (pruned, mut found) = (BTreeMap::from_iter(pruned), Vec::new());
+        for (&(day, start, _), object) in &named {
+            if let Some(may_be_another) = pruned.get(&(day, start)) {
+                taken.left.extend(may_be_another.then_some(day));
+            } else if let Some(lost) = open(key, object).and_then(|it| Lost::read(it, copy.tree().size)) {
+                found.push(Found::new(lost, object, copy.tree().size));
+            } else {
+                taken.left.push(day);
+            }
+        }
+        Some((key, found))
+    }
+}
+
 impl TakenBack {
     /// The days that may not be whole, if the witnesses' `spans` end too early to show that.
     pub(crate) fn doubt(&self, spans: &[Span]) -> Option<Span> {
@@ -38,60 +99,32 @@ impl TakenBack {
         self.days.filter(|_| !is_shown).map(|(first, last)| Span { first, last, tree: None })
     }
 
-    fn order(&mut self, copy: &mut Log, archival: Archival) -> io::Result<()> {
-        let command = Command::Archive(archival);
+    fn take(&mut self, copy: &mut Log, found: Found, key: Key) -> io::Result<()> {
+        let (last, fits) = (copy.segments().last().cloned().unwrap_or_default(), found.fits(copy));
+        let Found { segment: Segment { leaves, day, .. }, receipts, whole, .. } = found;
+        match whole {
+            _ if !fits => {
+                // One that an earlier restore saved again was archived again.
+                let is_had = |own: &Segment| (&own.leaves, own.day) == (&leaves, day);
+                self.left.extend((!copy.segments().iter().any(is_had)).then_some(day));
+                return Ok(());
+            }
+            Err(rest) => rest.save(copy, &mut self.commands)?,
+            Ok(adoption) => {
+                if copy.catalogue().is_none() {
+                    self.order(copy, Command::Archive(Archival::begin(key)))?;
+                }
+                self.order(copy, Command::Archive(Archival::Adopt(adoption.into())))?;
+            }
+        }
+        self.receipts += receipts;
+        self.unbroken_from = if leaves.start > last.end() { leaves.start } else { self.unbroken_from };
+        let (first, last) = self.days.unwrap_or((last.day, last.day));
+        self.days = Some((first.min(day), last.max(day)));
+        Ok(())
+    }
+
+    fn order(&mut self, copy: &mut Log, command: Command) -> io::Result<()> {
         copy.apply(command.clone()).map(|_| self.commands.push(command))
     }
-}
-
-/// Takes nothing that one of the shard's prunings names. The archive's first `live` stores are the shard's own.
-pub fn take_back(
-    copy: &mut Log,
-    archive: &Arc<Archive>,
-    live: usize,
-    key: Key,
-    prunings: &[&Pruning],
-) -> io::Result<TakenBack> {
-    let stocks = archive.at_each(&Vec::from_iter(0..archive.stores.len()), |store, _| archive.stock(store, key.folder));
-    let saw_a_store = stocks[..live].iter().flatten().any(|stock| !stock.is_empty());
-    let mut found = BTreeMap::new();
-    for object in stocks.iter().flatten().flatten().filter_map(|(path, _)| Object::of_path(path)) {
-        if let Contents::Segment(Segment { leaves, day, .. }) = &object.contents
-            && leaves.end >= copy.tree().size + u64::from(copy.open_segment().is_none())
-        {
-            // Of two histories, the one with the later day is the later.
-            found.insert((leaves.start, Reverse((*day, leaves.end)), object.hash), object);
-        }
-    }
-    let forked = BTreeMap::from_iter(prunings.iter().map(|it| ((it.record.leaves.start, it.record.day), it.forked)));
-    let own_day = copy.segments().last().map_or(Day(0), |last| last.day);
-    let mut taken = TakenBack { saw_a_store, ..TakenBack::default() };
-    for ((start, Reverse((day, last)), _), object) in found {
-        if let Some(may_be_another) = forked.get(&(start, day)) {
-            taken.left.extend(may_be_another.then_some(day));
-            continue;
-        }
-        let (had, end) = (copy.tree().size, copy.segments().last().map_or(0, Segment::end));
-        let is_open = copy.open_segment().is_some_and(|open| (open.leaves.start, open.day) == (start, day));
-        let read = || Lost::read(Source::of_stray(copy.files(), archive, key, &object).ok()?, had);
-        let Some(lost) = (is_open || start >= end).then(read).flatten() else {
-            // One that an earlier restore saved again was archived again.
-            let is_had = copy.segments().last().is_some_and(|own| (&own.leaves, own.day) == (&(start..last), day));
-            taken.left.extend((!is_had).then_some(day));
-            continue;
-        };
-        if is_open {
-            lost.save(copy, &mut taken.commands)?;
-        } else {
-            if copy.catalogue().is_none() {
-                taken.order(copy, Archival::begin(key))?;
-            }
-            taken.order(copy, Archival::Adopt(lost.adoption(&object).into()))?;
-        }
-        taken.receipts += lost.receipts();
-        taken.unbroken_from = if start > end { start } else { taken.unbroken_from };
-        let (first, last) = taken.days.unwrap_or((own_day, own_day));
-        taken.days = Some((first.min(day), last.max(day)));
-    }
-    Ok(taken)
 }

@@ -50,7 +50,7 @@ pub use writer::Writer;
 
 /// Reads beyond this many wait their turn, which bounds their memory and leaves cores for writes.
 pub const READS_AT_ONCE: usize = 4;
-const TILE_LEVEL: u32 = 6;
+pub const TILE_LEVEL: u32 = 6;
 /// The leaves under one stored hash. Segments are padded to whole tiles, so that none needs its neighbour's records.
 pub const TILE_LEAVES: u64 = 1 << TILE_LEVEL;
 

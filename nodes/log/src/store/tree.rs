@@ -73,11 +73,12 @@ impl StoredTree {
         added.into_iter().for_each(|(file, bytes)| _ = files.append(&file.name(), &bytes));
     }
 
-    /// What [`Self::pad`] would make of it.
-    pub fn padded(&self) -> TreeHead {
+    /// What these leaves, and then [`Self::pad`], would make of it.
+    pub fn padded(&self, leaves: impl IntoIterator<Item = Hash>) -> Frontier {
         let mut tree = self.0.clone();
-        (self.size()..self.size().next_multiple_of(TILE_LEAVES)).for_each(|_| tree.push(padding(), |_, _| ()));
-        TreeHead { size: tree.size(), root: tree.root() }
+        leaves.into_iter().for_each(|leaf| tree.push(leaf, |_, _| ()));
+        (tree.size()..tree.size().next_multiple_of(TILE_LEAVES)).for_each(|_| tree.push(padding(), |_, _| ()));
+        tree
     }
 
     pub fn whole_tiles(&self) -> TreeHead {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, advance};
 use super::*;
 use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
-use crate::restoring::taking_back::take_back;
+use crate::restoring::taking_back::TakingBack;
 use crate::store::{Archive, Contents, Custody, Key, Keyed, Object, Packer, SEALED_BYTES, Source};
 
 const BOTH: [usize; 2] = [0, 1];
@@ -55,6 +55,11 @@ impl Stores {
 
     fn view(&self, log: &Log) -> View {
         log.view(Arc::default()).with_archive(Some(self.open()), Arc::default())
+    }
+
+    /// Those of the records that can be read.
+    fn days_in(&self, log: &Log) -> Vec<u16> {
+        read_in(self.view(log), &Filter::default(), log.tree()).iter().map(|(.., record)| record.day.0).collect()
     }
 
     fn source(&self, log: &Log) -> Source {
@@ -247,7 +252,8 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
 fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Span>) -> Vec<Day> {
     let (key, mut orders) = (log.catalogue().unwrap().key, Orders::default());
     orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
-    let taken = take_back(copy, &stores.open(), 2, key, &Vec::from_iter(&orders.pruned)).unwrap();
+    let (archive, prunings) = (&stores.open(), &Vec::from_iter(&orders.pruned));
+    let taken = TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans }.give_to(copy).unwrap();
     spans.extend(taken.doubt(&spans));
     carry_out(copy, Some(stores.open()), &orders, 0, spans).unwrap();
     *copy = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
@@ -280,7 +286,7 @@ async fn a_restore_takes_back_what_was_held_or_archived_after_a_pruned_day_and_n
             hold(&mut log, "case", 1, Some(story(1)));
             stores.prune(&mut log, Day(4));
             assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), []);
-            assert_eq!(days_left(&copy), [2, 4]);
+            assert_eq!(stores.days_in(&copy), [2, 4]);
             let saved = read_in(stores.view(&log), &Filter::default(), log.tree());
             assert!(read_in(stores.view(&copy), &Filter::default(), copy.tree()) == saved[..2], "{had}");
         })
@@ -298,7 +304,7 @@ async fn a_restore_goes_on_past_a_segment_that_is_missing_or_damaged_and_fails_i
                 |chunk: PathBuf| if is_damaged { flip(&chunk, SEALED_BYTES) } else { fs::remove_file(chunk).unwrap() };
             BOTH.into_iter().map(|store| stores.chunk(store, &log, &dropped[1])).for_each(spoil);
             assert_eq!(restore_beside(&mut copy, &log, &stores, spans), Vec::from_iter(is_damaged.then_some(Day(2))));
-            assert_eq!(days_left(&copy), [1, 3, 4]);
+            assert_eq!(stores.days_in(&copy), [1, 3, 4]);
             let lost = Filter { from: Some(Day(2)), to: Some(Day(2)), ..Filter::default() };
             assert!(copy.losses().any(|loss| loss.touches(&lost)));
             let mut view = stores.view(&copy);
@@ -306,6 +312,25 @@ async fn a_restore_goes_on_past_a_segment_that_is_missing_or_damaged_and_fails_i
                 let old = TreeHead { size, root: view.root(0..size).unwrap() };
                 assert!(copy.tree().extends(&old, &view.consistency(size, copy.tree().size).unwrap()));
             }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_restore_takes_back_the_history_that_the_witnesses_saw_and_names_what_it_leaves_of_another() {
+    let own = [(1, 1), (2, 4), (3, 5), (9, 9)];
+    for abandoned in
+        [&[(1, 1), (4, 1), (4, 2), (4, 2), (4, 3), (4, 2), (9, 9)][..], &[(1, 1), (4, 4), (4, 4), (4, 7), (9, 9)]]
+    {
+        let (mut copy, mut other) = (log_of_days(&own[..1]).await, log_of_days(abandoned).await);
+        with_archived_days(&own, move |log, stores, _| {
+            other.apply(begin()).unwrap();
+            stores.take_all(&mut other);
+            assert!(restore_beside(&mut copy, &log, &stores, log.spans()).len() >= 2);
+            let all = |log| read_in(stores.view(log), &Filter::default(), log.tree());
+            assert!(all(&copy)[..3] == all(&log)[..3]);
+            assert_eq!(copy.losses().map(|loss| loss.from).min(), Some(Some(Day(5))));
         })
         .await;
     }
@@ -326,7 +351,8 @@ async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and
     log.seal();
     aside(|| {
         stores.take_all(&mut log);
-        let taken = take_back(&mut copy, &stores.open(), 2, log.catalogue().unwrap().key, &[]).unwrap();
+        let (archive, keys) = (&stores.open(), &[log.catalogue().unwrap().key]);
+        let taken = TakingBack { archive, live: 2, keys, prunings: &[], filed: &[] }.give_to(&mut copy).unwrap();
         assert!(50 * codec::encode(&taken.commands).len() < log.stored_bytes() as usize);
         let kept = |log: &Log| {
             let attempts = log.files.read("items", 0, log.files.len("items") as usize).unwrap();
@@ -346,7 +372,7 @@ async fn known_issue_a_restore_takes_back_a_segment_whose_leaves_another_history
     let mut copy = log_of_days(&[(3, 3), (4, 4)]).await;
     with_archived_days(&[(1, 1), (9, 9)], move |log, stores, _| {
         restore_beside(&mut copy, &log, &stores, log.spans());
-        assert!(days_left(&copy).contains(&1), "a known issue");
+        assert!(stores.days_in(&copy).contains(&1), "a known issue");
     })
     .await;
 }
@@ -381,17 +407,28 @@ async fn a_restore_with_new_witnesses_takes_back_what_the_archive_has_and_calls_
     let key = Key::new(network.log_keys.first(), &signing_key, 0);
     log.apply(Command::Archive(Archival::Begin { key, level: 8 })).unwrap();
     aside(|| stores.take_all(&mut log));
-    signing_key.write(&home.signing_key_path()).unwrap();
+    // The keys have changed since.
+    Identity::generate().write(&home.signing_key_path()).unwrap();
     alibi_base::files::write_toml(&home.network_path(), &network).unwrap();
     fs::write(home.path().join("archive.toml"), format!("folders = {:?}", BOTH.map(|it| stores.folder(it)))).unwrap();
     let replicas = [alibi_base::Peer { key: signing_key.public(), address: ([192, 0, 2, 1], 1).into() }];
     alibi_replica::create(source, &replicas).unwrap();
-    let (orders, archive, absent_on) = (&Orders::default(), None, None);
-    let restoring =
-        crate::Restoring { source, archive, home, shard: 0, absent_on, orders, has_lost_holds: false, moved };
+    let (orders, archive, absent_on, signing_keys) =
+        (&Orders::default(), None, None, &[Identity::generate(), signing_key]);
+    let restoring = crate::Restoring {
+        source,
+        archive,
+        home,
+        signing_keys,
+        shard: 0,
+        absent_on,
+        orders,
+        has_lost_holds: false,
+        moved,
+    };
     restoring.plan().await.unwrap().fill(&home.data(), &replicas, 0).await.unwrap();
     let restored: Log = alibi_replica::replay(&home.data(), &Limits::FORMAT_1).unwrap();
-    assert_eq!(days_left(&restored), [1, 2]);
+    assert_eq!(aside(|| stores.days_in(&restored)), [1, 2]);
     assert!(restored.losses().any(|loss| loss.touches(&Filter { to: Some(Day(1)), ..Filter::default() })));
 }
 

@@ -191,3 +191,12 @@ async fn a_head_of_any_epoch_that_had_another_hold_has_everything_held_once() {
         assert_eq!(prunable(&shard.log, Day(9)).len(), 2);
     }
 }
+
+#[tokio::test]
+async fn a_head_from_before_a_restore_fails_no_old_day_that_the_shard_has_since_joined_to_another() {
+    let shard = Shard::with_days((1..=100).chain([100])).await;
+    let mut restored = shard.after(100).await;
+    restored.save(Day(101), &mut StdRng::seed_from_u64(1));
+    let lacking = restored.log.lacking(&shard.log.own_head(), 0, false);
+    assert_eq!(Vec::from_iter(lacking.iter().map(|span| span.first)), [Day(100)]);
+}
