@@ -1,9 +1,12 @@
 //! Cosigners that are not ours: `aics-witness`, whose program `$ALIBI_TEST_COSIGNER` names.
 
+use std::io::{BufRead, BufReader, Read as _, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use alibi_logbench::{Process, REPLICAS};
+use alibi_records::receipts::Day;
 
 use super::*;
 
@@ -152,4 +155,47 @@ async fn a_log_that_was_rewritten_with_all_of_its_witnesses_gets_no_cosignature(
     room.alibi(AUDIT, 0);
     assert_says(&verify(&room, &format!("--cosigner {}", first.key), 1), "there is none by example.org/1901");
     warning(&room, "it holds a tree that this shard does not extend").await;
+}
+
+/// Takes any offer that starts from the size which it `holds`, and signs nothing.
+fn take_offers(listener: TcpListener, holds: &AtomicU64) {
+    for mut line in listener.incoming().flatten() {
+        let mut request = BufReader::new(&line);
+        let head = (&mut request).lines().map_while(Result::ok).take_while(|header| !header.is_empty());
+        let length = head.filter_map(|header| header.strip_prefix("content-length: ")?.parse().ok()).last();
+        let offer = std::io::read_to_string(request.take(length.unwrap_or(0))).unwrap_or_default();
+        let Some(new) = offer.split("\n\n").nth(1).and_then(|note| note.lines().nth(1)?.parse().ok()) else { continue };
+        let held = holds.load(Relaxed);
+        let follows = offer.starts_with(&format!("old {held}\n"));
+        holds.store(if follows { new } else { held }, Relaxed);
+        write!(line, "HTTP/1.1 {} -\r\nConnection: close\r\n\r\n{held}", if follows { 200 } else { 409 }).ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offered_them_is_gone() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
+    let (listener, holds) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::Arc::new(AtomicU64::new(0)));
+    let key = "example.org/cosigner+9c859227+BJq/Kt/5UWApLQ0dCIOMW7bAFE+mWlK5OvN911xSwNGD".into();
+    let (cosigner, its) =
+        (Cosigner { folder: PathBuf::new(), address: listener.local_addr().unwrap(), key }, holds.clone());
+    std::thread::spawn(move || take_offers(listener, &its));
+    name(&mut room, &[&cosigner]).await;
+    let has_noted = |number| {
+        let mut files = room.rig.log_home(0, number).path().read_dir().unwrap().flatten();
+        files.any(|file| file.file_name().to_string_lossy().starts_with("cosigned-"))
+    };
+    eventually("every replica's note", async || (0..REPLICAS).all(has_noted).then_some(())).await.unwrap();
+
+    let leader = room.rig.leader(0).await.unwrap();
+    room.rig.logs.remove(&(0, leader));
+    room.rig.home("operator", &room.rig.operator).unwrap();
+    let folder = alibi_operator::Folder::open(&room.rig.path().join("operator")).unwrap();
+    let (operator, today) = (alibi_operator::Session::open(folder).unwrap(), Day::of(std::time::SystemTime::now()));
+    operator.retention().await.unwrap().prune(Day(today.0 + 1), None, |_| ()).await.unwrap();
+    room.save_session(room.reporter("new", never(&["RU"])).await, 2).await;
+    room.alibi("audit --home editor --story new", 1);
+    let is_led_on = async || (holds.load(Relaxed) > alibi_log::TILE_LEAVES).then_some(());
+    eventually("a later offer", is_led_on).await.unwrap();
 }

@@ -141,6 +141,7 @@ impl Server {
         let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
         archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
+        cosigning.clone().serve(&node, log.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());

@@ -1,4 +1,4 @@
-//! What a replica remembers of the tree that a cosigner last signed for it, so that a proof leads on from there after a prune.
+//! What a replica remembers of the tree that a cosigner last signed, so that a proof leads on from there after a prune.
 //!
 //! A prune leaves only the hashes of whole tiles. A proof from a tree that ends inside one needs that tile's leaves.
 
@@ -44,6 +44,13 @@ impl Bridge {
         let mut held = self.held.lock();
         if (&*held.origin, held.size) != (origin, size) {
             *held = Held { origin: origin.into(), size, tile: None };
+        }
+    }
+
+    /// The same, by another replica's word, which may be late.
+    pub fn hear(&self, origin: &str, size: u64) {
+        if self.held_of(origin).size < size {
+            self.signed(origin, size);
         }
     }
 

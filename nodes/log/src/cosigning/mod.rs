@@ -2,13 +2,14 @@
 
 mod bridge;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, Home};
+use alibi_base::{BadInput, Hash, Home, PublicKey};
 use alibi_records::receipts::{Checkpoint, CosignerKey};
 use alibi_records::roster::Role;
+use alibi_rpc::{Call, Node};
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use reqwest::{Client, StatusCode, Url};
@@ -40,6 +41,8 @@ pub struct Cosigner {
 pub struct Cosigning(Vec<Line>);
 
 struct Line {
+    /// Once the replica serves.
+    node: OnceLock<Node>,
     client: Client,
     url: Url,
     key: CosignerKey,
@@ -47,6 +50,19 @@ struct Line {
     bridge: Bridge,
     /// Whether the last offer got no answer in time. No reader then waits for it.
     is_silent: AtomicBool,
+}
+
+/// From one replica to the others, so that any can lead on from that tree once its last records are pruned.
+#[derive(Clone, Serialize, Deserialize)]
+struct Cosigned {
+    by: CosignerKey,
+    origin: String,
+    size: u64,
+}
+
+impl Call for Cosigned {
+    const NAME: &'static str = "log.cosigned";
+    type Reply = ();
 }
 
 enum Answer {
@@ -61,6 +77,24 @@ impl Cosigning {
             bail!(BadInput(format!("node.toml: at most {MOST_COSIGNERS} cosigners may be named")));
         }
         Ok(Arc::new(Self(cosigners.into_iter().map(|it| Line::new(it, home)).collect::<Result<_, _>>()?)))
+    }
+
+    pub fn serve(
+        self: Arc<Self>,
+        node: &Node,
+        log: Arc<Reading>,
+        is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
+    ) {
+        self.0.iter().for_each(|line| _ = line.node.set(node.clone()));
+        node.serve(is_replica, move |_, Cosigned { by, origin, size }| {
+            let (all, log) = (self.clone(), log.clone());
+            async move {
+                if let Some(line) = all.0.iter().find(|line| line.key == by) {
+                    line.bridge.hear(&origin, size);
+                    line.bridge.refresh(&log).await;
+                }
+            }
+        });
     }
 
     /// The leader keeps every cosigner up to date, so that the log is bound between audits too. Another replica only
@@ -120,7 +154,7 @@ impl Line {
         // A cosigner must not be able to point a replica at another host.
         let client = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
         let bridge = Bridge::open(home.path().join(format!("cosigned-{:.16}", Hash::of("alibi cosigner 1", &key))));
-        Ok(Self { client, url, key, bridge, is_silent: false.into() })
+        Ok(Self { node: OnceLock::new(), client, url, key, bridge, is_silent: false.into() })
     }
 
     async fn offer(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> Option<Answer> {
@@ -152,6 +186,7 @@ impl Line {
             match self.post(checkpoint.offer(old, &proof)).await? {
                 (StatusCode::OK, lines) => {
                     self.bridge.signed(origin, new);
+                    self.tell_others(log, Cosigned { by: self.key.clone(), origin: origin.into(), size: new });
                     self.bridge.refresh(log).await;
                     let own = self.key.line_among(&lines, checkpoint);
                     return Ok(Answer::Signed(own.context("its answer is not signed by the key in node.toml")?.into()));
@@ -169,6 +204,15 @@ impl Line {
             }
         }
         Ok(Answer::Overtaken)
+    }
+
+    /// One that is down hears of the next offer.
+    fn tell_others(&self, log: &Reading, call: Cosigned) {
+        let Some(node) = self.node.get() else { return };
+        for other in log.replica.status().voters.into_iter().filter(|voter| voter.key != node.peer().key) {
+            let (node, call) = (node.clone(), call.clone());
+            tokio::spawn(async move { node.call(other, &call, OFFER_TIME).await });
+        }
     }
 
     async fn post(&self, body: String) -> anyhow::Result<(StatusCode, String)> {
