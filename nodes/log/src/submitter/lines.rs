@@ -18,7 +18,7 @@ use alibi_rpc::Node;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::bookmarks::Bookmarks;
 use super::{TRIAL_PAUSE, Waiting};
@@ -56,6 +56,8 @@ pub struct Line {
     opened: Instant,
     answered: Mutex<Instant>,
     is_down: AtomicBool,
+    /// A shard may lag only on credentials, which a trial shows only if it has one.
+    last_refused: Mutex<Option<PublicKey>>,
 }
 
 impl Lines {
@@ -91,6 +93,7 @@ impl Lines {
             opened: Instant::now(),
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
+            last_refused: Mutex::default(),
         };
         let line = place.insert(Arc::new(line));
         if on_trial {
@@ -201,15 +204,26 @@ impl Line {
         Ok(opened.answers)
     }
 
-    /// A write that stores nothing, under the newest snapshot.
+    /// A write that stores nothing, under the newest snapshot. If it is nobody's, it is hers whom the shard last lagged for.
     pub async fn trial(
         &self,
         client: Option<(PublicKey, Credential)>,
         opening: bool,
         patience: Duration,
     ) -> Result<(), NotSaved> {
-        let trial = Trial { snapshot: self.directory.view().snapshot(), client, opening };
-        self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
+        let (deadline, last) = (Instant::now() + patience, self.last_refused.lock().filter(|_| client.is_none()));
+        let hers = async { Some((last?, timeout(patience / 4, self.directory.credential(last?)).await.ok()?.ok()??)) };
+        let trial = Trial { client: client.or(hers.await), snapshot: self.directory.view().snapshot(), opening };
+        let outcome = self.group().call(&trial, deadline - Instant::now()).await.map_err(|why| not_saved(&why))?;
+        match (outcome, trial.client) {
+            (Err(NotSaved::Lagging), Some((client, _))) => *self.last_refused.lock() = Some(client),
+            (Ok(()) | Err(NotSaved::NotEnrolled), Some((client, _))) => {
+                _ = self.last_refused.lock().take_if(|it| *it == client)
+            }
+            _ => {}
+        }
+        // Her revocation says nothing of the shard, so that is tried again without her.
+        if last.is_some() && outcome == Err(NotSaved::NotEnrolled) { Err(NotSaved::Lagging) } else { outcome }
     }
 
     /// A shard that is cut off from the directory answers at once, and saves nothing under a newer snapshot.
@@ -219,7 +233,11 @@ impl Line {
         outcomes: Vec<Result<Saved, NotSaved>>,
     ) -> Vec<Result<Saved, NotSaved>> {
         let mut lagging = batch.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Err(NotSaved::Lagging)));
-        if lagging.any(|(waiting, _)| waiting.since.elapsed() >= SHARD_SILENCE) && self.put_on_trial() {
+        let Some((waiting, _)) = lagging.find(|(waiting, _)| waiting.since.elapsed() >= SHARD_SILENCE) else {
+            return outcomes;
+        };
+        *self.last_refused.lock() = Some(waiting.context.session.client);
+        if self.put_on_trial() {
             tracing::warn!(self.shard, "a log shard lags the directory; its runs go to another, if there is one");
         }
         outcomes

@@ -169,3 +169,19 @@ async fn an_endpoint_learns_of_new_witnesses_from_the_log() {
     submitter.submit(context.into(), opening).await.unwrap();
     assert_eq!(submitter.lines.witnesses.set().founded, Some(7));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_lags_only_on_a_credential_fails_its_trials_until_it_takes_that() {
+    tick();
+    let (client, shards) = (Identity::generate(), [(); 2].map(|()| [(); 3].map(|()| saving_replica(&Arc::default()))));
+    let ((_directory, submitter), context) = (start(client.public(), &shards, None).await, context(client.public()));
+    for node in &shards[0] {
+        node.serve(|_| true, |_, call: Submit| ready(Ok(vec![Err(NotSaved::Lagging); call.runs.len()])));
+        node.serve(|_| true, |_, trial: Trial| ready(Ok(trial.client.map_or(Ok(()), |_| Err(NotSaved::Lagging)))));
+    }
+    let run = Run::close(&client, context.hash(), 0);
+    submitter.submit(context.into(), run).await.unwrap();
+    assert_eq!(submitter.try_saving(0, Duration::from_secs(3)).await, Err(NotSaved::Lagging));
+    shards[0].iter().for_each(|node| node.serve(|_| true, |_, _: Trial| ready(Ok(Ok(())))));
+    assert_eq!(submitter.try_saving(0, Duration::from_secs(3)).await, Ok(()));
+}
