@@ -194,6 +194,16 @@ fn an_inbox_stores_for_the_endpoint_of_a_host_only_while_that_is_allowed() {
 
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
+fn status_fails_for_an_inbox_on_another_host_that_is_listed_as_a_plain_service() {
+    let mut internet = Internet::start();
+    internet.found_with("", "127.0.0.1:7800'\nservices.tips.address = '198.51.100.2:7800");
+    internet.let_ann_join();
+    internet.on(2).spawn("far", &["inbox", "--folder", "far", "--listen", "0.0.0.0:7800", "--allow", "198.51.100.1"]);
+    eventually("status says so", || internet.on(OPERATOR).run(&["status"]).out.find("or refuses it").ok_or(()));
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
 fn a_running_proxy_turns_to_ipv6_when_ipv4_is_gone() {
     let mut internet = Internet::start();
     internet.found_with_ipv6();

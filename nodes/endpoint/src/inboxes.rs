@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_directory::Examine;
+use alibi_inbox::door::GREETING;
 use alibi_protocol::service::INBOX_IS_WELL;
 use alibi_stream::FarEnd;
 use futures_util::future::join_all;
+use tokio::io::AsyncReadExt;
+use tokio::net::lookup_host;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +21,7 @@ use crate::stored::Stored;
 
 /// Time for a forwarder to find that its server is down.
 const FORWARDING: Duration = Duration::from_millis(300);
+const GREETING_TIME: Duration = Duration::from_millis(500);
 /// A trial writes to the inbox's stores, so reporters share one for this long.
 const TRIAL_LASTS: Duration = Duration::from_millis(500);
 
@@ -67,10 +71,23 @@ impl Trials {
 pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
     let is_up = async |(name, service): (&String, &Service)| match service.is_inbox(name) {
         true => call(name, service, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
-        false => name != INBOX || awaits_a_message(&service.address).await,
+        false if name == INBOX => awaits_a_message(&service.address).await,
+        false => timeout(GREETING_TIME, is_an_inbox_elsewhere(name, &service.address)).await != Ok(true),
     };
     let all = timeout(patience, join_all(services.iter().map(is_up))).await;
     all.map_or(true, |all| all.contains(&false))
+}
+
+/// Such an inbox lets in only an endpoint that lists it as one. Any other service gets no byte, and a reset.
+async fn is_an_inbox_elsewhere(name: &str, address: &str) -> bool {
+    let far = lookup_host(address).await.ok().and_then(|mut all| all.find(|it| !it.ip().is_loopback()));
+    let (Some(far), mut heard) = (far, [0; GREETING.len()]) else { return false };
+    let Ok(mut connection) = connect(far).await else { return false };
+    let greets = connection.read_exact(&mut heard).await.is_ok() && heard == *GREETING;
+    if greets {
+        tracing::warn!(service = name, "it is an inbox, and refuses all until it has `protocol = \"inbox\"`");
+    }
+    greets
 }
 
 /// A program of the bureau's own would take even an empty message for a reporter's. So it gets no byte, and a reset.

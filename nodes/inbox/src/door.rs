@@ -17,13 +17,20 @@ pub const PRIVILEGED_PORTS: Range<u16> = 640..1024;
 /// Follows a roll call's mark, which no endpoint passes on for a reporter.
 const KNOCK: &[u8] = b"\x01";
 
+/// What an inbox says at once to a caller who needs a pass. It is as long as one.
+pub const GREETING: &[u8; 16] = b"\xffalibi inbox: ?\n";
+
 #[derive(Clone, Copy, Default)]
 pub struct Pass([u8; 16]);
 
 /// Shows a pass, and returns the right one if the inbox lets the connection in. The request follows that.
 pub async fn knock(inbox: &mut TcpStream, mut pass: Pass) -> io::Result<Pass> {
     inbox.write_all(&[roll::MARK, KNOCK, &pass.0].concat()).await?;
-    inbox.read_exact(&mut pass.0).await.map(|_| pass)
+    inbox.read_exact(&mut pass.0).await?;
+    if pass.0 == *GREETING {
+        inbox.read_exact(&mut pass.0).await?;
+    }
+    Ok(pass)
 }
 
 pub(crate) struct Door(Pass);

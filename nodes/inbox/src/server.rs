@@ -15,7 +15,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::door::{Door, PRIVILEGED_PORTS};
+use crate::door::{Door, GREETING, PRIVILEGED_PORTS};
 use crate::opening::{Asks, Unread};
 use crate::{Store, Visit, roll};
 use alibi_protocol::mail;
@@ -152,6 +152,9 @@ async fn converse(
 ) -> io::Result<()> {
     let mut message = Vec::new();
     let hearing = async {
+        if needs_pass {
+            connection.write_all(GREETING).await?;
+        }
         let heard = hear(&mut connection, &mut message).await?;
         if !crowd.door.answer(&mut connection, &message, needs_pass).await? {
             return Ok(heard);
