@@ -21,6 +21,9 @@ pub struct Bucket {
     region: Option<String>,
     access_key_id: String,
     secret_access_key: String,
+    /// The operator's word that its server has a write on disk before it answers. No S3 call shows that.
+    #[serde(default)]
+    pub syncs: bool,
 }
 
 impl Bucket {
@@ -30,6 +33,11 @@ impl Bucket {
 
     pub(crate) fn server(&self) -> String {
         self.endpoint.split('/').nth(2).unwrap_or_default().to_ascii_lowercase()
+    }
+
+    /// This bucket, if the other's endpoint leads to the same server.
+    pub(crate) fn by_way_of(&self, other: &Self) -> Self {
+        Self { endpoint: other.endpoint.clone(), ..self.clone() }
     }
 
     /// Nothing is sent yet.

@@ -1,5 +1,6 @@
 //! Whole objects in a folder or a bucket. Every call blocks, but none for ever.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -27,6 +28,8 @@ const SLOWEST_BYTES_A_SECOND: u64 = 200_000;
 const LISTING_BYTES: u64 = 20 << 20;
 /// How long a store counts as failing, or as hung, unless it answers meanwhile.
 const GRUDGE: Duration = Duration::from_secs(20);
+/// How long another server counts as not having a bucket, before it is asked again.
+const APART_FOR: Duration = Duration::from_secs(300);
 /// A bucket far away needs many reads under way.
 const READS_AT_ONCE: usize = 128;
 
@@ -44,8 +47,9 @@ pub struct Store {
     objects: Box<dyn ObjectStore>,
     root: Path,
     folder: Option<PathBuf>,
-    /// A bucket's host and port.
-    server: String,
+    bucket: Option<Bucket>,
+    /// By another bucket's server: whether it has this bucket too, and when that was asked.
+    ways: Mutex<BTreeMap<String, (bool, Instant)>>,
     caller: Caller,
     reads: Semaphore,
     /// How the last call failed, if it did.
@@ -62,7 +66,7 @@ impl Store {
 
     pub fn in_bucket(bucket: &Bucket) -> Result<Self, BadInput> {
         let objects = bucket.open_with(ClientOptions::new().with_timeout_disabled())?;
-        Ok(Self { server: bucket.server(), ..Self::new(bucket.place(), objects)? })
+        Ok(Self { bucket: Some(bucket.clone()), ..Self::new(bucket.place(), objects)? })
     }
 
     fn new(label: String, objects: impl ObjectStore) -> Result<Self, BadInput> {
@@ -73,7 +77,8 @@ impl Store {
             objects,
             root: Path::default(),
             folder: None,
-            server: String::new(),
+            bucket: None,
+            ways: Mutex::default(),
             caller,
             reads,
             failure: None.into(),
@@ -81,9 +86,35 @@ impl Store {
     }
 
     pub fn ground(&self) -> io::Result<Ground> {
-        let Some(folder) = self.folder.clone() else { return Ok(Ground::Server(self.server.clone())) };
+        let Some(folder) = self.folder.clone() else {
+            return Ok(Ground::Server(self.bucket.iter().map(Bucket::server).collect()));
+        };
         let ask = async { timeout(PATIENCE, tokio::task::spawn_blocking(move || folder.metadata())).await };
         Ok(Ground::FileSystem(self.caller.wait_for(ask).map_err(|_| silent())???.dev()))
+    }
+
+    /// That of the first of the `others` whose server has this bucket too, or else its own.
+    ///
+    /// This store must have those random bytes at that path. They are asked for at each other server, with this bucket's keys.
+    pub fn ground_among<'a>(
+        &'a self,
+        others: impl IntoIterator<Item = &'a Self>,
+        path: &str,
+        bytes: &[u8],
+    ) -> io::Result<Ground> {
+        let has_it = |own: &Bucket, other: &Bucket| {
+            let known =
+                self.ways.lock().get(&other.server()).copied().filter(|(has, at)| *has || at.elapsed() < APART_FOR);
+            let read = || Self::in_bucket(&own.by_way_of(other)).ok()?.read(path, bytes.len() as u64).ok();
+            let way = known.unwrap_or_else(|| (read().is_some_and(|it| it == bytes), Instant::now()));
+            self.ways.lock().insert(other.server(), way);
+            way.0
+        };
+        let is_beside = |other: &&Self| {
+            let both = self.bucket.as_ref().zip(other.bucket.as_ref());
+            both.is_some_and(|(own, it)| own.server() == it.server() || has_it(own, it))
+        };
+        others.into_iter().find(is_beside).unwrap_or(self).ground()
     }
 
     /// Whether its last call failed, a moment ago.
@@ -235,17 +266,38 @@ mod tests {
 
     use super::*;
 
-    /// Nothing is sent here.
+    /// It has `mark` in each bucket whose name starts so.
+    fn serve(start: &'static str) -> u16 {
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = server.local_addr().unwrap().port();
+        std::thread::spawn(move || {
+            for mut line in server.incoming().flatten() {
+                let head =
+                    Vec::from_iter(BufReader::new(&line).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+                let answer = match head.first().is_some_and(|first| first.starts_with(&format!("GET /{start}"))) {
+                    true => "206 Partial Content\r\nContent-Length: 4\r\nContent-Range: bytes 0-3/4\r\n\r\nmark",
+                    false => "404 Not Found\r\nContent-Length: 0\r\n\r\n",
+                };
+                write!(line, "HTTP/1.1 {answer}").unwrap();
+            }
+        });
+        port
+    }
+
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_two_names_of_one_server_are_one_ground() {
-        let ground = |host: &str, name: &str| {
-            let text =
-                format!("endpoint = 'http://{host}:9'\nname = '{name}'\naccess_key_id = 'a'\nsecret_access_key = 's'");
-            Store::in_bucket(&toml::from_str(&text).unwrap()).unwrap().ground().unwrap()
+    fn two_names_of_one_server_are_one_ground() {
+        let store = |(host, port, name)| {
+            let text = format!(
+                "endpoint = 'http://{host}:{port}'\nname = '{name}'\naccess_key_id = 'a'\nsecret_access_key = 's'"
+            );
+            Store::in_bucket(&toml::from_str(&text).unwrap()).unwrap()
         };
-        assert_eq!(ground("localhost", "one"), ground("localhost", "two"));
-        assert_eq!(ground("localhost", "one"), ground("127.0.0.1", "two"), "a known issue");
+        let (a, b) = (serve("a"), serve("b"));
+        let stores =
+            [("127.0.0.1", b, "b1"), ("127.0.0.1", a, "a1"), ("localhost", a, "a2"), ("localhost", a, "a3")].map(store);
+        let [other, first, rest @ ..] =
+            [0, 1, 2, 3].map(|it| stores[it].ground_among(&stores[..it], "mark", b"mark").unwrap());
+        assert!(other != first && rest.iter().all(|ground| *ground == first));
     }
 
     #[test]

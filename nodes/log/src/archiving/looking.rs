@@ -97,16 +97,23 @@ impl Keeper {
         let (_turn, call) = (self.looking.lock().await, ReadMarks(self.catalogue().await?.key.folder));
         let found = self.found.clone();
         let write = move |archive: &Arc<Archive>| {
-            archive.at_each(&Vec::from_iter(0..archive.stores.len()), |number, store| {
+            let all = Vec::from_iter(0..archive.stores.len());
+            let written = archive.at_each(&all, |number, store| {
                 let mark: Mark = rand::random();
                 store.write(&call.0.path(MARK), mark.into())?;
                 let echo = read_echo(store, call.0)?;
                 found.lock()[number].hear(echo, mark);
                 store.write(&call.0.path(ECHO), mark.into())?;
-                let ground = store.ground()?;
-                let found = &mut found.lock()[number];
-                (found.echoes, found.ground) = ([Some(mark); 2], Some(ground));
+                found.lock()[number].echoes = [Some(mark); 2];
                 io::Result::Ok(mark)
+            });
+            // A server that is down would pass for one that has no other store's bucket.
+            archive.at_each(&all, |number, store| {
+                let mark = *written[number].as_ref().map_err(ToString::to_string)?;
+                let others = archive.stores[..number].iter().zip(&written).filter(|(_, written)| written.is_ok());
+                let ground = store.ground_among(others.map(|(other, _)| other), &call.0.path(MARK), &mark);
+                found.lock()[number].ground = Some(ground.map_err(|why| why.to_string())?);
+                Ok::<_, String>(mark)
             })
         };
         let (written, voters) = (self.with_archive(write).await?, self.log.replica.status().voters);

@@ -93,6 +93,8 @@ impl Settings {
 
     /// The log syncs a folder itself.
     pub(super) fn settle_time(&self) -> Duration {
-        Duration::from_secs(self.settle_s.unwrap_or(if self.bucket.is_empty() { 0 } else { BUCKET_SETTLE_S }).into())
+        Duration::from_secs(
+            self.settle_s.unwrap_or(if self.bucket.iter().all(|it| it.syncs) { 0 } else { BUCKET_SETTLE_S }).into(),
+        )
     }
 }
