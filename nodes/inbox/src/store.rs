@@ -33,7 +33,7 @@ impl Store {
 
     /// The same, beside the stores that a file lists.
     pub fn open_with(folder: &Path, list: Option<&Path>) -> anyhow::Result<Self> {
-        let stores = Stores::open(folder, list)?;
+        let stores = Stores::open(folder, list)?.without_aliases()?;
         for (number, store) in (1..).zip(stores.labels()) {
             tracing::info!(number, store, "using a store");
         }

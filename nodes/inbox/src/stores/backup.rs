@@ -28,7 +28,9 @@ pub struct Outcome {
 /// Adds what the backup lacks, and replaces its damaged copies.
 pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
     let stores = Stores::existing(folder, list)?;
-    if !is_a_backup(backup)? && backup.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+    // A first backup that was killed may have left the draft of its mark.
+    let is_draft = |entry: &std::fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".tmp");
+    if !is_a_backup(backup)? && backup.read_dir().is_ok_and(|entries| !entries.flatten().all(|it| is_draft(&it))) {
         return Err(files::blame(backup, "is neither empty nor a backup of an inbox").into());
     }
     stores.with_backup(backup)?.back_up()
@@ -72,8 +74,9 @@ impl Stores {
         let first = self.survey();
         let read = Vec::from_iter((0..last).filter_map(|index| first.standing(index)));
         if !are_enough(&read, last) {
-            let is_unread =
-                |&index: &usize| !matches!(first.standing(index), Some(Standing::Marked | Standing::Released));
+            let is_unread = |&index: &usize| {
+                !matches!(first.standing(index), Some(Standing::Marked | Standing::Released | Standing::Founded))
+            };
             let unread = Vec::from_iter((0..last).filter(is_unread).map(|index| self.0[index].label.as_str()));
             bail!(
                 "only {} of {last} stores can be read, which may lack stored items; {} may be down, not mounted or not yet refilled",
@@ -91,6 +94,15 @@ impl Stores {
         let missed = Vec::from_iter(first.names().into_iter().filter(|name| !saved.has_copy(name)));
         let unread = missed.iter().filter(|name| !after.shows_that_no_store_has(name)).count();
         ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
+        let unfounded = Vec::from_iter(read.iter().copied().filter(|standing| *standing != Standing::Founded));
+        if let Some(unread) = (0..last).find(|&index| first.standing(index).is_none() && !are_enough(&unfounded, last))
+        {
+            bail!(
+                "{} has not been read since the other stores were empty, so it may have items that the backup lacks; \
+                 all others were copied",
+                self.0[unread].label
+            );
+        }
         let is_changed = |name: &&Name| !after.accounts_for(name) && after.count(name, Holding::Spoilt) > 0;
         let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).count() as u64);
         Ok(Outcome { copied: copied + second.copied, held, changed })

@@ -22,11 +22,12 @@ pub struct Bucket {
     place: String,
     client: AmazonS3,
     caller: Caller,
+    syncs: bool,
 }
 
 impl Bucket {
     pub fn new(listed: alibi_stores::Bucket) -> anyhow::Result<Self> {
-        Ok(Self { place: listed.place(), client: listed.open()?, caller: Caller::new()? })
+        Ok(Self { place: listed.place(), client: listed.open()?, caller: Caller::new()?, syncs: listed.syncs })
     }
 
     fn write_in_parts(&self, path: &str, source: &mut dyn Read) -> io::Result<()> {
@@ -51,6 +52,10 @@ impl Bucket {
 }
 
 impl Medium for Bucket {
+    fn syncs(&self) -> bool {
+        self.syncs
+    }
+
     fn place(&self) -> String {
         self.place.clone()
     }

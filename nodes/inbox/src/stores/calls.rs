@@ -88,6 +88,16 @@ impl<T: Send + 'static> Outcomes<T> {
     }
 }
 
+impl Outcomes<bool> {
+    /// Waits for a majority, and for one store that says it has synced. One power cut could take all other copies.
+    pub fn durably(mut self) -> io::Result<()> {
+        let is_synced = self.majority()?.contains(&true) || self.any(|(_, is_synced)| matches!(is_synced, Ok(true)));
+        is_synced
+            .then_some(())
+            .ok_or_else(|| io::Error::other("no folder works, and no bucket that has `syncs = true`"))
+    }
+}
+
 impl<T: Send + 'static> Iterator for Outcomes<T> {
     type Item = (usize, io::Result<T>);
 

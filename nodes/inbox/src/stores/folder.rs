@@ -4,7 +4,7 @@
 //! file's folder appear whole.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -53,7 +53,10 @@ impl Folder {
             return Err(ErrorKind::StorageFull.into());
         }
         let private = fs::Permissions::from_mode(0o700);
-        let draft = tempfile::Builder::new().permissions(private).tempdir_in(self.0.join(INCOMING))?;
+        let draft = tempfile::Builder::new()
+            .prefix(&draft_prefix(name.to_string().as_ref()))
+            .permissions(private)
+            .tempdir_in(self.0.join(INCOMING))?;
         let mut file = File::create(draft.path().join(file_name(&manifest.name)))?;
         io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, source), &mut file)?;
         file.sync_all()?;
@@ -69,7 +72,21 @@ impl Folder {
     }
 }
 
+/// A draft is named after its item, so that it is destroyed with that.
+fn draft_prefix(item: &Path) -> String {
+    format!(".{}~", item.file_name().unwrap_or_default().display())
+}
+
+fn remove_whole(path: &Path) -> io::Result<()> {
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    unless_gone(removed.and_then(|()| sync(files::folder_of(path)))).map(drop)
+}
+
 impl Medium for Folder {
+    fn syncs(&self) -> bool {
+        true
+    }
+
     fn place(&self) -> String {
         let resolved = |known: &Path| Some(known.canonicalize().ok()?.join(self.0.strip_prefix(known).ok()?));
         let path = self.0.ancestors().find_map(resolved).unwrap_or_else(|| self.0.clone());
@@ -105,10 +122,17 @@ impl Medium for Folder {
         files::write_durably(&path, bytes)
     }
 
+    fn make_place(&self, path: &str) -> io::Result<()> {
+        make_folder(&self.0.join(path))
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
-        let path = self.0.join(path);
-        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
-        unless_gone(removed.and_then(|()| sync(files::folder_of(&path)))).map(drop)
+        let (drafts, prefix) =
+            (if path.starts_with(MESSAGES) { MESSAGES } else { INCOMING }, draft_prefix(path.as_ref()));
+        for draft in self.list(drafts)?.iter().filter(|draft| draft.starts_with(&prefix) && Name::at(path).is_some()) {
+            remove_whole(&self.0.join(drafts).join(draft))?;
+        }
+        remove_whole(&self.0.join(path))
     }
 
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
@@ -117,7 +141,16 @@ impl Medium for Folder {
         }
         let mut bytes = Vec::new();
         source.read_to_end(&mut bytes)?;
-        if self.make_way(name, manifest)? { self.write(&name.to_string(), &bytes) } else { Ok(()) }
+        if !self.make_way(name, manifest)? {
+            return Ok(());
+        }
+        let path = self.0.join(name.to_string());
+        let folder = files::folder_of(&path);
+        make_folder(folder)?;
+        let mut draft = tempfile::NamedTempFile::with_prefix_in(draft_prefix(&path), folder)?;
+        draft.write_all(&bytes).and_then(|()| draft.as_file().sync_all())?;
+        draft.persist(&path)?;
+        sync(folder)
     }
 
     fn try_writing(&self) -> io::Result<()> {

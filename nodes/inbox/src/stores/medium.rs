@@ -9,15 +9,18 @@ use alibi_base::Hash;
 use crate::item::Name;
 use alibi_protocol::upload::Manifest;
 
-/// Paths are relative to the store. A write is durable when it returns, and a failed one leaves no part of itself.
+/// Paths are relative to the store. A failed write leaves no part of itself.
 pub trait Medium: Send + Sync {
     /// Says where the store is. It is the same for any two ways of naming one store that can be told apart.
     fn place(&self) -> String;
 
-    /// Its path, if it is a folder. Only there does this process see a write synced.
+    /// Its path, if it is a folder.
     fn folder(&self) -> Option<&Path> {
         None
     }
+
+    /// Whether a write is known to be on disk when it returns. An S3 server may answer first.
+    fn syncs(&self) -> bool;
 
     /// The names directly under a path, which are none if there is no such path.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
@@ -33,7 +36,12 @@ pub trait Medium: Send + Sync {
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
 
-    /// Deletes a path, and what is directly under it, if there is any.
+    /// Sees to it that empty files under this path need no room.
+    fn make_place(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Deletes a path, what is directly under it, and what crashes have left of writing an item there.
     fn remove(&self, path: &str) -> io::Result<()>;
 
     /// Writes an item from a source, which it reads to its end first.

@@ -25,6 +25,8 @@ pub const SPENT: &str = "spent";
 /// A store's mark.
 pub const FORMAT_FILE: &str = "format";
 const FORMAT: u32 = 2;
+/// Follows it in the mark of a store that is only [founded](Standing::Founded).
+const FOUNDED: &str = " new";
 pub const BUFFER_BYTES: usize = 1 << 18;
 const MAX_RECORD_BYTES: u64 = 1 << 14;
 /// More than an inbox has connections. A store with so many calls unanswered has hung, and gets no more.
@@ -77,7 +79,10 @@ impl Member {
     /// `None` if it has no mark, or a damaged one.
     pub fn read_mark(&self) -> io::Result<Option<Standing>> {
         let text = unless_gone(self.read_small(FORMAT_FILE))?.unwrap_or_default();
-        match String::from_utf8_lossy(&text).trim_start_matches('\u{feff}').trim().parse() {
+        let text = String::from_utf8_lossy(&text);
+        let text = text.trim_start_matches('\u{feff}').trim();
+        match text.trim_end_matches(FOUNDED).parse() {
+            Ok(FORMAT) if text.ends_with(FOUNDED) => Ok(Some(Standing::Founded)),
             Ok(FORMAT) => Ok(Some(Standing::Marked)),
             Ok(released::FORMAT) => Ok(Some(Standing::Released)),
             Ok(other) => Err(io::Error::new(
@@ -89,9 +94,12 @@ impl Member {
     }
 
     /// Marks the store, which has this stock.
-    pub fn mark(&self, stock: &Stock) -> io::Result<()> {
+    pub fn mark(&self, stock: &Stock, standing: Standing) -> io::Result<()> {
         released::correct_notes(self, stock)?;
-        self.medium.write(FORMAT_FILE, format!("{FORMAT}\n").as_bytes())
+        // Removing items is how a full disk gets room.
+        KINDS.iter().try_for_each(|kind| self.medium.make_place(&format!("{TAKEN}/{kind}")))?;
+        let proviso = if standing == Standing::Founded { FOUNDED } else { "" };
+        self.medium.write(FORMAT_FILE, format!("{FORMAT}{proviso}\n").as_bytes())
     }
 
     /// Records are listed first, so the item of each is listed too, unless it has gone. Notes of removal are listed

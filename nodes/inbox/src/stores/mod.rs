@@ -4,6 +4,7 @@
 //! order, and the right content of a store is simply all that any of them has.
 
 mod adopt;
+mod aliases;
 pub mod backup;
 mod bucket;
 mod calls;
@@ -26,7 +27,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use alibi_base::{BadInput, files};
 use serde::Deserialize;
@@ -41,8 +42,6 @@ pub use self::survey::Survey;
 use crate::item::Name;
 use alibi_protocol::upload::{Manifest, measure};
 
-/// How long an item that only buckets have is held back for a folder.
-const SYNCING: Duration = Duration::from_secs(10);
 /// The place of the inbox's own folder among its stores.
 pub const OWN: usize = 0;
 
@@ -125,7 +124,7 @@ impl Stores {
         put: impl Fn(usize, &Member, &Name) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<()> {
         let (name, began) = (name.clone(), Instant::now());
-        let mut outcomes = self.start(self.all(), Wait::WRITING.for_bytes(size), move |index, member| {
+        let outcomes = self.start(self.all(), Wait::WRITING.for_bytes(size), move |index, member| {
             member.arriving.lock().push(name.clone());
             let outcome = put(index, member, &name).and_then(|()| match member.heed_removal(&name)? {
                 true => Err(io::Error::other("the item has been removed")),
@@ -133,13 +132,9 @@ impl Stores {
             });
             let mut arriving = member.arriving.lock();
             arriving.iter().position(|other| *other == name).map(|place| arriving.swap_remove(place));
-            outcome.map(|()| member.medium.folder().is_some())
+            outcome.map(|()| member.medium.syncs())
         });
-        // An S3 server may answer before it syncs, so one power cut could take a majority of buckets' copies.
-        if !outcomes.majority()?.contains(&true) {
-            outcomes.hurry(SYNCING);
-            outcomes.find(|(_, is_synced)| matches!(is_synced, Ok(true)));
-        }
+        outcomes.durably()?;
         metrics::histogram!("alibi_inbox_storing_seconds").record(began.elapsed());
         Ok(())
     }
@@ -169,7 +164,7 @@ impl Stores {
     }
 
     pub fn try_writing(&self) -> io::Result<()> {
-        self.by_majority(Wait::WRITING, |_, member| member.medium.try_writing()).map(drop)
+        self.start(self.all(), Wait::WRITING, |_, it| it.medium.try_writing().map(|()| it.medium.syncs())).durably()
     }
 }
 

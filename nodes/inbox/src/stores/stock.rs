@@ -34,6 +34,8 @@ pub enum Standing {
     Marked,
     /// The same, in the format of releases up to 0.7.0.
     Released,
+    /// It was empty with a majority, while another store was unread. The inbox is new, unless that one has its items.
+    Founded,
     /// It has items, but may not have caught up.
     Filling,
     /// It has nothing. Its disk is new, or is not mounted.
@@ -79,6 +81,7 @@ impl Stock {
 
 /// Whether stores of these standings, out of `all`, have every stored item between them, unless it is lost.
 pub fn are_enough(read: &[Standing], all: usize) -> bool {
-    let marked = read.iter().filter(|it| **it == Standing::Marked || it.counted_before(read)).count();
+    let marked =
+        read.iter().filter(|it| matches!(it, Standing::Marked | Standing::Founded) || it.counted_before(read)).count();
     marked > all / 2 || read.len() == all && !read.contains(&Standing::Blank)
 }

@@ -52,19 +52,26 @@ impl Stores {
         survey
     }
 
-    /// Marks a store that has all that it lacked at a muster of every store. If a majority is read and has nothing, the inbox is new.
+    /// Marks a store that has all that it lacked at a muster of every store. If a majority is read and has nothing, the inbox may be new.
     pub(super) fn mark_if_caught_up(&self, muster: &Survey, index: usize) -> io::Result<()> {
         let read = Vec::from_iter(muster.stocks().map(|stock| stock.standing));
         let is_new = read.len() > self.0.len() / 2 && !read.contains(&Standing::Marked) && muster.names().is_empty();
-        let wants = match muster.standing(index) {
-            Some(standing) if standing.counted_before(&read) => BTreeSet::new(),
-            Some(Standing::Filling | Standing::Blank) if muster.is_whole() || is_new => muster.wants(index),
+        let (wants, earned) = match muster.standing(index) {
+            Some(standing) if standing.counted_before(&read) => (BTreeSet::new(), Standing::Marked),
+            Some(Standing::Filling | Standing::Blank | Standing::Founded) if muster.is_whole() => {
+                (muster.wants(index), Standing::Marked)
+            }
+            Some(Standing::Filling | Standing::Blank) if is_new => (BTreeSet::new(), Standing::Founded),
             _ => return Ok(()),
         };
         self.ask_one(index, Wait::WRITING, move |member| {
             let stock = member.take_stock()?;
             let is_met = |(Want::Copy(name) | Want::NoteOfRemoval(name)): &Want| stock.holding(name).accounts();
-            if stock.standing != Standing::Marked && wants.iter().all(is_met) { member.mark(&stock) } else { Ok(()) }
+            if stock.standing != Standing::Marked && wants.iter().all(is_met) {
+                member.mark(&stock, earned)
+            } else {
+                Ok(())
+            }
         })
     }
 
@@ -154,7 +161,8 @@ impl Survey {
             // A silent store may have the last copy.
             let is_removed = || self.is_whole() && self.count(name, Holding::Removed) > 0;
             match own.holding(name) {
-                Holding::Copy => None,
+                // A command that was killed may have given it the copy, and left its note.
+                Holding::Copy => copy().filter(|_| own.removed.contains(name) && wanted(name)),
                 _ if own.arriving.contains(name) => None,
                 Holding::Removed => copy().filter(|_| wanted(name)),
                 Holding::Spoilt | Holding::Missing => {

@@ -38,7 +38,7 @@ pub struct State {
     pub objects: Objects,
     /// It has no room for an item of this kind.
     pub refuses: Option<&'static str>,
-    pub is_folder: bool,
+    pub syncs_late: bool,
     bare: Objects,
     writes: u64,
 }
@@ -79,8 +79,8 @@ impl Medium for Disk {
         format!("{:p}", self.0)
     }
 
-    fn folder(&self) -> Option<&std::path::Path> {
-        self.0.lock().is_folder.then_some("".as_ref())
+    fn syncs(&self) -> bool {
+        !self.0.lock().syncs_late
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

@@ -133,7 +133,7 @@ fn a_write_does_not_wait_for_ever_for_a_store_that_hangs() {
 #[test]
 fn two_buckets_confirm_nothing_while_the_folder_is_still_syncing_and_their_copies_are_read_once_settled() {
     let site = Site::new(3);
-    site.disks[0].0.lock().is_folder = true;
+    site.disks[1..].iter().for_each(|bucket| bucket.0.lock().syncs_late = true);
     site.disks[0].set(Mode::Hung);
     let name = crate::Name::for_message();
     std::thread::scope(|scope| {
@@ -181,12 +181,14 @@ fn a_stall_does_not_lengthen_the_rest_after_a_chore() {
 fn an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up() {
     let new = Site::new(3);
     new.disks.iter().for_each(|disk| disk.0.lock().objects.clear());
-    for mut site in [new, released_site().0] {
+    // A new one cannot be told from one whose other stores were wiped.
+    for (mut site, is_whole) in [(new, false), (released_site().0, true)] {
         site.disks[2].set(Mode::Down);
         site.restart();
         let item = site.message(1).unwrap();
-        site.command().back_up().unwrap();
+        assert_eq!(site.command().back_up().is_ok(), is_whole);
         assert!(site.backup.has(&item));
+        assert!(crate::stores::Parcels::new(site.inbox.clone()).list(|_| true).is_ok());
     }
 }
 
@@ -219,28 +221,77 @@ fn known_issue_an_inbox_whose_only_folder_is_dead_takes_a_file_for_its_buckets()
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_message_that_only_buckets_took_survives_their_losing_what_they_had_not_synced() {
+fn a_message_that_only_buckets_took_is_confirmed_only_if_one_of_them_syncs() {
     let site = Site::new(3);
-    site.disks[0].0.lock().is_folder = true;
+    site.disks[1..].iter().for_each(|bucket| bucket.0.lock().syncs_late = true);
     site.disks[0].set(Mode::Full);
-    let Ok(item) = site.message(1) else { return };
-    site.disks[1..].iter().for_each(|bucket| bucket.spoil(&item.path, Some(&[0; 9])));
-    site.tend();
-    assert!(site.misses(&item));
-    assert!(site.disks.iter().any(|disk| disk.has(&item)), "a known issue");
+    assert!(site.message(1).is_err() && site.inbox.try_writing().is_err());
+    site.disks[2].0.lock().syncs_late = false;
+    assert!(site.message(2).is_ok() && site.inbox.try_writing().is_ok());
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left_is_down() {
-    let site = Site::new(3);
+fn a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left_is_down() {
+    let mut site = Site::new(3);
     let item = site.message(1).unwrap();
     site.disks[..2].iter().for_each(|disk| disk.0.lock().objects.clear());
     site.disks[2].set(Mode::Down);
     site.refill();
     assert!(site.misses(&item));
-    assert!(site.command().back_up().is_err(), "a known issue");
+    assert!(site.command().back_up().is_err());
+    site.restart();
+    assert!(site.message(2).is_ok() && site.command().back_up().is_err());
+
+    site.disks[2].set(Mode::Up);
+    site.refill();
+    site.disks[2].set(Mode::Down);
+    site.command().back_up().unwrap();
+    assert!(site.backup.has(&item));
+}
+
+#[test]
+fn a_restore_that_is_run_again_forgets_the_removal_of_what_it_had_copied() {
+    let site = Site::new(1);
+    let item = site.message(1).unwrap();
+    site.command().back_up().unwrap();
+    site.remove(&item).unwrap();
+    site.disks[0].write(&item.path, &item.bytes).unwrap();
+    site.command().restore().unwrap();
+    site.disks[0].remove(&item.path).unwrap();
+    assert!(site.misses(&item));
+}
+
+#[test]
+fn one_store_under_two_names_counts_once_if_it_is_the_own_folder_and_is_otherwise_refused() {
+    let Site { disks, .. } = Site::new(3);
+    let count =
+        |listed: &[usize]| super::open(listed.iter().map(|&it| &disks[it])).without_aliases().ok().map(|it| it.0.len());
+    assert_eq!([count(&[0, 1, 2]), count(&[0, 1, 0, 2]), count(&[0, 1, 1])], [Some(3), Some(3), None]);
+    assert!(disks.iter().all(|disk| disk.0.lock().objects.keys().all(|path| !path.starts_with("trial-"))));
+}
+
+#[test]
+fn a_removal_takes_the_drafts_of_its_item_and_needs_no_new_folder_for_its_note() {
+    /// Moves each draft out of reach of its clean-up, as a crash would.
+    struct Crash<'a>(&'a std::path::Path);
+    impl std::io::Read for Crash<'_> {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            let draft = self.0.read_dir()?.next().unwrap()?.path();
+            std::fs::rename(&draft, draft.with_added_extension("left")).and(Err(std::io::ErrorKind::Other.into()))
+        }
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let site = Site { inbox: crate::stores::Stores::open(folder.path(), None).unwrap(), ..Site::new(1) };
+    // A disk that stalls counts as unread.
+    while !folder.path().join("format").exists() {
+        site.inbox.mark_new();
+    }
+    assert!(folder.path().join("taken/files").is_dir());
+    let (item, incoming, own) = (site.file(1).unwrap(), folder.path().join("incoming"), site.inbox.member(0));
+    own.put(&item.name, &own.read_record(&item.name).unwrap(), Crash(&incoming)).unwrap_err();
+    assert_eq!(incoming.read_dir().unwrap().count(), 1);
+    own.medium.remove(&item.name.to_string()).unwrap();
+    assert_eq!(incoming.read_dir().unwrap().count(), 0);
 }
 
 #[tokio::test]

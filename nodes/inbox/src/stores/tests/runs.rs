@@ -17,7 +17,7 @@ struct Run {
     /// Each with whether somebody has asked for its removal since.
     confirmed: Vec<(Item, bool)>,
     image: Option<(usize, Objects)>,
-    /// A store is older than it seems, or a majority is empty and seems new. A backup may then miss what only an unread store has.
+    /// A store is older than it seems. A backup may then miss what only an unread store has.
     has_gone_back: bool,
     is_backup_spoilt: bool,
 }
@@ -39,11 +39,7 @@ impl Run {
         let index = self.rng.random_range(0..self.site.disks.len());
         let (disk, item) = (&self.site.disks[index], self.confirmed.choose(&mut self.rng));
         match (self.rng.random_range(0..11), item) {
-            (0, _) => {
-                disk.0.lock().objects.clear();
-                let unmarked = self.site.disks.iter().filter(|disk| disk.bytes("format").is_none());
-                self.has_gone_back |= unmarked.count() > self.site.disks.len() / 2;
-            }
+            (0, _) => disk.0.lock().objects.clear(),
             (1, Some((item, _))) => _ = disk.0.lock().objects.remove(&item.path),
             (2, Some((item, _))) => disk.spoil(&item.path, self.rng.random_bool(0.5).then_some(b"rot")),
             (3, Some((item, _))) => {
