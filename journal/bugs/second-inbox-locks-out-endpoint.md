@@ -1,15 +1,13 @@
-# An inbox that was listed as a plain service refused its endpoint
+# `status` passed while an inbox on another host refused every message
 
-Case: `vmail/second-inbox-locks-out-endpoint`.
+**Found by** the independent test of the mends to the inbox. Case: `vmail/second-inbox-locks-out-endpoint`.
 
-**Found by** the independent test of the mends to the inbox, before their release.
+**How it showed.** The endpoint listed it as a plain service, and so never showed its pass.
 
-**It showed** as "may have arrived" for each message to an inbox on another host, under another name than `inbox`.
+**Cause.** `status` tries only inboxes, and nothing on the wire said that this was one.
 
-**Cause.** The endpoint shows what it is only to a service that it knows for an inbox.
+**Fix.** An inbox greets a caller who needs a pass. A checkup connects to each other service on another host, sends nothing, and listens for that greeting. The refusal stays: an inbox that is listed as plain has no roll, and would let a reporter ask as an editor.
 
-**Fix.** None in the code: such a service must be listed with `protocol = "inbox"`, as the manual and the inbox's log say. Calling every service from a privileged port would lend reporters that port. And an inbox that is listed as plain has no roll, and lets a reporter ask as an editor, so it is right to refuse it.
+**Test.** `status_fails_for_an_inbox_on_another_host_that_is_listed_as_a_plain_service`.
 
-**Tests.** None.
-
-**Cost.** A step at the upgrade. Neither `status` nor `doctor` tries a plain service.
+**Cost.** Such services see an empty connection at each `status` or `doctor`, which takes up to half a second.
