@@ -16,20 +16,29 @@ the server was killed, the device kept only what had reached it, and the other s
 The default is now 900, which keeps 15 minutes of receipts on the replicas. No wait covers every server. S3 has no call that syncs, and a copy that is only in a server's memory gives the same answers
 as one on its disk, so the log cannot tell them apart. In each run with a loss, `status` named it, and the audit stopped.
 
-An inbox cannot wait so long before it says that an item is stored. Its servers must sync before they answer. That was not tried under a cut.
+An inbox cannot wait so long before it says that an item is stored. So it [needs one store that syncs](bugs/unsynced-buckets-confirm-alone.md). The same rule for the archive would leave two buckets unable to free any room.
 
 ## Stores that share a disk or server unseen
 
-[One file system, or one endpoint](bugs/stores-on-one-disk.md), is recognised. Neither a mount nor S3 says what lies beneath it, and one address can front many servers as one server can have many.
+[One file system, or one endpoint](bugs/stores-on-one-disk.md), is recognised, and so is [one server behind two endpoints](bugs/one-store-under-two-names.md). Neither a mount nor S3 says what lies beneath it, so two exports or two servers on one machine still pass for independent.
 
 ## What a restore leaves in the archive
 
-[It takes back](bugs/restore-leaves-archived-receipts.md) only an unbroken row of segments, of up to 1 GiB. Past a gap, the records would take other leaves, which a pruning in the folder could then name by mistake.
+Each segment that it [takes back](bugs/restore-stops-at-a-gap.md) keeps its leaves. So of two histories that used the same leaves it takes one, and names the days of the rest that lie beyond its copy.
+Saving those again under new leaves would be repeated by each later restore, even after they were pruned.
 
 ## Sound days that fail after a restore from a copy of over 64 days
 
 Older days share a span, which has one hash. Failing only the days from the copy's last would pass a copy from an abandoned fork that ends within the span, and a day that was filed under again.
-Only a hash for each day tells those apart, and a head goes to the witnesses four times a second. More exact days would only move the limit. Nothing was built.
+Only a hash for each day tells those apart, and a head goes to the witnesses four times a second. More exact days would only move the limit.
+
+A head could also say where its shard last filed a day out of order. A copy from the same epoch, with no loss since, could then fail only its own last day and those after. That was not built.
+It changes what the witnesses keep, does not help a second restore, and passes days on the word of their dates where a hash now decides.
+
+## An audit that stops for a session's opening
+
+While the segment with a session's first opening cannot be read, an audit of that session stops, even if it has no gap. That segment [may have a worse receipt](bugs/lost-segment-stops-later-audit.md) for one of its round trips.
+To rule that out, the replicas would have to keep something of every unclosed session in every dropped segment. So the stop is the right answer, and the manual describes it.
 
 ## A backup is in the clear
 

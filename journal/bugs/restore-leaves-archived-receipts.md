@@ -6,7 +6,7 @@ No case. [The archive's entry](../archive.md) had admitted it.
 
 **Cause.** A restore read only its copy.
 
-**Fix.** It lists the shard's stores and the copy's `archive`, and saves again the records of each segment that follows the copy, in their order. That gives the tree which the shard had, so the witnesses' spans show which days are whole. It stops at a gap, at a pruned day, and after 1 GiB, and says how many segments are left. Adopting the objects where they lie would lift the last limit, but needs a command that brings the tree's hashes, the totals and the items with it.
+**Fix.** It lists the shard's stores and the copy's `archive`, and saves again the records of each segment that follows the copy, in their order. That gives the tree which the shard had, so the witnesses' spans show which days are whole. Its limits were [lifted later](restore-stops-at-a-gap.md).
 
 **Test.** `a_restore_takes_back_what_the_archive_has_and_fails_only_the_days_after_that`, in `nodes/log/src/machine/tests/archiving.rs`, and `a_restore_takes_back_what_was_archived_after_its_backup`.
 

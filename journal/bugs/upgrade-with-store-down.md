@@ -12,4 +12,4 @@ Case: `vstore/upgrade-with-store-down`.
 
 **Tests.** `an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up`.
 
-**Cost.** After that greater loss, a backup passes without what only the silent store has.
+**Cost.** After that greater loss, [a backup passed](backup-passes-with-wiped-stores.md) without what only the silent store had.
