@@ -94,13 +94,23 @@ impl Member {
         self.roll.sighting()?.held.or(self.roll.epoch().map(|epoch| Held { epoch, ..Held::default() }))
     }
 
-    /// It is refused if no majority would be left, since a bar cannot be taken back.
+    /// A bar cannot be taken back, so it must leave a majority, and a disk that has all that the witnesses hold.
     pub async fn bar(&self, Bar(dead): Bar) -> Result<BTreeSet<PublicKey>, String> {
         let held = self.held().ok_or("no quorum of the witnesses has answered")?;
-        let Electorate { sets, voters, .. } = self.roll.electorate(&held, &[&self.report()]);
+        let Electorate { sets, voters, floor } = self.roll.electorate(&held, &[&self.report()]);
         let remains = |voter: &&Peer| voters.contains(voter) && !dead.contains(&voter.key);
         if sets.is_empty() || sets.iter().any(|set| 2 * set.iter().filter(remains).count() <= set.len()) {
             return Err("no majority of the replicas would be left: restore the group".into());
+        }
+        let is_whole = |report: Report| report.epoch == Some(held.epoch) && report.last >= floor;
+        let others = voters.iter().filter(remains).filter(|voter| voter.key != self.roll.own);
+        let ask = |peer: &Peer| self.node.call(*peer, &Ask, ASK_TIMEOUT);
+        if !is_whole(self.report()) && !join_all(others.map(ask)).await.into_iter().flatten().any(is_whole) {
+            return Err(
+                "none of the other replicas that answer has all that the group had saved: start every replica \
+                        that has its disk, or else restore the group from the newest copy"
+                    .into(),
+            );
         }
         let mut known = self.roll.to_pass_on(held.epoch);
         known.barred.extend(voters.iter().map(|voter| voter.key).filter(|key| dead.contains(key)));

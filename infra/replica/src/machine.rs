@@ -41,8 +41,8 @@ pub trait Machine: Send + Sync + Sized + 'static {
     /// For a head that a witness holds and this state lacks, although a quorum has taken this state: the command that
     /// records that loss, unless it is on record. The witness keeps the head until then.
     ///
-    /// If the head `may_be_witnessed`, several witnesses may have gone back with the group. Otherwise it was only committed.
-    fn own_up(&self, _head: &[u8], _may_be_witnessed: bool) -> io::Result<Option<Self::Command>> {
+    /// No witness knows whether a quorum took its value, so the head may have been confirmed.
+    fn own_up(&self, _head: &[u8]) -> io::Result<Option<Self::Command>> {
         Ok(None)
     }
 }

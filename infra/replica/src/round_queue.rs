@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use alibi_base::Peer;
-use alibi_records::witness::EntryId;
+use alibi_records::witness::{EntryId, Register};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -28,8 +28,8 @@ pub(crate) struct Proposing {
     pub intent: Option<(u64, Vec<Peer>)>,
     /// The series and the entry of a value that has had its round.
     pub witnessed: Option<(u64, Option<EntryId>)>,
-    /// A command that records a loss, and the term in which that was found.
-    pub admission: Option<(u64, Vec<u8>)>,
+    /// Witnesses' values that the machine lacked. They are a loss, or else a later leader's.
+    pub lacking: Vec<Register>,
 }
 
 impl Rounds {

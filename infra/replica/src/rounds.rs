@@ -34,6 +34,8 @@ const IDLE_EVERY: Duration = Duration::from_secs(5);
 /// For so long after it has caught up, a leader's first round waits for the slowest witness. A later leader follows one that did.
 const JUST_STARTED: Duration = Duration::from_secs(5);
 const SLOWEST_WITNESS: Duration = Duration::from_secs(1);
+/// More than all witnesses hold at once. A leader that was deposed unawares keeps seeing new values.
+const MOST_LACKING: usize = 64;
 
 /// Asks the leader for a round that covers a follower's state: so many entries, with this head.
 #[derive(Serialize, Deserialize)]
@@ -75,7 +77,7 @@ impl Member {
     }
 
     /// As leader, keeps every witness up to date with what no caller waits for.
-    pub async fn witness_unasked(&self) {
+    pub async fn witness_unasked(self: &Arc<Self>) {
         let (mut failed, mut last_round) = (false, Instant::now());
         loop {
             sleep(UNASKED_EVERY).await;
@@ -96,14 +98,26 @@ impl Member {
         }
     }
 
-    /// Commits the record of a loss that a witness has shown. Returns whether there was one.
-    async fn own_up(&self) -> Result<bool, Unavailable> {
-        let admission = self.rounds.proposing.lock().admission.clone();
-        let Some((_, command)) = admission.filter(|(term, _)| Ok(*term) == self.own_term()) else { return Ok(false) };
-        let written = timeout(ROUND_TIMEOUT, self.raft()?.client_write(raft::Command(command.into()))).await;
-        written.ok().and_then(Result::ok).ok_or(Unavailable::NoQuorum)?;
-        self.rounds.proposing.lock().admission = None;
-        Ok(true)
+    /// Commits the record of each loss that a witness has shown.
+    ///
+    /// A witness's value was committed, so only a group that has gone back lacks it in a read that is confirmed later.
+    async fn own_up(self: &Arc<Self>) -> Result<(), Unavailable> {
+        let lacking = self.rounds.proposing.lock().lacking.clone();
+        for value in lacking {
+            if self.own_term().is_ok() && self.roll.epoch() == Some(value.epoch) {
+                let (raft, confirmed) = (self.raft()?, self.read_index().await?);
+                self.await_applied(|| self.state.position().next_index() >= confirmed).await?;
+                let (member, head) = (self.clone(), value.head.clone());
+                let compare = move || member.state.inspect(|machine, _, _| machine.admission(&head))?.ok();
+                if let Some(command) = spawn_blocking(compare).await.ok().flatten().ok_or(Unavailable::CatchingUp)? {
+                    let written = timeout(ROUND_TIMEOUT, raft.client_write(raft::Command(command.into()))).await;
+                    written.ok().and_then(Result::ok).ok_or(Unavailable::NoQuorum)?;
+                    tracing::error!("a witness holds what the group lacks, so the group has gone back");
+                }
+            }
+            self.rounds.proposing.lock().lacking.retain(|other| *other != value);
+        }
+        Ok(())
     }
 
     async fn round(self: &Arc<Self>) -> Result<(), Unavailable> {
@@ -149,28 +163,24 @@ impl Member {
         if has_just_started && self.rounds.proposing.lock().witnessed.is_none() {
             let (member, values) = (self.clone(), self.register.values_at_each(epoch, SLOWEST_WITNESS).await);
             let compare = move || {
-                member.state.inspect(|it, _, _| values.iter().all(|value| member.is_on_record(it, term, value)))
+                member.state.inspect(|it, _, _| values.iter().filter(|value| !member.is_on_record(it, value)).count())
             };
-            spawn_blocking(compare).await.ok().flatten().ok_or(Unavailable::CatchingUp)?;
-            if self.own_up().await? {
-                return Err(Unavailable::CatchingUp);
+            if spawn_blocking(compare).await.ok().flatten() != Some(0) {
+                return self.own_up().await.and(Err(Unavailable::CatchingUp));
             }
         }
         self.rounds.proposing.lock().witnessed = Some(offered);
         Ok(())
     }
 
-    /// Whether the machine has all of a value, or has recorded its loss. If not, [`Self::own_up`] will do that.
-    fn is_on_record(&self, machine: &dyn AnyMachine, term: u64, value: &Register) -> bool {
-        let may_be_witnessed = self.register.witnesses_beside(&value.voters) > 1;
-        match value.committed.map_or(Ok(None), |_| machine.admission(&value.head, may_be_witnessed)) {
-            Ok(Some(command)) => {
-                tracing::error!("a witness holds what the group lacks, so the group has gone back");
-                self.rounds.proposing.lock().admission = Some((term, command));
-                false
-            }
-            other => other.is_ok(),
+    /// Whether the machine has all of a value, or has recorded its loss. If not, [`Self::own_up`] will see to it.
+    fn is_on_record(&self, machine: &dyn AnyMachine, value: &Register) -> bool {
+        let admission = value.committed.map_or(Ok(None), |_| machine.admission(&value.head));
+        let lacking = &mut self.rounds.proposing.lock().lacking;
+        if matches!(admission, Ok(Some(_))) && lacking.len() < MOST_LACKING && !lacking.contains(value) {
+            lacking.push(value.clone());
         }
+        matches!(admission, Ok(None))
     }
 
     async fn await_applied(&self, is_far_enough: impl Fn() -> bool) -> Result<(), Unavailable> {
@@ -196,7 +206,7 @@ impl Member {
             };
             let may_go = |value: &Register| {
                 is_ancestor(value)
-                    || witnessed.is_some() && self.is_on_record(machine, term, value) && value.committed <= witnessed
+                    || witnessed.is_some() && self.is_on_record(machine, value) && value.committed <= witnessed
             };
             (self.roll.epoch() == Some(epoch) && held.iter().all(may_go)).then_some(())?;
             let (head, mut proposing) = (machine.account(), self.rounds.proposing.lock());

@@ -34,7 +34,7 @@ pub(crate) trait AnyMachine: Any + Send + Sync {
     fn blob(&self) -> Vec<u8>;
     fn account(&self) -> Vec<u8>;
     fn extends(&self, head: &[u8]) -> io::Result<bool>;
-    fn admission(&self, head: &[u8], may_be_witnessed: bool) -> io::Result<Option<Vec<u8>>>;
+    fn admission(&self, head: &[u8]) -> io::Result<Option<Vec<u8>>>;
 }
 
 impl<M: Machine> AnyMachine for M {
@@ -56,8 +56,8 @@ impl<M: Machine> AnyMachine for M {
         self.descends_from(head)
     }
 
-    fn admission(&self, head: &[u8], may_be_witnessed: bool) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.own_up(head, may_be_witnessed)?.map(|command| codec::encode(&command)))
+    fn admission(&self, head: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.own_up(head)?.map(|command| codec::encode(&command)))
     }
 }
 

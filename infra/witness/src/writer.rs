@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, Peer};
+use alibi_base::Identity;
 use alibi_records::receipts::Attempt;
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Reading, Register, WitnessSet};
 
@@ -46,12 +46,6 @@ impl Writer {
     pub async fn read_each(&self, set: &WitnessSet, timeout: Duration) -> Vec<Answer> {
         let answers = self.witnesses.each(timeout).await.into_iter().filter_map(|(_, answer)| answer.ok());
         answers.filter(|answer| answer.standing.set == *set && answer.standing.serves()).collect()
-    }
-
-    /// How many share a host with one of these replicas.
-    pub fn witnesses_beside(&self, replicas: &[Peer]) -> usize {
-        let is_beside = |witness: &&Peer| replicas.iter().any(|replica| replica.address.ip() == witness.address.ip());
-        self.witnesses.set().members.iter().filter(is_beside).count()
     }
 
     /// What any witness that answers holds of this epoch.

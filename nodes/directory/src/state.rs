@@ -200,12 +200,10 @@ impl Machine for State {
         codec::decode::<Head>(head).map_err(io::Error::other)?.is_ancestor_of(self)
     }
 
-    /// Nobody is told what was only committed.
-    fn own_up(&self, head: &[u8], may_be_witnessed: bool) -> io::Result<Option<Command>> {
+    fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
         let head = codec::decode::<Head>(head).map_err(io::Error::other)?;
         let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
-        let is_news =
-            may_be_witnessed && !self.is_closed && reached >= self.sound_from && !head.is_ancestor_of(self)?;
+        let is_news = !self.is_closed && reached >= self.sound_from && !head.is_ancestor_of(self)?;
         Ok(is_news.then(|| closing_above(reached.max(self.view.position))))
     }
 }

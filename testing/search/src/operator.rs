@@ -7,8 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use alibi_base::Home;
+use alibi_directory::calls::IsClosed;
 use alibi_operator::{Folder, Layout, Restore, Session};
-use alibi_replica::{Phase, Status};
+use alibi_replica::{Group, Phase, Status};
 use alibi_rpc::Node;
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -32,6 +33,8 @@ pub struct Operator {
     node: Node,
     /// Whether the directory may be closed, since a restore may have given up an order.
     must_reopen: Cell<bool>,
+    /// The group that her last change was refused for, with the advice to restore it.
+    pub told_to_restore: Cell<Option<Role>>,
 }
 
 /// A change of members. Hosts go by their numbers.
@@ -72,7 +75,7 @@ impl Operator {
         alibi_operator::init(&Layout::read(Path::new("layout.toml"))?, Path::new(OPERATOR_FOLDER))?;
         let (hosts, node) = (Hosts::default(), Node::caller(&Home::new(OPERATOR_FOLDER).identity()?, endpoint)?);
         hosts.hand_out();
-        Ok(Self { hosts, node, must_reopen: false.into() })
+        Ok(Self { hosts, node, must_reopen: false.into(), told_to_restore: None.into() })
     }
 
     /// What each of a group's members is doing. `None` for one that is silent, or leads or follows with no majority.
@@ -146,7 +149,12 @@ impl Operator {
         Home::new(COPY).data().join("manifest").exists().then_some((host.ip, age))
     }
 
-    pub async fn reopen(&self) -> anyhow::Result<()> {
+    /// A directory that lost most of its disks closes by itself, if a witness saw more.
+    pub async fn reopen(&self, may_have_gone_back: bool) -> anyhow::Result<()> {
+        if may_have_gone_back && !self.must_reopen.get() {
+            let replicas = Vec::from_iter(self.hosts.members(Role::Directory).iter().map(|host| host.peer));
+            self.must_reopen.set(Group::new(&self.node, &replicas).call(&IsClosed, PATIENCE).await?);
+        }
         if self.must_reopen.get() {
             session().confirm_members().await?;
             session().set_stories(EDITOR, None).await?;

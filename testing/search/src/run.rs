@@ -88,6 +88,8 @@ async fn round(operator: &Operator, users: &[Ipv4Addr]) {
 /// Returns the change if it must be tried again.
 async fn attempt(operator: &Operator, change: Option<Change>) -> Option<Change> {
     let made = operator.make(change?).await.inspect_err(|why| tracing::info!("the change failed: {why:#}"));
+    let lacks_data = made.as_ref().is_err_and(|why| format!("{why:#}").contains("has all that the group had saved"));
+    operator.told_to_restore.set(change.filter(|_| lacks_data).map(Change::role));
     operator.hosts.hand_out();
     made.map(|()| count("changes of members")).err().and(change)
 }
@@ -133,7 +135,9 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
             let phases = operator.phases(role).await;
             let any_is = |wanted: Phase| phases.iter().any(|(_, phase)| phase.as_ref() == Some(&wanted));
             let is_led = any_is(Phase::Leading);
-            if is_led || !any_is(Phase::Behind) && !any_is(Phase::Divided) {
+            let says_so =
+                any_is(Phase::Behind) || any_is(Phase::Divided) || operator.told_to_restore.get() == Some(role);
+            if is_led || !says_so {
                 *hoped_at = kernel::now();
             } else if may_restore && kernel::now() > *hoped_at + RESTORE_AFTER {
                 restore(operator, role).await;
@@ -141,7 +145,7 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
             }
             if role == Role::Directory
                 && is_led
-                && let Err(why) = operator.reopen().await
+                && let Err(why) = operator.reopen(may_restore).await
             {
                 ailing.push(format!("the directory may be closed: {why:#}"));
             }

@@ -18,6 +18,8 @@ pub const ROW_BYTES: usize = 200;
 pub const ROWS_PER_FILE: u64 = 20_000;
 /// A count that only a save by an earlier release's rules has. It stands for no stored row.
 pub const OLD_ROWS: u64 = u64::MAX;
+/// A table has this file once it has owned up to a loss.
+pub const LOSSES: &str = "losses";
 
 /// A row is its id, repeated, so that a reader can tell a damaged one.
 pub fn row(id: u64) -> Vec<u8> {
@@ -52,6 +54,7 @@ pub enum Write {
     DropFile(u64),
     /// Leaves a gap, and adds one row at this place.
     SkipTo(u64),
+    NoteLoss,
 }
 
 impl Call for Write {
@@ -134,6 +137,7 @@ impl Machine for Table {
         let first = self.rows;
         match command {
             Write::DropFile(file) => self.files.remove(&file_name(file)),
+            Write::NoteLoss => _ = self.files.append(LOSSES, &[1]),
             Write::SkipTo(place) => {
                 self.files.append(&file_name(place / ROWS_PER_FILE), &row(0));
                 self.rows = place + 1;
@@ -161,6 +165,10 @@ impl Machine for Table {
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
         let (links, last): (usize, Option<u32>) = codec::decode(head).unwrap();
         Ok(self.trail.get(..links).is_some_and(|then| then.last().copied() == last))
+    }
+
+    fn own_up(&self, head: &[u8]) -> io::Result<Option<Write>> {
+        Ok((!self.descends_from(head)? && self.files.len(LOSSES) == 0).then_some(Write::NoteLoss))
     }
 }
 

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, PATIENCE};
 use crate::history::History;
 use crate::restarts::A_WHILE;
-use crate::table::WitnessedCount;
+use crate::table::{LOSSES, WitnessedCount};
 
 impl Cluster {
     pub async fn await_phase(&self, hosts: impl IntoIterator<Item = usize>, phase: Phase) {
@@ -260,6 +260,7 @@ async fn a_value_of_an_abandoned_fork_that_reached_one_witness_is_replaced() {
     }
     cluster.start_witness(3).await;
     cluster.await_at_witness(3, |held| held.now.iter().all(|value| value.committed > stale)).await;
+    cluster.wait_for(0, "aware of its loss", |_| cluster.data(0).join("files").join(LOSSES).exists()).await;
     history.check(&cluster, 0..3).await;
 }
 
@@ -292,4 +293,43 @@ async fn a_group_that_can_have_no_round_says_so_although_a_witness_against_it_is
     (0..3).for_each(|host| cluster.start(host));
     let needs_a_restore = |status: &Status| matches!(status.phase, Phase::Divided | Phase::Behind);
     select_all((0..3).map(|host| Box::pin(cluster.wait_for(host, "in need of a restore", needs_a_restore)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposed_leader_does_not_take_its_successors_value_for_a_loss() {
+    let (cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    let deposed = cluster.settle(0..3).await;
+    cluster.signal(deposed, Signal::STOP);
+    [1, 2].into_iter().for_each(|step| cluster.cut_between(deposed, (deposed + step) % 3));
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.signal(deposed, Signal::CONT);
+    tokio::time::sleep(2 * A_WHILE).await;
+    (0..3).for_each(|host| cluster.heal(host));
+    history.check(&cluster, 0..3).await;
+    assert!(!std::fs::read_to_string(cluster.path(&format!("log-{deposed}"))).unwrap().contains("gone back"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
+    let (mut cluster, history) = (Cluster::new(5).await, History::witnessed());
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.back_up(2);
+    (0..2).for_each(|host| cluster.kill(host));
+    history.fill(&cluster.group(), 1, 1).await;
+    (2..5).for_each(|host| cluster.kill(host));
+    (0..2).for_each(|host| cluster.start(host));
+    cluster.start_on(2, "copy");
+    let dead = [3, 4].map(|host| cluster.peers[host].key);
+    let awaits_them = |status: &Status| match &status.phase {
+        Phase::Recovering { waiting_for } => {
+            waiting_for.len() == 2 && waiting_for.iter().all(|it| dead.contains(&it.key))
+        }
+        _ => false,
+    };
+    cluster.wait_for(0, "waiting for those two", awaits_them).await;
+    let refused = cluster.admin().stop_waiting_for(&dead).await;
+    assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("has all that")), "{refused:?}");
+    (3..5).for_each(|host| cluster.start(host));
+    history.check(&cluster, 0..5).await;
 }

@@ -202,7 +202,7 @@ impl Machine for Log {
     }
 
     /// A receipt is saved once it is committed.
-    fn own_up(&self, head: &[u8], _: bool) -> io::Result<Option<Command>> {
+    fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
         let head = codec::decode(head).map_err(io::Error::other)?;
         let has_tree = self.has_tree_of(&head)?.unwrap_or_else(|| self.doubt(&head));
         Ok(self.record_of_loss(&head, self.lacking(&head, 0, has_tree), true))
