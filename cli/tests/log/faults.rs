@@ -166,28 +166,14 @@ async fn a_full_disk_refuses_receipts_and_loses_none() {
     };
     let (before, during) = (reporter.run(room.snapshot, [true]), reporter.run(room.snapshot, [true]));
     room.save(&before).await;
-    // Disks that take no write can hold no election. So a round in which a stall cost the shard its leader is made again.
-    for round in 1.. {
-        room.rig.leader(0).await.unwrap();
-        set_disks("full");
-        for number in 0..REPLICAS {
-            let full = async || room.rig.status(0, number).await.filter(|status| !status.takes_commands);
-            eventually("a full disk", full).await.unwrap();
-        }
-        let refusal = room.submit(&during).await.unwrap_err();
-        let read = room.read(&room.editor, &Filter::default()).await;
-        let mut is_led = false;
-        for number in 0..REPLICAS {
-            let status = room.rig.status(0, number).await;
-            is_led |= status.is_some_and(|it| it.phase == alibi_replica::Phase::Leading && it.has_quorum);
-        }
-        set_disks("");
-        if is_led || round == 3 {
-            assert_eq!((refusal, read.unwrap()), (NotSaved::DiskFull, receipts_of(&before).collect()));
-            break;
-        }
-        room.save(&before).await;
+    set_disks("full");
+    for number in 0..REPLICAS {
+        let full = async || room.rig.status(0, number).await.filter(|status| !status.takes_commands);
+        eventually("a full disk", full).await.unwrap();
     }
+    assert_eq!(room.submit(&during).await, Err(NotSaved::DiskFull));
+    assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), receipts_of(&before).collect());
+    set_disks("");
     room.save(&during).await;
     room.save(&reporter.close()).await;
     room.alibi("audit --home editor", 0);

@@ -14,6 +14,7 @@ mod epoch;
 mod fitness;
 mod group;
 mod handing_over;
+mod leaderless;
 mod leadership;
 mod machine;
 mod member;

@@ -9,6 +9,7 @@ use alibi_base::planted::{Fault, planted};
 use alibi_base::{Peer, PublicKey};
 use alibi_rpc::Node;
 use alibi_witness::Writer;
+use futures_util::future::BoxFuture;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -59,6 +60,8 @@ pub(crate) struct Member {
     pub recalled: watch::Sender<()>,
     /// Whether this disk says that the group has had a register.
     pub was_registered: Arc<AtomicBool>,
+    /// Whether its disk is nearly full, and the group can commit nothing without it.
+    pub must_use_reserve: AtomicBool,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
     /// Unset until the recovery rule has been followed.
@@ -121,6 +124,7 @@ impl Member {
             backing: Arc::default(),
             heard: Instant::now().into(),
             recalled: watch::Sender::default(),
+            must_use_reserve: false.into(),
             changing: ().into(),
             raft: None.into(),
             floor: None.into(),
@@ -334,7 +338,11 @@ impl Member {
     }
 
     /// Returns once the machine holds every command that was confirmed before this call.
-    pub async fn barrier(&self) -> Result<(), Unavailable> {
+    pub fn barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(self.by_leader_or(self.catch_up_with_leader(), self.lacks_nothing()))
+    }
+
+    async fn catch_up_with_leader(&self) -> Result<(), Unavailable> {
         self.raft()?;
         let epoch = self.roll.epoch().ok_or(Unavailable::CatchingUp)?;
         let needed = match self.leader().ok_or(Unavailable::NoQuorum)? {

@@ -5,10 +5,11 @@ use std::time::Instant;
 
 use alibi_base::PublicKey;
 use alibi_rpc::{Call, Error};
-use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest};
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::epoch::Within;
+use crate::leaderless::LastSynced;
 use crate::leadership::Watch;
 use crate::member::Member;
 use crate::network::{Append, Canvass, HandOver, Install, ReadIndex};
@@ -56,6 +57,7 @@ impl Member {
         self.serve_within(members, async |member, _, HandOver(request)| member.take_over(request).await);
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
+        self.serve_within(members, async |member, _, LastSynced| member.last_synced());
         self.serve_within(members, async |member, _, cover| member.cover(cover).await);
         self.serve_within(members, async |member, _, LastSave| member.state.saved());
         self.serve_within(
@@ -75,6 +77,9 @@ impl Member {
         if self.forks_from(&request) {
             self.abandon_fork();
             return Err(Unavailable::CatchingUp);
+        }
+        if request.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))) {
+            self.may_take_more()?;
         }
         let result = raft.append_entries(request).await.map_err(stopping)?;
         *self.heard.lock() = Instant::now();
@@ -122,6 +127,7 @@ impl Member {
 
     /// A save holds only committed state, so its files are right even if the sender has been deposed.
     async fn install(self: Arc<Self>, caller: PublicKey, Install(vote, save): Install) -> <Install as Call>::Reply {
+        self.may_take_more()?;
         let (receiving, raft) = (self.state.receiving().await, self.raft()?);
         let from = self.roll.member(&caller).filter(|_| self.roll.epoch() == save.epoch());
         let from = from.ok_or(Unavailable::CatchingUp)?;

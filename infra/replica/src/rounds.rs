@@ -70,7 +70,7 @@ impl Member {
             }
             let waiting = std::mem::take(&mut *self.rounds.waiting.lock());
             under_way.extend((!waiting.is_empty()).then_some(async move {
-                let outcome = self.round().await;
+                let outcome = self.by_leader_or(self.round(), self.is_registered()).await;
                 waiting.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
             }));
         }

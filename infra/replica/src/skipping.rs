@@ -37,11 +37,10 @@ impl Call for LastSave {
 impl Member {
     /// Waits until the machine is stuck, and another replica has saved a later state.
     pub async fn way_past(&self, epoch: Epoch) -> (Peer, Arc<Manifest>) {
-        let ask = async |peer| Some((peer, self.node.call(peer, &Within(epoch, LastSave), ASK_TIMEOUT).await.ok()?));
         loop {
             sleep(LOOK_EVERY).await;
             if self.state.is_stuck() {
-                let saves = join_all(self.roll.others().into_iter().map(ask)).await.into_iter().flatten();
+                let saves = self.saves_of_others(epoch).await.into_iter();
                 let is_past =
                     |(_, save): &(_, Arc<Manifest>)| save.applied > self.state.position() && !save.is_of_other_rules();
                 if let Some(found) = saves.filter(is_past).max_by_key(|(_, save)| save.applied)
@@ -51,6 +50,11 @@ impl Member {
                 }
             }
         }
+    }
+
+    pub async fn saves_of_others(&self, epoch: Epoch) -> Vec<(Peer, Arc<Manifest>)> {
+        let ask = async |peer| Some((peer, self.node.call(peer, &Within(epoch, LastSave), ASK_TIMEOUT).await.ok()?));
+        join_all(self.roll.others().into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Raft must have stopped.

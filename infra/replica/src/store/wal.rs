@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Range, RangeBounds};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,8 @@ pub struct Wal {
     jobs: mpsc::Sender<Job>,
     /// `None` while a vote is being saved.
     election_ends: Arc<Mutex<Option<Instant>>>,
+    /// No more entries than this were ever reported to be durable.
+    synced: Arc<AtomicU64>,
 }
 
 impl Wal {
@@ -45,7 +48,8 @@ impl Wal {
         let (segments, mut suffix) = Segments::read(disk, disk::sync_and_uncache, forgive)?;
         suffix.purge(saved);
         let election_ends = Arc::new(Some(Instant::now()).into());
-        let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()?, election_ends };
+        let synced = Arc::new(suffix.last().next_index().into());
+        let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()?, election_ends, synced };
         wal.start_segment(&wal.suffix());
         Ok(wal)
     }
@@ -59,6 +63,12 @@ impl Wal {
 
     pub fn suffix(&self) -> MutexGuard<'_, Suffix> {
         self.suffix.lock()
+    }
+
+    /// No entry after this one is durable.
+    pub fn last_synced(&self) -> Option<LogId> {
+        let suffix = self.suffix();
+        suffix.range(..self.synced.load(SeqCst)).next_back().map(|entry| entry.log_id).or(suffix.base())
     }
 
     /// Whether the election that this replica last voted in may still be waiting for disks as slow as this one.
@@ -99,6 +109,11 @@ impl Wal {
     fn submit(&self, records: Vec<Record>, done: Done) -> io::Result<()> {
         let mut suffix = self.suffix();
         records.iter().for_each(|record| suffix.apply(record.clone()));
+        let (synced, entries) = (self.synced.clone(), suffix.last().next_index());
+        let done = Box::new(move |result| {
+            synced.fetch_max(entries, SeqCst);
+            done(result);
+        });
         self.jobs.send(Job::Write(records, done)).map_err(|_| stopped())
     }
 

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use alibi_replica::{MAX_COMMAND, Phase, Unavailable, create, examine};
+use alibi_replica::{MAX_COMMAND, Unavailable, create, examine};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::{History, read_file};
 use crate::restarts::A_WHILE;
-use crate::table::{Count, ROWS_PER_FILE, Write, file_name};
+use crate::table::{Count, ROWS_PER_FILE, WitnessedCount, Write, file_name};
 
 /// A group of three that has saved a file and a half.
 pub async fn filled() -> (Cluster, History) {
@@ -114,32 +114,20 @@ async fn a_group_whose_disks_are_all_slow_commits_and_elects() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_leader_hands_over_and_a_full_group_refuses_until_there_is_room() {
     let (cluster, history) = filled().await;
-    let group = cluster.group();
-    let fill_disks = async |hosts: &[usize]| {
+    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
+    for full in [vec![leader], vec![0, 1, 2]] {
         history.fill(&group, 3, 1).await;
-        for &host in hosts {
+        for &host in &full {
             cluster.disk_fault(host, "full");
             cluster.wait_for(host, "full", |status| !status.takes_commands).await;
         }
-    };
-    // Disks that take no write can hold no election. So a round in which a stall cost the group its leader is made again.
-    for round in 1.. {
-        fill_disks(&[cluster.settle(0..3).await]).await;
-        history.fill(&group, 3, 1).await;
-        fill_disks(&[0, 1, 2]).await;
-        let refusal = history.write(&group, 1, Duration::from_secs(2)).await.unwrap_err();
-        let read = group.call_any(&Count { confirmed: true }, PATIENCE).await;
-        let mut is_led = false;
-        for host in 0..3 {
-            is_led |= cluster.status(host).await.is_some_and(|it| it.phase == Phase::Leading && it.has_quorum);
-        }
-        (0..3).for_each(|host| cluster.disk_fault(host, ""));
-        if is_led || round == 3 {
-            assert_eq!(refusal, Unavailable::DiskFull.into());
-            assert!(read.unwrap() >= history.seen());
-            break;
+        if full.len() == 1 {
+            history.fill(&group, 3, 1).await;
         }
     }
+    assert_eq!(history.write(&group, 1, Duration::from_secs(2)).await, Err(Unavailable::DiskFull.into()));
+    assert!(group.call_any(&Count { confirmed: true }, PATIENCE).await.unwrap() >= history.seen());
+    (0..3).for_each(|host| cluster.disk_fault(host, ""));
     history.fill(&group, 3, 1).await;
     history.check(&cluster, 0..3).await;
 }
@@ -158,23 +146,55 @@ async fn a_leader_with_room_leaves_its_followers_reserve_for_freeing_room() {
     history.fill(&group, 3, 1).await;
 }
 
-/// A vote must be on a disk before it is given.
+/// A group of three whose disks take no write, and its leader.
+async fn full() -> (Cluster, History, usize) {
+    let (cluster, history) = (Cluster::new(3).await, History::witnessed());
+    history.fill(&cluster.group(), 2, 1).await;
+    history.check(&cluster, 0..3).await;
+    let leader = cluster.settle(0..3).await;
+    (0..3).for_each(|host| cluster.disk_fault(host, "full"));
+    for host in 0..3 {
+        cluster.wait_for(host, "full", |status| !status.takes_commands).await;
+    }
+    (cluster, history, leader)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_whose_disks_take_no_write_is_read_after_its_leader_dies_until_a_restore_fences_it() {
+    let (mut cluster, history, leader) = full().await;
+    cluster.kill(leader);
+    assert_eq!(cluster.group().call_any(&WitnessedCount, PATIENCE).await, Ok(history.seen()));
+    cluster.move_on(&cluster.peers[3..]).await;
+    assert!(cluster.group().call_any(&WitnessedCount, A_WHILE).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_read_on_full_disks_misses_what_only_one_of_those_has() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let behind = (cluster.settle(0..3).await + 1) % 3;
+    cluster.cut(behind, false);
+    history.fill(&cluster.group(), 2, 1).await;
+    (0..3).for_each(|host| cluster.disk_fault(host, "full"));
+    for host in (0..3).filter(|&host| host != behind) {
+        cluster.wait_for(host, "full", |status| !status.takes_commands).await;
+    }
+    cluster.kill((behind + 2) % 3);
+    cluster.heal(behind);
+    cluster.wait_for(behind, "full", |status| !status.takes_commands).await;
+    for _ in 0..3 {
+        let read = cluster.node.call(cluster.peers[behind], &Count { confirmed: true }, PATIENCE).await.unwrap();
+        assert!(read.is_err() || read == Ok(history.seen()), "{read:?}");
+    }
+}
+
+/// Its disk may be old, and it can neither spend its vote nor catch up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a known issue")]
-async fn known_issue_a_group_whose_disks_take_no_write_is_read_after_its_leader_dies() {
-    let mut cluster = Cluster::new(3).await;
-    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
-    for host in 0..3 {
-        cluster.disk_fault(host, "full");
-    }
-    for host in 0..3 {
-        let status = cluster.wait_for(host, "full", |status| !status.takes_commands).await;
-        if host != leader && status.phase == Phase::Leading {
-            cluster.kill(host);
-        }
-    }
-    cluster.kill(leader);
-    assert!(group.call_any(&Count { confirmed: true }, Duration::from_secs(6)).await.is_ok(), "a known issue");
+async fn known_issue_a_group_that_starts_on_disks_which_take_no_write_is_read() {
+    let (mut cluster, ..) = full().await;
+    (0..3).for_each(|host| cluster.kill(host));
+    (0..3).for_each(|host| cluster.start(host));
+    assert!(cluster.group().call_any(&Count { confirmed: true }, 2 * A_WHILE).await.is_ok(), "a known issue");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -216,15 +236,41 @@ async fn another_groups_disk_is_refused_and_left_as_it_is() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_one_follower_keeps_its_reserve_while_the_others_have_room() {
-    let (cluster, history) = (Cluster::new(3).await, History::default());
-    let follower = (cluster.settle(0..3).await + 1) % 3;
+async fn one_follower_keeps_its_reserve_until_the_group_needs_it() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let (group, follower) = (cluster.group(), (cluster.settle(0..3).await + 1) % 3);
     cluster.disk_fault(follower, "nearly-full");
     let before = cluster.wait_for(follower, "nearly full", |status| !status.takes_commands).await.stored_bytes;
     let start = Instant::now();
-    while start.elapsed() < PATIENCE {
-        history.fill(&cluster.group(), 1, 1).await;
-        assert!(cluster.status(follower).await.is_none_or(|now| now.stored_bytes == before), "a known issue");
+    while start.elapsed() < A_WHILE {
+        history.fill(&group, 1, 1).await;
+        assert!(cluster.status(follower).await.is_none_or(|now| now.stored_bytes == before));
+    }
+    cluster.kill((follower + 2) % 3);
+    group.call(&Write::DropFile(7), PATIENCE).await.unwrap();
+    history.check(&cluster, [follower]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dropped_file_leaves_a_disk_that_is_full_to_its_last_byte() {
+    for restarts in [false, true] {
+        let (mut cluster, history) = filled().await;
+        let (group, follower) = (cluster.group(), (cluster.settle(0..3).await + 1) % 3);
+        cluster.disk_fault(follower, "full");
+        cluster.wait_for(follower, "full", |status| !status.takes_commands).await;
+        history.fill(&group, 11, ROWS_PER_FILE / 20).await;
+        // It was still appending to that one.
+        group.call(&Write::DropFile(1), PATIENCE).await.unwrap();
+        let dropped = cluster.data(follower).join("files").join(file_name(1));
+        cluster.wait_for(follower, "rid of the file", |_| !dropped.exists()).await;
+        if restarts {
+            cluster.kill(follower);
+            cluster.start(follower);
+        }
+        cluster.disk_fault(follower, "");
+        for file in [0, 2] {
+            let sound = read_file(&cluster, (follower + 1) % 3, file).await.unwrap();
+            assert!(read_file(&cluster, follower, file).await.unwrap() == sound);
+        }
     }
 }
