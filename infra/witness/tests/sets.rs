@@ -189,10 +189,16 @@ async fn a_move_fences_the_old_epoch_and_whoever_sees_it_completes_it() {
     rig.servers[2] = None;
     rig.start(3).await;
     assert!(swap(&writer, &first, "abc", A_WHILE).await.is_err());
+    // Only the witness that missed the move can have taken that value, and the next restore is told of it.
+    let mut before = moved.before.clone();
+    for (peer, answer) in client.each(5 * A_WHILE).await.into_iter().filter(|(peer, _)| *peer != rig.peers[2]) {
+        let held = answer.unwrap().held(SHARD).cloned().unwrap_or_default();
+        assert!(peer == rig.peers[3] || held == moved);
+        before.extend(held.before.into_iter().chain(held.now).filter(|value| value.head == b"abc"));
+    }
     let again = client.move_on(&operator(), SHARD, voters, Epoch::default(), PATIENCE).await.unwrap();
-    // The witness that missed the move may have taken the refused value, which then shows too.
-    let confirmed = Vec::from_iter(again.before.iter().filter(|value| value.head != b"abc").cloned());
-    assert_eq!((again.epoch.number(), &confirmed), (2, &moved.before));
+    assert_eq!((again.epoch.number(), again.before.len()), (2, before.len()));
+    assert!(before.iter().all(|value| again.before.contains(value)));
     swap(&writer, &again, "x", PATIENCE).await.unwrap();
 }
 
