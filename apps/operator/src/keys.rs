@@ -20,10 +20,9 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::session::UNREAD;
-use crate::unfinished::sync_folder;
 use crate::{Folder, Session};
 
-/// Is there from the start of a change until the operator has been told of it.
+/// Is there from the start of a change until its command ends.
 const CHANGING: &str = "changing-keys.toml";
 /// Is there from a restore that had to put earlier keys back to use until the next change.
 const PUT_BACK: &str = "keys/put-back";
@@ -37,6 +36,8 @@ const ASK_TIME: Duration = Duration::from_secs(3);
 struct Changing {
     /// How many pairs of keys `network.toml` listed before.
     from: usize,
+    /// The boot in which she was told of it. Only a power cut leaves such a mark of a command that has ended.
+    told_in: Option<String>,
 }
 
 fn outdated() -> BadInput {
@@ -86,10 +87,13 @@ impl Session {
         let mut folder = self.folder.lock()?;
         self.present_keys().await?;
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
-        let resumed = mark.exists();
-        if !resumed || files::read_toml::<Changing>(&mark)?.from == pairs {
+        let boot = alibi_net::clock::boot_id()?;
+        let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
+        let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
+        let from = earlier.as_ref().map_or(pairs, |it| it.from);
+        if from == pairs {
             let to_use = folder.keys_to_use(only_spares)?;
-            files::write_toml(&mark, &Changing { from: pairs })?;
+            files::write_toml(&mark, &Changing { from, told_in: None })?;
             let spares = folder.new_signing_keys()?;
             folder.publish(|network| {
                 let lists = [&mut network.snapshot_keys, &mut network.log_keys];
@@ -100,9 +104,10 @@ impl Session {
         }
         let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
         self.present_keys().await?;
-        tell(resumed);
-        // She has been told, so from here on the same command is a new order.
-        Ok(fs::remove_file(mark).and_then(|()| sync_folder(folder.home().path()))?)
+        tell(earlier.is_some());
+        files::write_toml(&mark, &Changing { from, told_in: Some(boot) })?;
+        // From here on the same command is a new order, so nothing may follow, not even a sync.
+        Ok(fs::remove_file(mark)?)
     }
 }
 

@@ -273,10 +273,7 @@ impl Session {
             let roster = if is_down { Default::default() } else { self.present_keys().await?.1.roster };
             self.folder.lock()?.check_room(&roster, &group, new)?;
         }
-        // An earlier replacement whose new replica has since been barred is over, even if its command was cut short.
-        if new == old
-            && self.registers().await?.groups().get(&group.name()).is_some_and(|it| it.barred.contains(&found.key))
-        {
+        if new == old && self.is_past_rebuilding(&group, found).await? {
             self.folder.record(|orders| orders.rebuilding.insert(old, found.key))?;
         }
         // Any other key at that address is then the new replica's.
@@ -287,6 +284,18 @@ impl Session {
             self.remove_replica(old).await?;
         }
         Ok(other)
+    }
+
+    /// Whether an earlier try cannot go on with this replica: another folder made it, or it has had its vote and is lost.
+    async fn is_past_rebuilding(&self, group: &Group, replica: Peer) -> anyhow::Result<bool> {
+        let held = self.registers().await?.groups().remove(&group.name()).unwrap_or_default();
+        let is_new = self.folder.orders()?.rebuilding.get(&replica.address).is_some_and(|old| *old != replica.key);
+        let has_home = self.folder.lock()?.find_home(&replica.key)?.is_some();
+        Ok(is_new
+            && (!has_home
+                || held.barred.contains(&replica.key)
+                || held.voters().contains(&replica)
+                    && alibi_replica::status(&self.node, replica, ASK_TIME).await.is_err()))
     }
 
     /// Waits for a prepared replica to be started and filled, gives it its vote, and `tell`s of that.

@@ -114,35 +114,23 @@ fn founded_despite_kills() -> Network {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_change_of_keys_that_is_killed_after_its_last_words_can_be_run_again() {
-    let network = founded_despite_kills();
-    network.at_each_write(|write| {
-        let before = network.keys().log_keys.len();
-        let killed = network.survives(write, "admin change-keys", None);
-        assert_eq!(network.keys().log_keys.len(), before + 1, "a known issue: write {write}");
-        killed
-    });
-}
-
-#[test]
 fn init_and_change_keys() {
     let network = founded_despite_kills();
-    let mut kills_in_the_last_sync = 0;
+    let (mark, mut last_mark) = (network.path(FOLDER).join("changing-keys.toml"), String::new());
     network.at_each_write(|write| {
         let before = network.keys().log_keys.len();
-        let first = Ran::from(network.killed_at(write, "admin change-keys").output().unwrap());
-        let is_marked = network.path(FOLDER).join("changing-keys.toml").exists();
-        let (killed, is_over) = (first.code.is_none(), first.out.contains("before the next change") && !is_marked);
-        assert!(killed || first.code == Some(0) && is_over, "{first:?}");
-        kills_in_the_last_sync += usize::from(killed && is_over);
-        if !is_over {
-            network.say("admin change-keys").ok();
-        }
+        let first = network.run_until(write, "admin change-keys");
+        let killed = first.is_none();
+        fs::read_to_string(&mark).into_iter().for_each(|it| last_mark = it);
+        first.unwrap_or_else(|| network.say("admin change-keys")).ok();
         assert_eq!((network.check_homes().len(), network.keys().log_keys.len()), (5, before + 1), "write {write}");
         killed
     });
-    assert_eq!(kills_in_the_last_sync, 1, "a power cut could bring the mark back");
+    // A power cut brings back the mark of a command that had ended.
+    fs::write(mark, last_mark.replace(&alibi_net::clock::boot_id().unwrap(), "an earlier boot")).unwrap();
+    let before = network.keys().log_keys.len();
+    network.say("admin change-keys").ok();
+    assert_eq!(network.keys().log_keys.len(), before + 1);
 }
 
 #[test]

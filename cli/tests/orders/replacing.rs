@@ -29,3 +29,21 @@ fn a_replacement_at_the_same_address_goes_on_with_the_replica_that_it_made() {
         }
     });
 }
+
+#[test]
+fn a_replacement_that_was_killed_once_its_replica_voted_does_not_stand_in_for_the_next() {
+    let (mut network, name) = (Network::start(), "log-7102");
+    let command = format!("admin replace-replica {0} --new {0} --wait-s", network.address(7102));
+    network.kill(name);
+    network.say(&format!("{command} 0")).fails(1, "has not caught up");
+    let orders = network.path("alibi-network/orders");
+    let unfinished = std::fs::read(&orders).unwrap();
+    network.start_node(name);
+    network.say(&format!("{command} 60")).ok();
+    std::fs::write(orders, unfinished).unwrap();
+
+    let lost = network.key_in(network.home_of(name));
+    network.kill(name);
+    network.say(&format!("{command} 0")).fails(1, "has not caught up");
+    assert_ne!(network.key_in(network.home_of(name)), lost);
+}
