@@ -158,8 +158,11 @@ impl Editor {
             let shards = self.shards.clone();
             async move { (shard, shards.read(shard, &with_eve).await) }
         };
-        for (shard, losses) in BTreeMap::from_iter(JoinSet::from_iter(pinned.iter().map(ask)).join_all().await) {
-            for loss in losses? {
+        let mut unheard_bureaus = BTreeSet::new();
+        for (shard, reply) in BTreeMap::from_iter(JoinSet::from_iter(pinned.iter().map(ask)).join_all().await) {
+            let (losses, unheard) = reply?;
+            unheard_bureaus.extend(unheard);
+            for loss in losses {
                 tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
             }
         }
@@ -184,7 +187,7 @@ impl Editor {
                 }
             }
         }
-        let mut report = tally.report();
+        let mut report = Report { unheard_bureaus, ..tally.report() };
         report.disowned_by = (report.disowned() > 0).then(|| self.disowned.clone());
         Ok(report)
     }

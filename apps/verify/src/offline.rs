@@ -415,7 +415,7 @@ impl Opened {
             report.items_with_content_proved = 0;
         }
         // It keeps every other fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
-        report.shifts = stated.shifts;
+        (report.shifts, report.unheard_bureaus) = (stated.shifts, stated.unheard_bureaus);
         stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
         Ok(Sealed { by, editor_on: permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
     }

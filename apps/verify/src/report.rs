@@ -123,6 +123,9 @@ pub struct Report {
     /// The countries that every Proved round trip avoided.
     pub all_avoided: BTreeSet<Country>,
     pub faults: BTreeMap<Fault, Finding>,
+    /// The bureaus of which an instance could not be asked whether the log has all that it saved there.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unheard_bureaus: BTreeSet<String>,
     /// The list by which any receipt is disowned, so that a later one can be told from an earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disowned_by: Option<Disowned>,
@@ -238,6 +241,12 @@ impl fmt::Display for Report {
             section(kind.title(), finding, if tolerated { ", tolerated" } else { "" })?;
         }
         writeln!(f, "\nThe receipts do not show:")?;
+        for bureau in &self.unheard_bureaus {
+            writeln!(
+                f,
+                "  - whether bureau {bureau:?} knows of a loss that the log does not: an instance did not answer"
+            )?;
+        }
         NOT_SHOWN.iter().try_for_each(|limit| writeln!(f, "  - {limit}"))
     }
 }

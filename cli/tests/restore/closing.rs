@@ -12,7 +12,7 @@ use crate::replaced::AUDIT;
 const ENDPOINT: &str = "endpoint-7400";
 
 impl Network {
-    fn await_cause(&self, cause: &str) {
+    pub fn await_cause(&self, cause: &str) {
         eventually(cause, || Some(self.run(&["status", "--json"]).out).filter(|it| it.contains(cause)).ok_or(()));
     }
 
@@ -106,10 +106,11 @@ fn a_directory_that_goes_back_with_its_witness_is_closed_by_what_the_log_has_sto
     network.restart(ENDPOINT);
     network.await_send();
 
-    let others = [network.stop("log"), network.stop("endpoint")].concat();
+    let (log, others) = (network.stop("log"), ["endpoint", "relay", "planner"].map(|it| network.stop(it)).concat());
     network.roll_back(&old);
-    others.iter().for_each(|name| network.start_node(name));
+    log.iter().for_each(|name| network.start_node(name));
     network.await_cause("directory_closed");
+    others.iter().for_each(|name| network.start_node(name));
     network.assert_closed();
     network.confirm_members();
     network.survey(&ANCHORS);
@@ -169,12 +170,13 @@ fn a_landmark_closes_it_too_and_an_endpoint_names_its_damaged_bookmarks() {
 fn a_restore_by_a_witness_that_has_gone_back_is_closed_by_an_endpoint_that_saw_more() {
     let (mut network, _) = lose_a_revocation(|network| network.signal(ENDPOINT, rustix::process::Signal::STOP));
     network.stop("directory");
-    ["relay-7300", "planner-7200"].iter().for_each(|name| network.restart(name));
+    ["relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
     network.roll_back(&[WITNESS.into()]);
     network.restore(&["backup", "--group", "directory"]);
     network.signal(ENDPOINT, rustix::process::Signal::CONT);
     network.await_cause("directory_closed");
     network.confirm_members();
+    ["relay-7300", "planner-7200"].iter().for_each(|name| network.start_node(name));
     LOG_PORTS.iter().for_each(|port| network.start_node(&format!("log-{port}")));
     network.survey(&ANCHORS);
     network.await_send();

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::common::{Network, PLACE, WITNESS, echo_service, eventually};
+use crate::common::{Network, WITNESS};
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -17,23 +17,19 @@ fn known_issue_a_backup_shows_the_operator_no_receipt() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
+fn known_issue_witnesses_that_release_0_7_founded_silence_the_old_ones() {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
-    network.prove("ana", "harbour", "kept");
-    let old = network.copy_disks(&["directory", "log", WITNESS]);
-    let (address, echo) = (network.address(7401), echo_service());
-    let layout = format!(
-        "[[endpoint]]\nsteady = true\nname = 'new'\naddress = '{address}'\nplace = '{PLACE}'\nservices.echo.address = '{echo}'"
-    );
-    std::fs::write(network.path("new.toml"), layout).unwrap();
-    let told = network.run(&["admin", "add", "new.toml"]).ok();
-    network.start_listed(&told);
-    network.await_status("bureau new");
-    let send = ["send", "--home", "ana", "--bureau", "new", "--service", "echo", "--story", "harbour", "lost"];
-    eventually("a send", || network.run(&send).code.filter(|code| *code == 0).ok_or(()));
-    ["endpoint-7400", "relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
-    network.roll_back(&old);
+    network.prove("ana", "harbour", "hello");
+    network.copy_folder_to("elsewhere");
+    network.kill(WITNESS);
+    let told = network.run(&["admin", "found-witnesses", &network.address(7920), "--home", "elsewhere"]).ok();
+    let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
+    // That release wrote none.
+    std::fs::remove_file(network.path(home).join("superseded.toml")).unwrap();
+    network.spawn("new witness", &["witness", "--home", home]);
+    network.start_node(WITNESS);
+    network.kill("endpoint-7400");
     assert_ne!(network.run(&crate::replaced::AUDIT).code, Some(0), "a known issue: the audit passes");
 }

@@ -12,6 +12,7 @@ mod doubting;
 mod forgetting;
 mod founding;
 mod grown;
+mod hearing;
 mod known_issues;
 mod losing;
 mod misplaced;

@@ -72,6 +72,11 @@ pub struct Compare {
 }
 call!(Compare, "directory.compare", u64, 64);
 
+/// From anyone: a snapshot that the directory has signed. It closes if it lacks that, and was not restored since.
+#[derive(Serialize, Deserialize)]
+pub struct Show(pub SignedHead);
+call!(Show, "directory.show", (), 256);
+
 /// From a log replica: the marks that release 0.6 kept of this shard.
 #[derive(Serialize, Deserialize)]
 pub struct GetReleasedMarks(pub u16);
@@ -217,7 +222,7 @@ call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
 pub struct GetExtract {
     pub joinings: BTreeSet<u64>,
 }
-call!(GetExtract, "directory.extract", Box<Extract>, 1 << 20);
+call!(GetExtract, "directory.extract-2", Box<Extract>, 1 << 20);
 
 /// All that the operator's folder keeps of the directory, as of one moment.
 #[derive(Serialize, Deserialize)]
@@ -230,6 +235,7 @@ pub struct Extract {
     pub headcount: Headcount,
     /// Whether it has all those that she has seen.
     pub has_joinings: bool,
+    pub revoked_nodes: BTreeSet<PublicKey>,
 }
 
 /// From the operator: the bytes of a sealed page of the [`Book`].

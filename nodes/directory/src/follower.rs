@@ -2,11 +2,12 @@
 
 pub(crate) mod canvass;
 mod look_ups;
+mod memory;
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use alibi_base::{Home, Peer, PublicKey, Stamp};
@@ -24,14 +25,15 @@ use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
 use self::look_ups::LookUps;
+use self::memory::Memory;
 use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Redeem,
-    Remind, Report, SetFull,
+    Remind, Report, SetFull, Show,
 };
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
-use crate::{Admissions, Bookmark, Error, Finding, View};
+use crate::{Admissions, Error, Finding, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -66,7 +68,8 @@ struct Following {
     read: watch::Sender<Option<Read>>,
     /// Whether the directory was behind this view at the last read, as it can be once its witnesses are lost too.
     is_ahead: AtomicBool,
-    bookmark: watch::Sender<Bookmark>,
+    memory: Memory,
+    first_read: OnceLock<tokio::time::Instant>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -79,17 +82,18 @@ struct Following {
 impl Follower {
     /// Starts following, inside a tokio runtime.
     pub fn start(node: &Node, network: &Network) -> Self {
-        Self::start_at(node, network, Bookmark::default())
+        Self::start_at(node, network, Memory::default())
     }
 
-    fn start_at(node: &Node, network: &Network, bookmark: Bookmark) -> Self {
+    fn start_at(node: &Node, network: &Network, memory: Memory) -> Self {
         let follower = Self(Arc::new(Following {
             node: node.clone(),
             group: Group::new(node, &network.directory_peers()).into(),
             view: RwLock::default(),
             read: watch::Sender::new(None),
             is_ahead: AtomicBool::default(),
-            bookmark: watch::Sender::new(bookmark),
+            memory,
+            first_read: OnceLock::new(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
@@ -105,12 +109,9 @@ impl Follower {
         Self::start(node, network).following_file(network, home)
     }
 
-    /// The same for an endpoint. Its disk is off the directory's sites, and keeps its bookmark through a power cut.
-    pub fn of_endpoint(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
-        let path = home.data().join("bookmark");
-        let follower = Self::start_at(node, network, Bookmark::read(&path));
-        tokio::spawn(Bookmark::keep(follower.0.bookmark.subscribe(), path));
-        follower.following_file(network, home)
+    /// The same for an anchor or a planner, whose disk keeps what it has seen of the directory through a power cut.
+    pub fn of_surveyor(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
+        Self::start_at(node, network, Memory::kept_in(&home.data())).following_file(network, home)
     }
 
     fn following_file(self, network: &Network, home: &Home) -> io::Result<Self> {
@@ -273,9 +274,13 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
-        let call = Follow { after, wait, bookmark: *self.bookmark.borrow() };
-        let (feed, bookmark) = self.group().call_any(&call, TIMEOUT).await?;
-        self.bookmark.send_modify(|own| *own = std::cmp::max_by_key(bookmark, *own, |it| it.position));
+        let call = Follow { after, wait, bookmark: *self.memory.bookmark.borrow() };
+        let news = self.group().call_any(&call, TIMEOUT).await;
+        if matches!(news, Ok((Feed::Whole(_), _)) | Err(Error::Rpc(alibi_rpc::Error::Denied))) {
+            self.show_snapshot().await?;
+        }
+        let (feed, bookmark) = news?;
+        self.memory.bookmark.send_modify(|own| *own = std::cmp::max_by_key(bookmark, *own, |it| it.position));
         if let Feed::Whole(whole) = &feed {
             self.compare(whole).await?;
         }
@@ -294,8 +299,14 @@ impl Following {
             }
             return Err(Unavailable::CatchingUp.into());
         }
+        self.first_read.get_or_init(tokio::time::Instant::now);
         self.read.send_modify(|newest| *newest = Some(read).max(*newest));
         Ok(())
+    }
+
+    async fn show_snapshot(&self) -> Result<(), Error> {
+        let Some(newest) = *self.memory.snapshot.borrow() else { return Ok(()) };
+        self.group().call_any(&Show(newest), TIMEOUT).await
     }
 
     /// A whole view does not show that it follows on from this one, so the directory checks that. It takes the word of
@@ -358,6 +369,7 @@ impl Following {
                 snapshots.pop_front();
             }
             snapshots.push_back((head, view.anchors.clone()));
+            self.memory.snapshot.send_replace(Some(head));
         }
         drop(self.updates.send(update));
     }

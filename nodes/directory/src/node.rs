@@ -1,6 +1,7 @@
 //! A directory replica's process: who may ask what, and the leader's publishing.
 
 pub(crate) mod allowance;
+mod closing;
 mod disowning;
 mod people;
 
@@ -21,9 +22,9 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::bookmark::Bookmark;
 use crate::calls::{
-    Compare, Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators,
-    GetReleasedMarks, GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind,
-    Report, Resurvey, SetFull, WriteNothing,
+    Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetReleasedMarks,
+    GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind, Report, Resurvey,
+    SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
@@ -32,7 +33,7 @@ use crate::history::History;
 use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
-use crate::state::{Command, State, closing_above};
+use crate::state::{Command, State};
 use crate::{ListedKeys, inheriting, marking};
 
 /// The least time between snapshots.
@@ -302,6 +303,8 @@ impl Server {
             server.tell(|state| state.is_client(&client)).await
         });
         self.serve(Callers::Gatekeepers, Self::compare);
+        let server = self.clone();
+        self.node.serve(|_| true, move |caller, shown| server.clone().heed(caller, shown));
         self.serve(Callers::Gatekeepers, |server, _, call: Canvass| call.pass_on(server.node));
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
             server.replica.local(|state| state.released_marks.of(shard))
@@ -361,39 +364,6 @@ impl Server {
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         self.tell(|state| self.if_open(state, &caller, (state.feed(after, with_people), Bookmark::of(state)))).await?
-    }
-
-    async fn check_bookmark(&self, caller: PublicKey, bookmark: Bookmark) -> Result<(), Unavailable> {
-        if self.role(&caller).is_some_and(|role| role.is_node())
-            && self.replica.local(|state| !state.is_closed && bookmark.is_lost_to(state))?
-        {
-            return Err(self.close(caller, bookmark.position).await);
-        }
-        Ok(())
-    }
-
-    async fn compare(self, caller: PublicKey, Compare { position, snapshot }: Compare) -> Result<u64, Unavailable> {
-        let (own, leapt_to) = self.replica.local(|state| (state.view.position, state.leapt_to))?;
-        let mut has_it = position <= own;
-        if let Some(id) = snapshot.filter(|id| id.number >= leapt_to) {
-            let head = self.read_history(id.number, move |history| history.head(id.number)).await?;
-            has_it &= head.is_some_and(|signed| id.names(&signed.head));
-        }
-        if has_it {
-            return self.replica.local(|state| state.sound_from);
-        }
-        Err(self.close(caller, position.max(snapshot.map_or(0, |id| id.number))).await)
-    }
-
-    /// For a caller that has `seen` a position or a snapshot which the directory lacks. Returns what to tell it.
-    async fn close(&self, caller: PublicKey, seen: u64) -> Unavailable {
-        let close = async {
-            let reached = self.replica.local(|state| state.view.position)?.max(seen);
-            self.replica.propose(&closing_above(reached)).await?;
-            tracing::error!(%caller, "the directory has closed: it and its witnesses lack what this node has seen");
-            Ok(())
-        };
-        close.await.err().unwrap_or(Unavailable::Closed)
     }
 
     async fn order(self, id: u64, command: Command) -> Result<bool, Unavailable> {

@@ -50,7 +50,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         Builder::new_multi_thread().worker_threads(threads.div_ceil(WORKERS_FOR_EACH_CALLER)).enable_all().build()?;
     let ended = runtime.block_on(async {
         let node = Node::caller(&identity, config.listen)?;
-        let directory = Follower::of_endpoint(&node, &network, home)?;
+        let directory = Follower::of_surveyor(&node, &network, home)?;
         let mut registrar = Registrar::new(&network, identity.clone(), descriptor, &mut rand::rng());
         let hold = registrar.hold();
         let confirmation = hold.confirmation.clone();

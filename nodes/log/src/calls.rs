@@ -125,6 +125,7 @@ impl Call for GetWitnesses {
 }
 
 /// Asks of which of these days the shard may lack receipts, by its own record and by what the endpoints have seen.
+/// The reply also names each bureau of which an instance could not be asked.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Losses {
     pub from: Option<Day>,
@@ -132,8 +133,8 @@ pub struct Losses {
 }
 
 impl Call for Losses {
-    const NAME: &'static str = "log.losses";
-    type Reply = Reply<Vec<Loss>>;
+    const NAME: &'static str = "log.losses.2";
+    type Reply = Reply<(Vec<Loss>, BTreeSet<String>)>;
 }
 
 /// Asks for the proof that the tree of `new` leaves extends that of `old`, and for the root of the latter.

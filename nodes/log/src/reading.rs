@@ -2,7 +2,7 @@
 
 mod answering;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 
 use alibi_base::{Hash, Identity, PublicKey};
@@ -87,10 +87,10 @@ impl Reading {
         Ok(Ok(Checkpoint::sign_in(epoch, &self.network, self.shard, &tree, &self.signing_key)))
     }
 
-    pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
+    pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<(Vec<Loss>, BTreeSet<String>)> {
         let days = Filter { from, to, ..Filter::default() };
         // Hosts that were replaced hear from no endpoint. While they wait for one, their witnesses are told so.
-        let answers = self.directory.canvass(self.shard).await;
+        let (answers, unheard) = self.directory.canvass(self.shard).await;
         let (mut losses, size) =
             self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
         let mut bookmarks = self.doubts();
@@ -111,7 +111,7 @@ impl Reading {
             }
         }
         losses.retain(|loss| loss.touches(&days));
-        Ok(Ok(Loss::joined(losses)))
+        Ok(Ok((Loss::joined(losses), unheard)))
     }
 
     pub async fn consistency(self: Arc<Self>, Consistency { old, new }: Consistency) -> Reply<(Hash, Vec<Hash>)> {

@@ -10,7 +10,7 @@ use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
 use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
 use anyhow::{Context, bail};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::calls::{GetWitnesses, Reply};
 
@@ -18,6 +18,8 @@ use crate::calls::{GetWitnesses, Reply};
 const CALL_TIME: Duration = Duration::from_secs(120);
 const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 const WITNESS_TIME: Duration = Duration::from_secs(10);
+/// Witnesses that are silent for so long may all have been replaced.
+const ASK_A_SHARD_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot find the log (is the directory up, and network.toml up to date?)")]
@@ -43,26 +45,30 @@ impl Shards {
     pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
         let (node, mut network) = (caller(network, identity)?, network.clone());
         loop {
-            let reading = read_registers(&node, &network).await;
+            let told_by_a_shard = async {
+                sleep(ASK_A_SHARD_AFTER).await;
+                let listed =
+                    listed_shards(&node, &Group::new(&node, &network.directory_peers()), BTreeMap::new()).await;
+                newer_witnesses(&listed.ok()?, &network, None).await
+            };
+            let reading = tokio::select! {
+                reading = read_registers(&node, &network) => reading,
+                Some(set) = told_by_a_shard => {
+                    network.witnesses = Some(set);
+                    continue;
+                }
+            };
             let mut registers = reading.as_ref().map(Reading::groups).unwrap_or_default();
             let directory = registers.remove(&GroupName::Directory).map(|held| held.voters());
             let directory = Group::new(&node, &directory.unwrap_or(network.directory_peers()));
-            let listed = listed_shards(&node, &directory, registers).await;
-            // A set that a shard tells of need not be in force yet, so each is tried only once.
-            let age = |set: &WitnessSet| (set.founded, set.generation, set.served());
-            let in_force = reading.iter().map(|Reading { set, .. }| (set.founded, set.generation, set.generation));
-            let known = in_force.chain(network.witnesses.as_ref().map(age)).max();
-            let is_newer = |set: &WitnessSet| known < Some(age(set));
-            let told = match listed.as_ref().ok().and_then(|shards| shards.first()) {
-                Some((shard, _)) => shard.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok(),
-                None => None,
+            let shards = match listed_shards(&node, &directory, registers).await {
+                Err(why) if network.witnesses.is_none() || why.is::<NoMajority>() => return Err(why),
+                Err(why) => return reading.and(Err(why)),
+                Ok(shards) => shards,
             };
-            match told.filter(|set| is_newer(set) && network.operator_keys.iter().any(|key| set.is_by(key))) {
+            match newer_witnesses(&shards, &network, reading.as_ref().ok()).await {
                 Some(set) => network.witnesses = Some(set),
-                None if listed.as_ref().is_err_and(|why| known.is_none() || why.is::<NoMajority>()) => {
-                    return Err(listed.err().expect("it has failed"));
-                }
-                None => return Ok(Self { witnesses: reading?.set, shards: listed?, directory, node, network }),
+                None => return Ok(Self { witnesses: reading?.set, shards, directory, node, network }),
             }
         }
     }
@@ -109,6 +115,19 @@ async fn read_registers(node: &Node, network: &Network) -> anyhow::Result<Readin
         Witnesses::new(node, network).ok().context("no witnesses are known: ask for the present network.toml")?;
     let reading = witnesses.read_all(WITNESS_TIME).await;
     reading.context("cannot read the witnesses, so receipts could be missed (is network.toml up to date?)")
+}
+
+/// A set that a shard tells of need not be in force yet, so each is tried only once.
+async fn newer_witnesses(
+    shards: &[(Group, Option<Held>)],
+    network: &Network,
+    read: Option<&Reading>,
+) -> Option<WitnessSet> {
+    let age = |set: &WitnessSet| (set.founded, set.generation, set.served());
+    let in_force = read.map(|Reading { set, .. }| (set.founded, set.generation, set.generation));
+    let told = shards.first()?.0.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok()?;
+    let is_newer = in_force.max(network.witnesses.as_ref().map(age)) < Some(age(&told));
+    (is_newer && network.operator_keys.iter().any(|key| told.is_by(key))).then_some(told)
 }
 
 async fn listed_shards(

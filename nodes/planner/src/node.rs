@@ -36,7 +36,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     alibi_net::memory::return_freed(REUSED_BYTES);
     let planner = Planner(Desk::start(Planning::new(config))?, Arc::default());
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-        let directory = Follower::of_home(&Node::caller(&identity, toward.address)?, &network, home)?;
+        let directory = Follower::of_surveyor(&Node::caller(&identity, toward.address)?, &network, home)?;
         let mut updates = directory.subscribe();
         directory.ready().await;
         let Some(&Role::Planner { address }) = directory.view().roster.role(&identity.public()) else {

@@ -53,7 +53,7 @@ pub fn run(home: &Home, hold: Hold, keys: NodeKeys, signpost: Signpost) -> anyho
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::caller(&identity, toward.address)?;
-        let directory = Follower::of_home(&node, &network, home)?;
+        let directory = Follower::of_surveyor(&node, &network, home)?;
         tokio::spawn(crate::signs::keep(signpost, directory.clone()));
         start(home, node, directory, hold, keys)?;
         std::future::pending().await

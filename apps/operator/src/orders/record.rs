@@ -33,11 +33,12 @@ pub(crate) struct Orders {
 
 impl Orders {
     /// Another command may have seen something newer meanwhile.
-    pub fn see(&mut self, Extract { view, ledger, book, .. }: &Extract) {
+    pub fn see(&mut self, Extract { view, ledger, book, revoked_nodes, .. }: &Extract) {
         self.directory.orders.extend(&ledger.done);
         if view.position > self.directory.position {
             let nodes = self.directory.members.iter().filter(|member| member.role.is_node());
             self.gone.extend(nodes.map(|node| node.key).filter(|key| !view.roster.is_node(key)));
+            self.gone.extend(revoked_nodes);
             self.directory = Seen::of(view, std::mem::take(&mut self.directory.orders));
             self.book = book.clone();
         }

@@ -2,7 +2,7 @@
 //!
 //! An endpoint has no port for calls, so each replica of the directory asks those that are connected to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Follower, RETRY};
 
@@ -62,8 +62,8 @@ impl Follower {
         self.0.node.serve(is_replica, move |_, GetBookmarks(shard)| ready(bookmarks_of(shard)));
     }
 
-    /// For log replicas: the answers of all endpoints but those that are down.
-    pub async fn canvass(&self, shard: u16) -> Vec<Vec<u8>> {
+    /// For log replicas: the answers of the endpoints, and the names of those that gave none.
+    pub async fn canvass(&self, shard: u16) -> (Vec<Vec<u8>>, BTreeSet<String>) {
         let (began, roster, mut heard) = (Instant::now(), self.view().roster.clone(), BTreeMap::new());
         let endpoints = roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
         let mut unheard = Vec::from_iter(endpoints.map(|endpoint| endpoint.key));
@@ -84,6 +84,8 @@ impl Follower {
             unheard.retain(|key| !heard.contains_key(key));
             calls.spawn(ask(replica, unheard.clone(), RETRY));
         }
-        heard.into_values().collect()
+        // This replica may have started on an old disk beside the directory. An endpoint that both have forgotten closes that.
+        sleep_until(self.0.first_read.get().map_or(began, |read| *read + LISTED_TIME)).await;
+        (heard.into_values().collect(), unheard.iter().filter_map(|key| Some(roster.get(key)?.name.clone())).collect())
     }
 }

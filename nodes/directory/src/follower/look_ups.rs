@@ -81,7 +81,7 @@ impl Follower {
     }
 
     async fn look_up_all(&self, keys: Vec<PublicKey>) -> Result<Vec<Option<Enrolment>>, Error> {
-        let call = LookUp { keys, bookmark: *self.0.bookmark.borrow() };
+        let call = LookUp { keys, bookmark: *self.0.memory.bookmark.borrow() };
         let found = self.0.group().call_any(&call, TIMEOUT).await?;
         let admitted = || call.keys.iter().zip(&found).filter_map(|(key, it)| Some((key, it.as_ref()?.admission?)));
         admitted().for_each(|(key, admission)| self.0.admissions.remember(*key, admission, clock::now()));

@@ -44,6 +44,7 @@ impl Server {
             book: state.reporters.book().clone(),
             headcount: state.reporters.table().headcount(),
             has_joinings: joinings.iter().all(|id| state.reporters.table().joinings().contains(id)),
+            revoked_nodes: state.listing.revoked().clone(),
         };
         self.replica.read_witnessed(|state| self.if_open(state, &caller, extract(state).into())).await?
     }

@@ -136,16 +136,3 @@ async fn lost_orders_count_although_they_came_to_the_copy_through_a_restore() {
     let editor = Some(Role::auditor(None));
     assert!(restored(&recalled(editor.clone(), None), 1, vec![order(1, editor), empty_order(3)]).await.is_closed);
 }
-
-/// Another copy of the folder gave both orders, and this one has read the directory since.
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_node_that_the_folder_never_saw_stays_revoked() {
-    let (mut live, folder) = crate::state::tests::blank();
-    [order(1, landmark(true)), order(2, None)].into_iter().for_each(|order| drop(live.apply(order).unwrap()));
-    let (seen, data) = (Seen::of(&live.view, live.ledger.done.clone()), folder.path().join("data"));
-    let replicas = [Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() }];
-    let restoring = Restoring::new(folder.path(), &seen, &Held::default()).unwrap();
-    restoring.fill(&data, &replicas, Epoch(9), START).await.unwrap();
-    assert!(alibi_replica::replay::<State>(&data, &()).unwrap().listing.is_revoked(&KEY), "a known issue");
-}

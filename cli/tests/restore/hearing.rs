@@ -1,0 +1,130 @@
+//! Whoever has seen more than the old disks hold is heard, and an audit names those whom it could not ask.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use crate::common::{Network, PLACE, WITNESS, echo_service, eventually};
+use crate::replaced::AUDIT;
+
+const ENDPOINT: &str = "endpoint-7400";
+
+#[test]
+fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.prove("ana", "harbour", "kept");
+    let old = network.copy_disks(&["directory", "log", WITNESS, ENDPOINT]);
+    let (address, echo) = (network.address(7401), echo_service());
+    let layout = format!(
+        "[[endpoint]]\nsteady = true\nname = 'new'\naddress = '{address}'\nplace = '{PLACE}'\nservices.echo.address = '{echo}'"
+    );
+    fs::write(network.path("new.toml"), layout).unwrap();
+    let told = network.run(&["admin", "add", "new.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("bureau new");
+    let send = ["send", "--home", "ana", "--bureau", "new", "--service", "echo", "--story", "harbour", "lost"];
+    eventually("a send", || network.run(&send).code.filter(|code| *code == 0).ok_or(()));
+    ["relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
+    network.roll_back(&old);
+    let mut audit = network.command(&AUDIT).spawn().unwrap();
+    let has_closed = |name: &String| network.log_of(name).contains("the directory has closed");
+    eventually("it closes", || network.names().into_iter().find(has_closed).ok_or(()));
+    audit.kill().unwrap();
+    assert!(!audit.wait().unwrap().success());
+}
+
+/// Only snapshots are lost, and every node loses power.
+fn closes_a_directory_after_its_own_restart(node: &str) {
+    let mut network = Network::start();
+    let old = network.copy_disks(&["directory", WITNESS]);
+    network.start_volunteer(6);
+    network.await_status("7 volunteer relays");
+    let (newest, file) = (network.snapshot(), network.home_of(node).join("data/last-snapshot"));
+    eventually("it has noted that", || {
+        let kept = alibi_base::checksummed::read::<Option<alibi_records::snapshot::SignedHead>>(1, &file);
+        kept.unwrap().flatten().filter(|signed| signed.head.number >= newest).ok_or(())
+    });
+    ["log", "endpoint", "relay", "planner"].iter().for_each(|group| drop(network.stop(group)));
+    network.roll_back(&old);
+    network.start_node(node);
+    network.await_cause("directory_closed");
+}
+
+#[test]
+fn a_landmark_closes_a_directory_after_its_own_restart() {
+    closes_a_directory_after_its_own_restart("relay-7300");
+}
+
+#[test]
+fn a_planner_closes_a_directory_after_its_own_restart() {
+    closes_a_directory_after_its_own_restart("planner-7200");
+}
+
+#[tokio::test]
+async fn a_snapshot_that_the_directory_has_or_never_signed_closes_nothing() {
+    let network = Network::start();
+    let (node, file) = network.caller_from(&network.home_of("planner-7200"));
+    let (follower, stranger) = (alibi_directory::Follower::start(&node, &file), alibi_base::Identity::generate());
+    follower.ready().await;
+    let sound = follower.view().head.unwrap();
+    let forged = alibi_records::snapshot::Head { number: sound.head.number + 1000, ..sound.head }.sign(&stranger);
+    let stranger = alibi_rpc::Node::caller(&stranger, file.directory[0].address).unwrap();
+    for shown in [sound, forged].map(alibi_directory::calls::Show) {
+        alibi_replica::Group::new(&stranger, &file.directory_peers())
+            .call(&shown, Duration::from_secs(30))
+            .await
+            .unwrap();
+    }
+    follower.refresh().await.unwrap();
+}
+
+#[test]
+fn an_audit_and_its_bundle_name_a_bureau_that_was_not_heard() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.prove("ana", "harbour", "hello");
+    let unheard = format!("whether bureau {:?} knows of a loss", crate::common::BUREAU);
+    assert!(!network.run(&AUDIT).ok().contains(&unheard));
+    network.kill(ENDPOINT);
+    assert!(network.run(&[&AUDIT[..], &["--bundle", "bundle"]].concat()).ok().contains(&unheard));
+    assert!(network.run(&["verify", "bundle", "--network", "eve/network.toml"]).ok().contains(&unheard));
+}
+
+#[tokio::test]
+async fn an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    let [old, new] = [7910, 7911].map(|port| network.address(port));
+    let replace = |wait| ["admin", "replace-witness", &old, "--new", &new, "--wait-s", wait];
+    let told = network.run(&replace("0")).out;
+    network.start_listed(&told);
+    network.run(&replace("60")).ok();
+    network.await_status("log-0");
+    network.kill(WITNESS);
+    let (home, began) = (alibi_base::Home::new(network.path("eve")), Instant::now());
+    alibi_log::Shards::find(&alibi_records::Network::of(&home).unwrap(), &home.identity().unwrap()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(10));
+}
+
+#[test]
+fn a_node_that_another_copy_of_the_folder_added_and_revoked_stays_revoked_after_a_restore() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.copy_folder_to("other");
+    let layout = format!("[[landmark]]\nname = 'mast'\naddress = '{}'\nplace = '{PLACE}'", network.address(7301));
+    fs::write(network.path("mast.toml"), layout).unwrap();
+    let told = network.run(&["admin", "add", "mast.toml", "--home", "other"]).ok();
+    let home = network.path(told.lines().find_map(|line| line.strip_prefix("  ")).unwrap());
+    network.copy(&home, "mast");
+    network.run(&["admin", "revoke", "mast", "--home", "other"]).ok();
+    network.run(&["admin", "members"]).ok();
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+
+    let settings = network.path("mast/node.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("landmark = true", "")).unwrap();
+    network.spawn("mast", &["relay", "--home", "mast"]);
+    network.await_log("mast", "revoked");
+}
