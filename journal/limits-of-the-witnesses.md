@@ -9,12 +9,7 @@ Mostly mended. [Any witness or endpoint that saw more](bugs/hosts-rolled-back-au
 What is left needs all of those to be down, cut off or on old disks too. Take a network that loses power at the moment of those disks, and comes back without the sites that are silent here. The same processes then run on the same disks, and get the same packets.
 That network must serve, since three witnesses of four are promised to be enough, and a dead bureau must hold up no audit. So this one serves too, until such a node is back.
 
-At first any witness's fork closed the directory. Seed 1 of the search then failed: most of the directory's disks were lost with a change that one witness had and nobody had been told of, and a network that used to recover by itself stayed closed.
-A witness does not know whether a quorum took its value, so its word now closes the directory only where two or more witnesses share the directory's hosts. Where they stand apart, and several go back all the same, only the other nodes' bookmarks close it.
-Having each round also carry the last head that was witnessed would settle that. It changes the register's format, and was not tried.
-
-One kind of node that runs is not heard, and that is an open bug: a bureau that was added after those disks. The directory and the log refuse its handshake. Its signed snapshot would prove the loss, so a way in for that should mend it, and none was tried.
-`known_issue_a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard` shows it.
+That includes [a witness on a host of its own](bugs/witnesses-apart-close-nothing.md), and [a bureau that was added after those disks](bugs/newer-bureau-not-heard.md).
 
 Waiting for every witness after each start was passed over. A round needs only a quorum, so the fourth may have missed what was lost, and one dead site would keep the network down after every power cut.
 
@@ -27,11 +22,12 @@ The tests that went with c107d497 and 8779bedb were compared with those that too
 | Endpoints' marks, and an audit's wait for them | Bookmarks. The wait is 5 s, and not for good. |
 | The question to the endpoints about a replaced network | [Witnesses that silence those they supersede](bugs/replaced-network-passes-audit.md) |
 | A bureau's mark of a shard that the directory has forgotten | An endpoint shows that bookmark to the audit of every listed shard. |
-| Landmarks' word against a directory on old disks | Their bookmarks, while they run. Only an endpoint keeps one on disk. |
+| Landmarks' word against a directory on old disks | Their bookmarks and newest snapshots |
 
 ## Two replicas of five are forced out, and a third has an old disk
 
-No fix is possible. A receipt is saved on three disks, and all three are then gone: no running node holds its bytes. That is the loss of a majority, of which the promise is only that audits fail.
+The removal is [refused](bugs/force-bars-the-last-copy.md) if the witnesses hold more than the three. For receipts that are not yet witnessed, the three and the witnesses are just as they would be had nothing been saved.
+Only having every receipt wait for the witnesses would change that, and their outage would then lose the claims of payload that still flows. Such a receipt is saved on three disks, and all three are then gone: no running node holds its bytes. That is the loss of a majority, of which the promise is only that audits fail.
 They do. An opening is witnessed, so the group stops if it lacks one. A lost claim leaves a gap or an unclosed session, and its endpoint's bookmark shows it too if that is 3 s old.
 Saving on four disks would not help, since the group must save with two replicas down.
 
@@ -46,6 +42,12 @@ Narrowed. Every later witness keeps telling it of the present set, however many 
 
 What is left is a caller whose file lacks `took_over`, and who asks within 2 s of that start, or while every other witness is cut off from it. Its file and all that it hears are those of a network whose other witnesses have yet to start.
 That one must be served: [refusing it was tried](a-former-lone-witness.md), and stopped every trial that grew.
+
+## Witnesses that 0.7.0 founded do not silence the old ones
+
+Nothing of the new network has the old addresses. 0.7.0 wrote the new `network.toml` into the old witnesses' homes before it retired them, and named each folder by its key alone. The old hosts call no new one.
+So the operator must list them, from an earlier file, as a step of the upgrade. It matters only if the hosts that she gave up are upgraded too, since an editor of 0.8.0 cannot talk to nodes of 0.7.0.
+`known_issue_witnesses_that_release_0_7_founded_silence_the_old_ones` shows it.
 
 ## Audits of the days before a founding fail for good
 
@@ -67,7 +69,6 @@ Nor is the wait for `confirm-members`, since a lost order may be a revocation. `
 
 ## Leads that are left
 
-- A log leader once answered nothing for 30 s after a pause, just after a change of day. It did not repeat in 44 more pauses, and was not traced.
+- A log leader once answered nothing for 30 s after a pause, just after a change of day. It did not repeat in 44 more pauses, and was not traced. A reading of the replica's locks, the intake and the calendar found no cause.
 - A replacement witness once stayed unreachable for 70 s. 72 replacements in the seeded test did not show it.
-- A set that 0.7.0 founded has no list of the witnesses that it supersedes, so those are never told.
 - A change of replicas that is killed and not run again may leave both sets voting. That was only read, and would cost availability alone.

@@ -1,13 +1,13 @@
-# A deposed leader logs that its group has gone back
+# A deposed leader logged that its group has gone back
 
 The independent test of the mended program under faults found it.
 
 **How it showed.** After a pause of 4 s, or on a full disk, it logged that error up to 20 times a second. No receipt was missing, and `status` and the audit passed. 0.7.0 did not.
 
-**Cause.** A round in `infra/replica/src/rounds.rs` takes any witness's value that is no ancestor for a loss, its successor's too. By the code it also queues a record of that loss, which only its lost term keeps from being committed.
+**Cause.** A round took any witness's value that was no ancestor for a loss, its successor's too. It also queued a record of that loss, which only its lost term kept from being committed.
 
-**Fix.** None yet. A value of a later term should count only once the leader has confirmed its lead.
+**Fix.** A round only notes the value. The leader then confirms a read with a majority, applies that far, and compares again. The value was committed before that read, so only a group that has gone back still lacks it. Terms cannot tell, since such a group has lower ones than its witnesses hold.
 
-**Test.** None yet.
+**Test.** `a_deposed_leader_does_not_take_its_successors_value_for_a_loss`, in `infra/replica/tests/faults/witnessed.rs`.
 
-**Cost.** None.
+**Cost.** One confirmed read for each such value.

@@ -6,7 +6,7 @@ Case: `storage/full-followers-block-pruning`. The independent test of 0.7.0's st
 
 **Cause.** Only the leader's own disk was asked.
 
-**Fix.** A leader asks its followers twice a second. It takes only commands that free room while a majority would need a disk that is down to its reserve. A minority can still fill up, and then needs room from the operator.
+**Fix.** A leader asks its followers twice a second. It takes only commands that free room while a majority would need a disk that is down to its reserve. A minority [falls behind](one-follower-fills-up.md).
 
 **Test.** `a_leader_with_room_leaves_its_followers_reserve_for_freeing_room`, in `infra/replica/tests/faults/disks.rs`.
 

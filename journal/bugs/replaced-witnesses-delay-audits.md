@@ -1,0 +1,13 @@
+# Audits took 10 s longer once every witness in the editor's file was replaced
+
+The independent test of the mends to the witnesses found it.
+
+**How it showed.** Each audit was silent for 10 s, and then went on.
+
+**Cause.** She asked a shard for newer witnesses only once her own had timed out.
+
+**Fix.** She asks after a second of their silence, and goes on waiting for them meanwhile.
+
+**Test.** `an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out`, in `cli/tests/restore/hearing.rs`.
+
+**Cost.** Such an audit still takes a second longer, until she has the new file.
