@@ -131,9 +131,14 @@ impl Allowance {
         now < self.swamped_until
     }
 
+    /// An overload's queues change too fast for one ping to place them.
+    fn may_be_own_queue(&self, now: Stamp) -> bool {
+        self.is_swamped(now) && self.overloaded_until <= now
+    }
+
     /// Whether to ping her entry now, to learn where the queue is.
     pub fn traces_queue(&mut self, turn: &mut Turn) -> bool {
-        let traces = self.is_swamped(turn.now) && turn.reached(self.trace_at) && self.take(turn);
+        let traces = self.may_be_own_queue(turn.now) && turn.reached(self.trace_at) && self.take(turn);
         if traces {
             self.trace_at = turn.after(BETWEEN_TRACES);
         }
@@ -142,8 +147,8 @@ impl Allowance {
 
     /// Takes the queue that a ping of her entry met. If that is all of the queue, it is her own link's and swamps nobody else.
     pub fn entry_answered(&mut self, queue: Duration) {
-        if queue >= self.swamping && std::mem::take(&mut self.swamped_until) != Stamp::default() {
-            self.in_a_row = None;
+        if queue >= self.swamping && self.may_be_own_queue(self.updated) {
+            (self.swamped_until, self.in_a_row) = Default::default();
         }
     }
 
