@@ -6,6 +6,8 @@ use super::pacer::Ticket;
 pub const RANDOM_SHARE: f64 = 0.12;
 const BY_CHANCE: f64 = 8.0;
 const LEAST_BREAKS: u32 = 5;
+/// Between two losses that are further apart she may have sent nothing, so what got through would be no policer's rate.
+const LONGEST_GAP_S: f64 = 0.5;
 /// How long she stays below a policer's rate, at first and at most.
 const HEEDED_S: [f64; 2] = [30.0, 240.0];
 
@@ -66,6 +68,8 @@ impl Policer {
 impl Spell {
     fn after(spell: Option<Self>, ticket: Ticket, lost: u32) -> Self {
         let new = Self { first: ticket, last: ticket, lost: lost.into(), breaks: (lost < ticket.cells).into() };
+        let spell =
+            spell.filter(|it| (it.first.at_s - LONGEST_GAP_S..it.last.at_s + LONGEST_GAP_S).contains(&ticket.at_s));
         let longer = spell.map(|Self { first, last, lost, breaks }| Self {
             first: if ticket.place < first.place { ticket } else { first },
             last: if ticket.place > last.place { ticket } else { last },

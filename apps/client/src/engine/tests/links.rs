@@ -9,7 +9,7 @@ use alibi_proof::{Policy, Timing};
 use alibi_protocol::service::{Exchange, Request, Step, Token, UPLOAD_PORT};
 use rand::Rng;
 
-use super::sim::{CLIENT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
+use super::sim::{CLIENT, ENDPOINT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
 use super::{RTT, TIMINGS, ask_twice};
 use crate::turn::time as time_of;
 use crate::{Event, Flow};
@@ -403,6 +403,24 @@ fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
     bulk.run(Duration::from_secs(4));
     let (goodput, unproved) = bulk.measure(3);
     assert!(goodput > 0.7 && unproved < 0.005, "{goodput} {unproved}");
+}
+
+#[test]
+fn it_recovers_from_an_endpoint_that_has_stalled_again_and_again() {
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..3).map(move |seed| (timing, seed))) {
+        let mut bulk = Bulk::open(Case { timing, seed, ..link(20.0) });
+        for _ in 0..40 {
+            // Each packet that comes meanwhile waits for the end of the stall.
+            for left_ms in (0..400).rev() {
+                bulk.sim.slow = Some((ENDPOINT, left_ms..=left_ms));
+                bulk.run(Duration::from_millis(1));
+            }
+            bulk.run(Duration::from_millis([50, 200, 600][seed as usize % 3]));
+        }
+        bulk.run(Duration::from_secs(10));
+        let (goodput, _) = bulk.measure(3);
+        assert!(goodput > 0.7, "{timing:?}, seed {seed}: {goodput}");
+    }
 }
 
 #[test]
