@@ -216,6 +216,11 @@ impl ServiceList {
         Self(filter)
     }
 
+    /// Whether it can seem to have a service that it lacks.
+    pub fn is_filter(&self) -> bool {
+        self.0.len() == Self::FILTER_BYTES
+    }
+
     fn bits(mark: [u8; 4]) -> impl Iterator<Item = (usize, u8)> {
         (0..Self::FILTER_HASHES).map(move |number| {
             let [high, low, bit, ..] = Hash::of_parts(&[&mark, &[number]]).0;

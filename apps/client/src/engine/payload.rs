@@ -259,6 +259,9 @@ impl Core {
         let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
             return Some((attempt, Cause::Busy.into()));
         };
+        if self.asks_for_service(id, &attempt.offer.request, turn) {
+            return Some((attempt, Refusal::InboxDown));
+        }
         let message = attempt.is_message().then(|| {
             let provings = self.circuits.iter().filter_map(|circuit| circuit.proving.as_ref());
             let unfinished = provings

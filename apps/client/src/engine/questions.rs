@@ -6,6 +6,7 @@ use alibi_base::PublicKey;
 use alibi_onion::LinkId;
 use alibi_protocol::Up;
 use alibi_protocol::advice::Purpose;
+use alibi_protocol::service::Request;
 use alibi_records::receipts::{Attempts, NotSaved, SessionId};
 
 use super::state::{Core, Questions};
@@ -52,10 +53,24 @@ impl Core {
     /// After a fault she tries another instance, if she has one, as she would with a message.
     pub(super) fn service_tried(&mut self, id: LinkId, fault: Option<Refusal>, turn: &Turn) {
         let endpoint = self.circuits[id].endpoint;
-        if self.questions.service.is_some() {
+        if let Some((service, ..)) = self.questions.doubted.take_if(|(_, asked, _)| *asked == endpoint) {
+            self.prospects.said(endpoint, service, !matches!(fault, Some(Refusal::NoSuchService { .. })));
+        } else if self.questions.service.is_some() {
             fault.iter().for_each(|_| self.prospects.ails(endpoint, true, turn.now));
             self.questions.inbox = Some((endpoint, fault));
         }
+    }
+
+    /// Whether a request must wait to hear if this circuit's instance has its service. Another may have it.
+    pub(super) fn asks_for_service(&mut self, id: LinkId, request: &Request, turn: &mut Turn) -> bool {
+        let circuit = &mut self.circuits[id];
+        let Some(service) = self.prospects.doubted_service(circuit.endpoint, request) else { return false };
+        if self.questions.doubted.as_ref().is_none_or(|(.., due)| turn.reached(*due)) {
+            circuit.say(&Up::TryInbox(service.into()), turn.now);
+            self.questions.doubted =
+                Some((service.into(), circuit.endpoint, turn.after(ASK_EVERY + circuit.wire.timeout())));
+        }
+        true
     }
 
     /// Has it tell [`Event::Attempts`], if its session names an item.

@@ -108,6 +108,8 @@ pub struct Questions {
     pub service: Option<String>,
     /// The instance that last tried its inbox, and what was wrong with that.
     pub inbox: Option<(PublicKey, Option<Refusal>)>,
+    /// The service that an offer waits to hear of: who was asked, and when to ask again.
+    pub doubted: Option<(String, PublicKey, Stamp)>,
     /// The attempts that her home remembers, while she asks about them all.
     pub seeks_attempts: Option<Vec<SessionId>>,
     /// When each may next be asked: of the log, of the inbox, and of the attempts.

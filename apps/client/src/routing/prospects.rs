@@ -35,6 +35,7 @@ const USUAL_END_US: f32 = 4_000.0;
 const PASSED_FOR: Duration = Duration::from_secs(30);
 /// Once this many are ailing, the trouble is everyone's, and she looks no further.
 const MOST_AILING: usize = 4;
+const ANSWERS_KEPT: usize = 64;
 
 #[derive(Default)]
 pub struct Prospects {
@@ -57,6 +58,8 @@ struct Prospect {
     refusal: Option<Refusal>,
     /// What it said in its last welcome.
     services: Option<ServiceList>,
+    /// Whether it has each service that she has asked it about, since its welcome could not say.
+    asked: Vec<(String, bool)>,
     /// Whether she went to it for a service that no other is known to have, and it was silent.
     is_sought: bool,
     /// From when it first said that it is ailing, until its latest word of that is old.
@@ -72,11 +75,33 @@ pub struct Errand<'a> {
     pub request: Option<&'a Request>,
     /// Streams are open, and they live at the current instance.
     pub has_streams: bool,
+    /// Some of them are programs' connections. Any other can begin again elsewhere.
+    pub has_connections: bool,
     /// A message has left for the current instance and has no reply yet. No other may be asked for that.
     pub awaits_reply: bool,
 }
 
+/// The service that she herself wants. Programs may name one in several ways.
+fn service_of(request: &Request) -> Option<&str> {
+    match request {
+        Request::Message { service, .. } => Some(service),
+        Request::Stream { step: Step::Open { host, port: UPLOAD_PORT }, .. } => Some(host),
+        Request::Masthead { .. } => Some(alibi_protocol::mail::SERVICE),
+        _ => None,
+    }
+}
+
 impl Prospect {
+    fn said_of(&self, service: &str) -> Option<bool> {
+        self.asked.iter().find(|(name, _)| name == service).map(|(_, has)| *has)
+    }
+
+    /// `None` until she has met it.
+    fn may_have(&self, request: &Request) -> Option<bool> {
+        let said = service_of(request).and_then(|service| self.said_of(service));
+        Some(self.services.as_ref()?.may_serve(request) && said != Some(false))
+    }
+
     fn score_us(&self) -> f32 {
         self.slack_us.min(AMPLE_US) + self.whim_us - FAILURE_US * (self.failures - 1.0).max(0.0)
     }
@@ -105,6 +130,7 @@ impl Prospects {
                 passed_until: Stamp::default(),
                 refusal: None,
                 services: None,
+                asked: Vec::new(),
                 is_sought: false,
                 ailing: Range::default(),
             };
@@ -152,8 +178,7 @@ impl Prospects {
 
     /// An instance's word that it lacks a service speaks for all only if every other has said so too.
     pub fn qualified(&self, from: PublicKey, request: &Request, reply: Reply) -> Reply {
-        let may_have =
-            |it: &Prospect| it.bureau.peer.key != from && it.services.as_ref().is_none_or(|all| all.may_serve(request));
+        let may_have = |it: &Prospect| it.bureau.peer.key != from && it.may_have(request) != Some(false);
         match reply {
             Reply::Failed(Failure::Unlisted { listed }) if self.all.iter().any(may_have) => {
                 Reply::Failed(Failure::UnlistedHere { listed })
@@ -174,8 +199,8 @@ impl Prospects {
     /// programs ask for names that nobody has, and others wait behind them. One that is unlisted is never waited for.
     fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
         let Some(request) = errand.request.filter(|_| !errand.has_streams) else { return true };
-        if let Some(services) = &it.services {
-            return services.may_serve(request);
+        if let Some(may_have) = it.may_have(request) {
+            return may_have;
         }
         let kin = || self.all.iter().filter(|kin| kin.bureau.name == it.bureau.name).flat_map(|kin| &kin.services);
         let is_spoken_for = kin().next().is_some();
@@ -208,14 +233,20 @@ impl Prospects {
     pub fn refuge(&self, errand: Errand, is_listed: impl Fn(&PublicKey) -> bool) -> Option<PublicKey> {
         let is_ailing = |it: &&Prospect| it.ailing.contains(&errand.now);
         let current = self.get(errand.current?).filter(is_ailing)?;
-        let is_held = errand.has_streams || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
+        let is_held = errand.has_connections || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
         if is_held || self.all.iter().filter(is_ailing).count() >= MOST_AILING {
             return None;
         }
         let may_be_well = |it: &&Prospect| {
             !is_ailing(it) && it.passed_until <= errand.now && it.silences == 0 && it.refusal.is_none()
         };
-        let well = self.eligible(errand).filter(may_be_well).filter(|it| is_listed(&it.bureau.peer.key));
+        // An upload must not go back and forth while all are ailing.
+        let is_worth_a_stream = |it: &&Prospect| !errand.has_streams || it.ailing.is_empty();
+        let well = self
+            .eligible(errand)
+            .filter(may_be_well)
+            .filter(is_worth_a_stream)
+            .filter(|it| is_listed(&it.bureau.peer.key));
         well.max_by(|one, other| one.score_us().total_cmp(&other.score_us())).map(|it| it.bureau.peer.key)
     }
 
@@ -288,7 +319,22 @@ impl Prospects {
 
     /// Takes word that a circuit has opened, with what the endpoint says that it serves.
     pub fn welcomed(&mut self, key: PublicKey, services: ServiceList) {
-        self.get_mut(key).into_iter().for_each(|it| (it.services, it.silences) = (Some(services.clone()), 0));
+        let Some(it) = self.get_mut(key) else { return };
+        it.asked.retain(|_| it.services.as_ref() == Some(&services));
+        (it.services, it.silences) = (Some(services), 0);
+    }
+
+    /// The service to ask an instance about before this request leaves, if it has too many to name and she has a choice.
+    pub fn doubted_service<'a>(&self, key: PublicKey, request: &'a Request) -> Option<&'a str> {
+        let it =
+            self.get(key).filter(|it| self.len() > 1 && it.services.as_ref().is_some_and(ServiceList::is_filter))?;
+        service_of(request).filter(|service| it.said_of(service).is_none())
+    }
+
+    pub fn said(&mut self, key: PublicKey, service: String, has_it: bool) {
+        let Some(it) = self.get_mut(key) else { return };
+        it.asked.truncate(ANSWERS_KEPT - 1);
+        it.asked.insert(0, (service, has_it));
     }
 
     /// Takes word that every relay of a circuit answered and the endpoint did not. The exit could feign that, and
@@ -371,7 +417,14 @@ mod tests {
 
     fn errand(current: PublicKey, request: &Request) -> Errand<'_> {
         let (current, request) = (Some(current), Some(request));
-        Errand { now: Stamp::default(), current, request, has_streams: false, awaits_reply: false }
+        Errand {
+            now: Stamp::default(),
+            current,
+            request,
+            has_streams: false,
+            has_connections: false,
+            awaits_reply: false,
+        }
     }
 
     #[test]
@@ -417,8 +470,9 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_a_bureau_with_thousands_of_services_is_left_for_one_that_it_lacks() {
-        let (mut prospects, keys, lacked) = at_the_first(&["paris", "berlin"]);
+    fn known_issue_a_bureau_with_thousands_of_services_is_left_for_a_programs_that_it_lacks() {
+        let (mut prospects, keys, _) = at_the_first(&["paris", "berlin"]);
+        let lacked = Request::Stream { id: 1, step: Step::Open { host: "other".into(), port: 80 } };
         let names = Vec::from_iter((0..5000).map(|number| format!("service-{number}")));
         prospects.welcomed(keys[0], ServiceList::new(names.iter().map(|name| (name, true))));
         assert!(prospects.lacks_service(errand(keys[0], &lacked)), "a known issue");
@@ -454,7 +508,7 @@ mod tests {
         assert_eq!(prospects.refuge(here, |_| true), Some(keys[1]));
         assert_eq!(prospects.ranked(there)[0].peer.key, keys[1], "she would go back");
         assert_eq!(prospects.refuge(here, |_| false), None);
-        assert_eq!(prospects.refuge(Errand { has_streams: true, ..here }, |_| true), None);
+        assert_eq!(prospects.refuge(Errand { has_streams: true, has_connections: true, ..here }, |_| true), None);
         let awaiting = Errand { awaits_reply: true, ..here };
         assert_eq!(prospects.refuge(awaiting, |_| true), None);
         assert_eq!(prospects.refuge(Errand { now: here.now + PATIENCE, ..awaiting }, |_| true), Some(keys[1]));
@@ -492,8 +546,14 @@ mod tests {
         let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
         let known =
             Vec::from_iter((0..INSTANCES).map(|number| Bureau { name: "paris".into(), peer: peer(number), place }));
-        let errand =
-            Errand { now: Stamp::default(), current: None, request: None, has_streams: false, awaits_reply: false };
+        let errand = Errand {
+            now: Stamp::default(),
+            current: None,
+            request: None,
+            has_streams: false,
+            has_connections: false,
+            awaits_reply: false,
+        };
         let mut clients = BTreeMap::<PublicKey, Vec<(u16, PublicKey)>>::new();
         for number in 0..2000u32 {
             let (client, mut prospects) = (PublicKey(Hash::of_parts(&[&number.to_le_bytes()]).0), Prospects::default());

@@ -139,6 +139,10 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, claims.notice_within_ms),
+            Up::TryInbox(name) if self.services.contains(&name) => (Down::InboxTried { is_down: false }, COMMIT, 0),
+            Up::TryInbox(_) if !self.services.is_empty() => {
+                (Down::NoSuchService { listed: Vec::new() }, Duration::ZERO, 0)
+            }
             Up::Feedback(feedback) => return self.feedback.push(feedback),
             Up::Contacts => (
                 Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),

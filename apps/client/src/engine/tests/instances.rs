@@ -8,8 +8,8 @@ use alibi_records::snapshot::{Entry, Kind};
 
 use super::TIMINGS;
 use super::sim::{ENDPOINT, Sim};
-use crate::Bureaus;
 use crate::turn::Turn;
+use crate::{Bureaus, Event};
 
 /// She has a stream at the first of two instances. The other's answers are made up.
 fn streaming() -> (Sim, [PublicKey; 2]) {
@@ -116,4 +116,26 @@ fn she_is_not_told_at_once_that_no_planner_answers_if_another_instance_may_reach
         sim.run(10 * super::LINK);
         assert_eq!(sim.history().get(&offer).is_none_or(|trip| trip.refused.is_none()), has_another);
     }
+}
+
+#[test]
+fn no_message_leaves_for_an_instance_with_thousands_of_services_that_lacks_its_own() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.bureau.services = (0..2000).map(|number| format!("service-{number}")).collect();
+    sim.run_s(1);
+    let keys = sim.list_sibling();
+    sim.run_beside(keys).services = (2000..4000).map(|number| format!("service-{number}")).collect();
+    for (number, place) in [(7, ENDPOINT), (2007, ENDPOINT + 1), (8, ENDPOINT)] {
+        sim.events.clear();
+        sim.offer_request(Request::Message { service: format!("service-{number}"), body: Vec::new() });
+        sim.run_s(1);
+        let sent_to = |(_, it): &(_, Event)| if let Event::Sent { instance, .. } = it { Some(*instance) } else { None };
+        assert_eq!(Vec::from_iter(sim.events.iter().filter_map(sent_to)), [sim.bureau.listed[place].key]);
+    }
+    let unlisted = sim.offer();
+    sim.run_s(1);
+    assert!(
+        sim.events.iter().any(|(_, it)| matches!(it, Event::Replied { tag, .. } if *tag == unlisted)),
+        "nobody says so"
+    );
 }

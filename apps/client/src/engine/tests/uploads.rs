@@ -6,7 +6,7 @@ use std::time::Duration;
 use alibi_proof::Timing;
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step, Token, UPLOAD_PORT};
 
-use super::sim::{LINK, Sim};
+use super::sim::{ENDPOINT, LINK, Sim};
 use super::{TIMINGS, working_with};
 use crate::Event;
 use crate::app::transfer::upload::FIRST_WAIT;
@@ -71,4 +71,27 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
         // Under echo, nothing leaves for an instance that gives no cue.
         assert!(timing == Timing::Echo || !lost.is_empty(), "seed {seed}");
     }
+}
+
+#[test]
+fn an_upload_leaves_an_instance_that_says_it_is_ailing_but_does_not_come_back_to_it() {
+    let (open, token) = (Step::Open { host: "inbox".into(), port: UPLOAD_PORT }, Token::default());
+    let bytes = vec![0; 2_000];
+    let piece =
+        Step::Exchange(Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 100 });
+    let mut sim = working_with(1, |_| {});
+    sim.bureau.answers_streams = true;
+    let keys = sim.list_sibling();
+    sim.run_beside(keys);
+    for (id, place, leaves) in [(1, ENDPOINT, true), (2, ENDPOINT + 1, false)] {
+        assert_eq!(persist(&mut sim, id, &open, 1), Reply::Opened(token));
+        let has_left = (0..90).any(|_| {
+            sim.run_s(1);
+            sim.core.prospects.ails(sim.bureau.listed[place].key, true, sim.now);
+            persist(&mut sim, id, &piece, 4) == Reply::Failed(Failure::StreamGone)
+        });
+        assert_eq!(has_left, leaves);
+        persist(&mut sim, id, &Step::Close { clean: false }, 1);
+    }
+    assert!(!sim.events.iter().any(|(_, event)| matches!(event, Event::Counted { .. })));
 }
