@@ -10,6 +10,7 @@ These came from reading 0.7.0, or were seen once.
 | `replies --accept-proved-content` passes after the log has overruled a verdict, or under never-twice | True by the code, and mended, with a unit test. |
 | A reply that does not fit leaves her disk full | Its part is removed when a write or the sync fails. No test fills a disk for it. |
 | `post` says that nothing was posted when only its last sync fails | The item is taken back then. No test fails that sync. |
+| `send-file` was still running 15 s after Ctrl-C | No bug, by the code. It sends no more, and waits up to 15 s for the log to save its last receipts and its count. Any command is ended after 25 s. |
 | With the log down, a resumed item shows no certificate | Mended with the certificates. |
 
 ## What a passphrase does not cover

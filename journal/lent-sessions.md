@@ -1,5 +1,7 @@
 # Lending a session to a command
 
+This was [taken out](bugs/restart-fails-confirmed-send.md) after 0.7.0.
+
 **Problem.** A new `send` takes three round trips: the opening, the message, and the claim. While `alibi app` runs, it should take two.
 
 The first guess was that the app need only keep a circuit warm. That gains nothing. The create already shares its round trip with the session's opening, and no payload may leave before the opening is saved.

@@ -13,14 +13,13 @@ The second fits best, since 16 audits shared a folder on an overloaded machine, 
 
 ## A session that a restart of her machine leaves without a count
 
-This is one matter in three forms: a crash within 10 s of a `send` by the app, a `send-file` that is killed before it sends and whose machine then restarts, and any attempt that is killed while it sends.
+This is one matter in two forms: a `send-file` that is killed before it sends and whose machine then restarts, and any attempt that is killed while it sends.
 
 Take two histories. In the first, her machine stops while the session is at rest. In the second, one more round trip leaves, a diversion swallows it, the machine stops, and its disk comes back as it was a moment earlier.
 No node has heard of that round trip, and her disk is the same in both. Whatever closes the first session closes the second, and hides an Unproved round trip. A home that was put back is an ordinary fault here, so no fix is possible.
 An attempt that is killed while it sends is the same, with no need for the old disk, since its last round trips are only in memory.
 
-The first form would go if every `send` closed its session before it exited. The next would then have to open another, which ends the promised `send` of two round trips.
-In all three the audit says what is true: that the session's last round trips may be missing.
+A third form, after a `send` by the app, is [mended](bugs/restart-fails-confirmed-send.md). In the other two, no command has exited 0, and the audit says what is true: that the session's last round trips may be missing.
 
 `send-file` once [exited 0 while its story's audit failed](an-opening-that-came-late.md), for a killed try whose opening came late. Her next command [closes such a session](counts-that-outlive-a-kill.md), so that is left only after a restart, as above.
 

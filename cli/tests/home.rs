@@ -307,3 +307,26 @@ fn the_doctor_tells_of_unsaved_receipts_that_a_stopped_command_holds() {
     drop(held);
     ana(&network, &["doctor", "--service", "echo"]).ok();
 }
+
+#[test]
+fn joining_leaves_an_editors_home_alone_and_hides_from_what_her_saved_policy_forbids() {
+    let mut network = Network::start();
+    network.add_editor("edna");
+    let invitation = network.invite("ana");
+    let refusal = |words: &[&str]| {
+        let is_silence = |ran: &Ran| ran.err.contains("try another") || ran.err.contains("try again");
+        eventually("a refusal", || Some(network.run(words)).filter(|ran| !is_silence(ran)).ok_or(()))
+    };
+    refusal(&["join", &invitation, "--home", "edna"]).fails(2, "such as an editor's");
+
+    eventually("she has joined", || {
+        Some(ana(&network, &["join", &invitation])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
+    ana(&network, &["settings", "--never", "FR"]).ok();
+    // Its volunteers are gone, and seem to be outside France, where the landmark is.
+    let mut later: alibi_protocol::Invitation = network.invite("Ana again").parse().unwrap();
+    later.contacts.volunteers.iter_mut().for_each(|(_, place)| *place = "52.5,13.4".parse().unwrap());
+    (0..VOLUNTEERS).for_each(|number| network.kill(&format!("volunteer-{number}")));
+    ana(&network, &["join", &later.to_string(), "--via-landmark"])
+        .fails(1, "every landmark that you know is in a region");
+}

@@ -9,6 +9,7 @@ import { attempt, chip, onSubmit, redraw } from "./view.js";
 const PART_BYTES = 4 << 20;
 /** A browser allows six connections. */
 const PARTS_AT_ONCE = 4;
+const MOST_NAMED = 20;
 
 const form = byId("compose", HTMLFormElement);
 const [story, message] = [byId("story", HTMLInputElement), byId("message", HTMLTextAreaElement)];
@@ -16,6 +17,8 @@ const [zone, sealing] = [byId("drop", HTMLElement), byId("sealing", HTMLProgress
 
 /** @type {Set<Found[]>} Each file or folder that she has added. */
 const attached = new Set();
+/** @type {Set<string>} The folders that she has been told seem empty, since she last posted. */
+const doubted = new Set();
 
 /** @param {import("./view.js").View} view @param {import("./view.js").Stored} home */
 export function showCompose(view, home) {
@@ -67,9 +70,10 @@ function draw() {
 /**
  * @param {FileSystemEntry} entry
  * @param {string} path
+ * @param {string[]} empty Gets the path of each folder that seems so.
  * @returns {Promise<Found[]>}
  */
-async function filesOf(entry, path) {
+async function filesOf(entry, path, empty) {
   // A browser gives no name in place of one that is not UTF-8.
   if (!entry.name) throw new Error();
   if (entry.isFile) {
@@ -83,8 +87,9 @@ async function filesOf(entry, path) {
   for (;;) {
     /** @type {FileSystemEntry[]} A reader gives only some at a time. */
     const some = await new Promise((read, failed) => reader.readEntries(read, failed));
+    if (!some.length && !all.length) empty.push(path);
     if (!some.length) return all.flat();
-    all.push(...(await Promise.all(some.map((inner) => filesOf(inner, `${path}/${inner.name}`)))));
+    all.push(...(await Promise.all(some.map((inner) => filesOf(inner, `${path}/${inner.name}`, empty)))));
   }
 }
 
@@ -92,8 +97,15 @@ async function filesOf(entry, path) {
 async function addDropped(entries) {
   const failures = [];
   for (const entry of entries) {
-    const files = await filesOf(entry, entry.name).catch(() => null);
-    if (files?.length) attached.add(files.sort((a, b) => (a.path < b.path ? -1 : 1)));
+    /** @type {string[]} A browser shows a folder that she may list but not enter as empty, so only she can tell. */
+    const empty = [];
+    const files = await filesOf(entry, entry.name, empty).catch(() => null);
+    if (files?.length && empty.some((path) => !doubted.has(path))) {
+      empty.sort().forEach((path) => doubted.add(path));
+      const named = empty.slice(0, MOST_NAMED).map((path) => `“${path}”`).join(", ");
+      const more = empty.length > MOST_NAMED ? ` and ${count(empty.length - MOST_NAMED, "other folder")}` : "";
+      failures.push(`“${entry.name}” was left out: your browser finds nothing in ${named}${more}. If that is right, drop it again. If not, you lack permission to enter there`);
+    } else if (files?.length) attached.add(files.sort((a, b) => (a.path < b.path ? -1 : 1)));
     else failures.push(`“${entry.name}” was left out: ${files ? "there is no file in it" : "not all of it can be read, or a name in it is not UTF-8. Pack it into an archive"}`);
   }
   draw();
@@ -146,6 +158,7 @@ async function post() {
   }
   message.value = "";
   attached.clear();
+  doubted.clear();
   draw();
 }
 

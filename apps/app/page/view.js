@@ -15,7 +15,7 @@ import { el } from "../../web/page/web.js";
  *            items: Posted[], fallen: Fallen[], replies: Reply[], unreadable: [string, string][], damaged: string[]}} Stored
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending
- * @typedef {{is_under_way: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
+ * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
  * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, sending: Sending | null, fetched: Posted[],
  *            sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
  */

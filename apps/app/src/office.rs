@@ -1,4 +1,4 @@
-//! What goes on by itself while her home is open: the outbox goes, replies come, and commands borrow circuits.
+//! What goes on by itself while her home is open: the outbox goes, replies come, and commands borrow her key.
 
 use std::time::{Duration, SystemTime};
 
@@ -37,7 +37,7 @@ pub struct Office {
 impl Office {
     pub fn new(reporter: Reporter, view: watch::Sender<View>, closing: CancellationToken) -> Self {
         let lender = Lender::bind(reporter.clone(), closing.clone());
-        let lender = lender.inspect_err(|why| tracing::warn!("commands cannot use this app's circuits: {why}"));
+        let lender = lender.inspect_err(|why| tracing::warn!("commands cannot get your key from this app: {why}"));
         let (postings, tend_now, ask_now, expect_replies) = Default::default();
         let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
         let office = Self { home, key, view, lender, closing, postings, tend_now, ask_now, expect_replies };
@@ -147,6 +147,7 @@ impl Office {
             let Ok(reporter) = self.reporter() else { continue };
             // Behind an upload its round trips may be late, so it then asks only as often as it must.
             let is_timely = self.view.borrow().sending.is_none() || due <= Instant::now();
+            let is_timely = is_timely && !self.view.borrow().asking.has_stopped;
             if is_asked || Mailbox::of(&reporter).expects_replies() && is_timely {
                 due = Instant::now() + LONGEST_WAIT - FIRST_WAIT;
                 self.collect(&reporter).await;
@@ -168,7 +169,9 @@ impl Office {
                     self.expect_replies.notify_one();
                 }
                 let passed_over = collected.passed_over.iter().map(|why| format!("{why:#}")).collect();
-                self.show(|view| view.asking.passed_over = passed_over);
+                self.show(|view| {
+                    (view.asking.passed_over, view.asking.has_stopped) = (passed_over, collected.has_stopped)
+                });
                 let tallies = collected.tallies.iter().chain(&collected.idle_tallies);
                 (collected.troubles.pop().or(collected.unjudged), tallies.map(|tally| tally.unproved.trips).sum())
             }

@@ -181,7 +181,7 @@ async fn find_hosts(door: State) -> Answer<()> {
     let office = door.office()?;
     blocking(move || {
         let reporter = office.reporter()?;
-        reporter.find_hosts(reporter.settings.hidden_from().as_ref()).map(|()| office.hurry())
+        reporter.find_hosts(Outbox::of(&reporter).hidden_from()?.as_ref()).map(|()| office.hurry())
     })
     .await
 }

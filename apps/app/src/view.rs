@@ -89,6 +89,8 @@ pub struct Sending {
 #[derive(Clone, Default, PartialEq, Serialize)]
 pub struct Asking {
     pub is_under_way: bool,
+    /// At her `--stop-after`, so the app asks no more by itself.
+    pub has_stopped: bool,
     pub passed_over: Vec<String>,
     /// When every bureau last answered, in milliseconds since 1970.
     pub answered_ms: Option<u64>,

@@ -1,4 +1,4 @@
-//! Waiting for the sessions that a reporter's app keeps open between her commands.
+//! Waiting for the sessions that a reporter's app of release 0.7.0 keeps open between her commands.
 //!
 //! Such a session could send at any moment, so only its count shows that no receipt is missing. That count comes soon.
 

@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Seek};
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::Hash;
 use alibi_parcel::{Draft, discard, ids_in};
@@ -33,6 +33,7 @@ const REMOVED: &str = "removed.json";
 const SINCE: &str = "since.json";
 /// Nothing tells an editor when a reporter has her reply.
 const KEPT_DAYS: u16 = 90;
+const TRIES_LAST: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Serialize, Deserialize)]
 struct Address {
@@ -63,8 +64,9 @@ impl Kept {
 
     /// Keeps the draft's parcel, unless an earlier try at the same `words` was never confirmed. It blocks.
     pub fn keep(desk: &Desk, draft: Draft, label: Label, item: ItemId, words: Hash) -> anyhow::Result<Self> {
-        let is_same = |kept: &Self| read_json(&kept.folder.join(UNCONFIRMED)).is_ok_and(|it| it == Some(words));
-        if let Some(earlier) = Self::all(desk)?.into_iter().flatten().find(|it| is_same(it) && it.parcel().is_ok()) {
+        if let Some(earlier) =
+            Self::all(desk)?.into_iter().flatten().find(|it| it.is_a_try_at(words) && it.parcel().is_ok())
+        {
             return Ok(earlier);
         }
         let (_, sha256) = measure(File::open(draft.path().join(PARCEL))?)?;
@@ -73,6 +75,12 @@ impl Kept {
         write_json(&draft.path().join(UNCONFIRMED), &words)?;
         File::create_new(draft.path().join(UNSTORED))?;
         Ok(Self { folder: draft.finish(&label.id.to_string())?, address })
+    }
+
+    /// The same words make a new reply once this one is known to have arrived, and she can hardly be trying it again.
+    fn is_a_try_at(&self, words: Hash) -> bool {
+        let is_old = self.written().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > TRIES_LAST));
+        !(is_old && self.was_stored()) && read_json(&self.folder.join(UNCONFIRMED)).is_ok_and(|it| it == Some(words))
     }
 
     pub fn label(&self) -> Label {
@@ -175,6 +183,19 @@ mod tests {
         let fetches = [[0, 1000], [1365, 1000], [1000, 1365], [1090, 1090], [1091, 1091]];
         assert_eq!(fetches.map(stays), [true, true, true, true, false]);
         assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn words_that_arrived_unconfirmed_long_ago_make_a_new_reply() {
+        let scratch = tempfile::tempdir().unwrap();
+        let kept = kept(&scratch);
+        write_json(&kept.folder.join(UNCONFIRMED), &Hash::ZERO).unwrap();
+        let address = File::create(kept.folder.join(ADDRESS)).unwrap();
+        assert!(kept.is_a_try_at(Hash::ZERO));
+        address.set_modified(SystemTime::now() - 2 * TRIES_LAST).unwrap();
+        assert!(!kept.is_a_try_at(Hash::ZERO));
+        File::create(kept.folder.join(UNSTORED)).unwrap();
+        assert!(kept.is_a_try_at(Hash::ZERO));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::bureau::Bureau;
 use crate::desk::{Connection, Record, newsroom};
 use crate::kept::{Kept, PARCEL, REPLIES};
 use crate::watch::unix_ms;
-use crate::{Desk, Item, Report};
+use crate::{Desk, Item, Report, Unreached};
 
 const REMOVED: &str = "a bureau has removed the reply on purpose";
 
@@ -75,23 +75,30 @@ impl Desk {
             let kept = Kept::keep(&desk, draft, label, id, words)?;
             kept.parcel().map(|parcel| (kept, parcel))
         };
-        let ((kept, parcel), mut failure) = (spawn_blocking(seal).await??, anyhow!("the network has no bureau"));
+        let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
         for bureau in at_or_else_all(bureau.unwrap_or(&item.bureau), &bureaus) {
-            let Err(why) = bureau.put(&item.story, kept.label(), Some(&parcel)).await else {
-                kept.note_confirmed(&bureau.name).context("the reply is stored, but your folder cannot note that")?;
-                return Ok(Replied { id: kept.label().id, bureau: bureau.name.clone(), item });
-            };
-            if is_removal(&why) {
-                kept.note_removed(&bureau.name)?;
-                return Err(why.context("your earlier try had arrived; if you send the same again, it is a new reply"));
+            match bureau.put(&item.story, kept.label(), Some(&parcel)).await {
+                Ok(()) => _ = stored_at.get_or_insert(bureau.name.clone()),
+                Err(why) if why.downcast_ref() == Some(&Unreached::Inbox(Failure::NoInbox)) => {}
+                Err(why) if is_removal(&why) => {
+                    kept.note_removed(&bureau.name)?;
+                    return Err(why.context("your earlier try had arrived; if you send the same again, it is a new reply"));
+                }
+                Err(why) => {
+                    failure = Some(why.context(format!(
+                        "the reply may have arrived, and if you send the same again she gets it once. The bureau {} has not \
+                         said that it has the reply",
+                        bureau.name
+                    )))
+                }
             }
-            failure = why.context(format!(
-                "the reply may have arrived, and if you send the same again she gets it once. The bureau {} has not said \
-                 that it has the reply",
-                bureau.name
-            ));
         }
-        Err(failure)
+        if let Some(why) = failure {
+            return Err(why);
+        }
+        let bureau = stored_at.ok_or(Failure::NoInbox).context("the reply was not sent")?;
+        kept.note_confirmed(&bureau).context("the reply is stored, but your folder cannot note that")?;
+        Ok(Replied { id: kept.label().id, bureau, item })
     }
 
     /// Her recent replies to an item, the oldest first.

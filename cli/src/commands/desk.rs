@@ -1,6 +1,10 @@
 //! `alibi desk`.
 
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Read;
 use std::io::{Write, stdout};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -129,6 +133,18 @@ fn runnable(path: &Path) -> Result<PathBuf, BadInput> {
     let about = path.metadata().map_err(blame)?;
     if !about.is_file() || about.mode() & 0o111 == 0 {
         return Err(files::blame(path, "it is not a program that can be run"));
+    }
+    let mut start = Vec::new();
+    // A program need not be readable.
+    File::open(path).and_then(|file| file.take(256).read_to_end(&mut start)).ok();
+    if let Some(line) = start.strip_prefix(b"#!").and_then(|rest| rest.split(|byte| *byte == b'\n').next()) {
+        if line.ends_with(b"\r") {
+            return Err(files::blame(path, "it cannot be run with Windows line endings; save it with Unix ones"));
+        }
+        let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty()).unwrap_or_default();
+        if !Path::new(OsStr::from_bytes(interpreter)).is_file() {
+            return Err(files::blame(path, "this machine lacks the program that its first line names"));
+        }
     }
     std::path::absolute(path).map_err(blame)
 }

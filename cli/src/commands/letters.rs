@@ -4,7 +4,7 @@ use std::io::{Read, stdin};
 use std::path::PathBuf;
 
 use alibi_base::{BadInput, Home};
-use alibi_parcel::{MAX_MESSAGE_BYTES, Sources};
+use alibi_parcel::{EMPTY_PIPE, MAX_MESSAGE_BYTES, Sources};
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::strays;
@@ -15,6 +15,9 @@ pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<S
     if message == Some("-") || message.is_none() && paths.is_empty() {
         bytes.clear();
         stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(BadInput::new)?;
+        if bytes.is_empty() && message.is_some() {
+            return Err(BadInput(format!("standard input: {EMPTY_PIPE}")));
+        }
     } else if strays::has_input_beside(paths, false).map_err(BadInput::new)? {
         return Err(BadInput::new(
             "the file on standard input would not be sent: give - as the message, or name that file beside the others",

@@ -47,6 +47,15 @@ pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInpu
         let is_json = ending(path).is_some_and(|ending| ending == "geojson" || ending == "json");
         as_policy(path, policy, |area| !path.is_dir() && (is_json || ending(area) == ending(path)))
     });
+    // A pattern such as `zones/*` may put other files between two areas.
+    let later_area = |(place, word): (usize, &std::ffi::OsString)| {
+        let area = ending(policy.area_in(&word.to_string_lossy())?);
+        let mut run =
+            arguments[place + 1..].iter().map_while(|word| paths.iter().find(|path| path.as_os_str() == word));
+        run.find(|path| !path.is_dir() && ending(path).is_some_and(|its| its == "geojson" || Some(its) == area))
+    };
+    let later_area = arguments.iter().enumerate().find_map(later_area);
+    let doubt = doubt.or(later_area.map(|path| format!("{path:?} may be another area's file")));
     let advice = "put an option's words in quotes, give each area its own --never-area, or put -- before what you send";
     doubt.map_or(Ok(()), |doubt| Err(BadInput(format!("{doubt}, and not something to send: {advice}"))))
 }

@@ -54,8 +54,19 @@ pub struct Browser {
 
 impl Browser {
     pub fn open(url: &str) -> Self {
+        Self::open_by(Command::new("sh"), url)
+    }
+
+    /// One that files' modes hold back, even if the test runs as root.
+    pub fn open_unprivileged(url: &str) -> Self {
+        let mut command = Command::new("setpriv");
+        command.args(geteuid().is_root().then_some("--bounding-set=-dac_override,-dac_read_search")).arg("sh");
+        Self::open_by(command, url)
+    }
+
+    /// The `command` runs a shell.
+    fn open_by(mut command: Command, url: &str) -> Self {
         let profile = tempfile::tempdir().unwrap();
-        let mut command = Command::new("sh");
         command.args(["-c", "exec chromium \"$@\" 3<&0 4>&1 >/dev/null 2>&1", "sh", "--remote-debugging-pipe"]);
         command.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]);
         command.args(["--disable-background-networking", "--disable-component-update"]);

@@ -58,6 +58,12 @@ async fn a_shift_reaches_its_own_editors_page_and_program_as_text_even_if_her_de
     page.shows("#watching", "Watching");
     assert_says(&room.alibi("desk app --home editor", 2), "served already");
     assert_says(&room.alibi("desk app --home editor --on-alert editor/network.toml", 2), "not a program");
+    for (script, words) in [("#!/bin/sh\r\ntrue\r\n", "Windows line endings"), ("#!/no/shell\n", "its first line")] {
+        let path = room.rig.path().join("unfit");
+        std::fs::write(&path, script).unwrap();
+        std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+        assert_says(&room.alibi("desk app --home editor --on-alert unfit", 2), words);
+    }
 
     shift(&room, STORY, 40_000).await;
     let alerts = alerts_until(&room, "editor", 40_000).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_log::calls::{AskScope, Refusal};
 use alibi_proof::{LEASE_MS, Reason};
-use alibi_records::receipts::Claim;
+use alibi_records::receipts::{Claim, FIRST_LENT_OPENING, Run};
 use serde_json::{Value, json};
 
 use super::*;
@@ -196,4 +196,25 @@ async fn a_label_in_another_case_under_which_nothing_was_sent_fails_no_audit() {
     for (other, code) in [("harbour", 0), ("Harbour", 0), ("HARBOUR", 1), ("quay", 1)] {
         room.alibi(&format!("audit --home editor --story harbour --story {other}"), code);
     }
+}
+
+/// An app of release 0.7.0 keeps such sessions open between her commands.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_waits_for_the_count_of_a_lent_session_although_others_keep_beginning() {
+    let room = Newsroom::start().await;
+    let lend = async || {
+        let mut reporter = room.reporter("story", never(&["RU"])).await;
+        let mut opening = reporter.open();
+        opening.run = Run::open(&reporter.identity, reporter.context().hash(), FIRST_LENT_OPENING);
+        room.save(&opening).await;
+        room.save(&reporter.run(room.snapshot, [true])).await;
+        reporter
+    };
+    let mut open = lend().await;
+    let mut audit = room.rig.command().args(["audit", "--home", "editor", "--story", "story"]).spawn().unwrap();
+    while audit.try_wait().unwrap().is_none() {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        room.save(&std::mem::replace(&mut open, lend().await).close()).await;
+    }
+    assert!(audit.wait().unwrap().success());
 }

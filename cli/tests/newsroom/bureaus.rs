@@ -6,7 +6,7 @@ use crate::Newsroom;
 use crate::common::own_ip;
 use crate::losses::add_endpoint;
 
-fn with_lyon() -> Newsroom {
+pub fn with_lyon() -> Newsroom {
     let (mut room, inbox) = (Newsroom::start(), format!("{}:7801", own_ip()));
     room.network.spawn("lyon", &["inbox", "--folder", "lyon", "--listen", &inbox]);
     add_endpoint(&mut room.network, "lyon", &format!("services.inbox.address = {inbox:?}"));
@@ -93,14 +93,49 @@ fn a_reply_from_a_bureau_that_she_never_posted_to_is_in_her_storys_audit() {
     room.run_until("audit --home nina --story asking --export asking.jsonl", |_| names_lyon());
 }
 
-#[test]
-fn no_bureau_in_a_forbidden_country_is_called_for_replies() {
-    let room = Newsroom::start();
+fn add_apia(room: &Newsroom) {
     let site =
         format!("steady = true\nname = 'apia'\naddress = {:?}\nplace = '-13.83,-171.76'", room.network.address(7401));
     fs::write(room.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.inbox.address = {:?}", room.inbox))
         .unwrap();
     room.run("admin add more.toml").ok();
+}
+
+#[test]
+fn no_bureau_in_a_forbidden_country_is_called_for_replies() {
+    let room = Newsroom::start();
+    add_apia(&room);
     // It does not run, so a call would show as a failure.
     assert_eq!(room.succeed("replies --home ana")["passed_over"], serde_json::json!([]));
+}
+
+#[test]
+fn a_reply_to_an_item_whose_bureau_has_left_is_confirmed_only_once_all_the_others_have_it() {
+    let (mut room, inbox) = (with_lyon(), format!("{}:7803", own_ip()));
+    room.network.spawn("nice", &["inbox", "--folder", "nice", "--listen", &inbox]);
+    add_endpoint(&mut room.network, "nice", &format!("services.inbox.address = {inbox:?}"));
+    let item = room.seal("--message news --bureau lyon");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.run("admin revoke lyon").ok();
+    room.reply(&item, "thanks");
+    assert!(["nice", "site"].iter().all(|stores| room.shows(stores, b"file-reply-")));
+}
+
+#[test]
+fn a_bureau_that_she_has_posted_to_and_now_forbids_is_named_and_not_called() {
+    let room = Newsroom::start();
+    room.seal("--message news");
+    room.tend_outbox();
+    let (list, path) = (room.path("ana/mailbox/bureaus.toml"), room.path("ana/contacts.toml"));
+    fs::write(&list, fs::read_to_string(&list).unwrap().replace("paris", "apia")).unwrap();
+    let mut contacts: toml::Table = alibi_base::files::read_toml(&path).unwrap();
+    let mut apia: alibi_protocol::Bureau = contacts["bureaus"][0].clone().try_into().unwrap();
+    (apia.name, apia.place.centre) = ("apia".into(), "-13.83,-171.76".parse().unwrap());
+    apia.peer.key = alibi_base::Identity::generate().public();
+    contacts["bureaus"].as_array_mut().unwrap().push(toml::Value::try_from(apia).unwrap());
+    alibi_base::files::write_toml(&path, &contacts).unwrap();
+    add_apia(&room);
+    let told = room.succeed("replies --home ana");
+    assert!(told["passed_over"][0].to_string().contains("apia is in a region that you forbid"), "{told}");
 }

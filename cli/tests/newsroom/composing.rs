@@ -137,3 +137,24 @@ fn replies_come_during_a_long_upload_and_the_next_item_says_why_it_waits() {
     ana.tab.shows("#items .behind", "another is being sent");
     ana.tab.shows("#replies", "thanks");
 }
+
+#[test]
+fn a_folder_is_refused_if_she_cannot_enter_a_part_of_it_but_goes_once_she_says_that_a_part_is_empty() {
+    let room = Newsroom::start();
+    for folder in ["leak/scans", "sound/empty"] {
+        fs::create_dir_all(room.path(folder)).unwrap();
+    }
+    ["leak/note", "leak/scans/1.pdf", "sound/note"].iter().for_each(|name| fs::write(room.path(name), name).unwrap());
+    let set_mode = |mode| {
+        fs::set_permissions(room.path("leak/scans"), std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap()
+    };
+    set_mode(0o644);
+    let mut app = crate::browser::Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
+    let mut tab = crate::browser::Browser::open_unprivileged(&app.url());
+    tab.drop_on("#drop", &[&room.path("leak"), &room.path("sound")]);
+    let told = tab.text("#attached:has(*), #compose [role=alert]:not(:empty)");
+    set_mode(0o755);
+    assert!(told.contains("“leak” was left out: your browser finds nothing in “leak/scans”"), "{told}");
+    tab.drop_on("#drop", &[&room.path("sound")]);
+    assert!(tab.text("#attached:has(*)").starts_with("sound · 1 file"));
+}

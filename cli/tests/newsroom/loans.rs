@@ -8,32 +8,14 @@ use serde_json::Value;
 
 use crate::browser::Running;
 use crate::common::{LOG_PORTS, Ran, eventually, own_ip};
-use crate::link::Link;
 use crate::{Newsroom, STORY};
 
 #[test]
-fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
-    let (room, dead) = (Newsroom::start(), Link::start());
-    let command = |line: &str| room.network.command(&Vec::from_iter(line.split(' ')));
-    let mut app = Running::start(&mut command("app --home ana --no-browser"));
-    app.url();
-    // Whatever such a command gets done, the app has carried.
-    dead.cut(true);
-    let cut_off = |line: &str| {
-        eventually(line, || {
-            match dead.attach(&mut command(&format!("{line} --home ana --json"))).output().unwrap().into() {
-                Ran { code: Some(0), out, .. } => Ok(serde_json::from_str::<Value>(&out).unwrap()),
-                other => Err(other),
-            }
-        })
-    };
-    let send = |options: &str| cut_off(&format!("send note {options}"))["receipt"].as_str().unwrap().to_owned();
-    let session = |options: &str| send(options).trim_end_matches(char::is_numeric).to_owned();
-    eventually("two sends share a session", || {
-        (session("--story one") == session("--story one")).then_some(()).ok_or(())
-    });
-    let sessions = Vec::from_iter((0..32).map(|story| session(&format!("--story s{story}"))));
-    assert_ne!(session("--story s0"), sessions[0], "the app keeps only a few open");
+fn commands_beside_the_app_go_on_their_own_terms_and_each_gets_its_count() {
+    let room = Newsroom::start();
+    let app = start_app(&room);
+    let succeed = |line: &str| room.succeed(&format!("{line} --home ana"));
+    let send = |options: &str| succeed(&format!("send note {options}"))["receipt"].as_str().unwrap().to_owned();
     let (by_story, by_policy) = (send("--story two"), send("--story one --never NZ"));
     room.run_until("send note --home ana --story one --never FR", |ran| ran.err.contains("nothing was sent"));
 
@@ -43,7 +25,7 @@ fn commands_use_the_apps_sessions_on_their_own_terms_and_each_gets_its_count() {
     assert_eq!(room.tend_outbox().len(), 2);
     assert_eq!(room.fetch_all("edna").len(), 2);
     room.run_until(&format!("desk reply --home edna {id} thanks"), |ran| ran.code == Some(0));
-    assert_eq!(cut_off("replies")["replies"][0]["reply"]["message"], "thanks");
+    assert_eq!(succeed("replies")["replies"][0]["reply"]["message"], "thanks");
 
     send("--story one");
     drop(app);
@@ -106,25 +88,6 @@ fn a_damaged_ledger_is_told_of_although_it_is_the_app_that_finds_it() {
     }
 }
 
-#[test]
-fn an_audit_gets_every_count_although_she_keeps_sending_by_her_app() {
-    let room = Newsroom::start();
-    let _app = start_app(&room);
-    let send = || room.run(&format!("send note --home ana --story {STORY}"));
-    send();
-    // A stall can keep a count back for longer than one audit waits.
-    eventually("an audit with every count", || {
-        let mut audit =
-            room.network.command(&["audit", "--home", "edna"]).stdout(std::process::Stdio::piped()).spawn().unwrap();
-        while audit.try_wait().unwrap().is_none() {
-            send();
-            std::thread::sleep(std::time::Duration::from_millis(500));
-        }
-        let told = String::from_utf8(audit.wait_with_output().unwrap().stdout).unwrap();
-        (told.contains("Proved") && !told.contains("no closing count")).then_some(()).ok_or(told)
-    });
-}
-
 fn start_app(room: &Newsroom) -> Running {
     let mut app = Running::start(&mut room.network.command(&["app", "--home", "ana", "--no-browser"]));
     app.url();
@@ -177,7 +140,7 @@ fn no_count_hides_a_send_that_was_in_flight_when_the_app_was_killed_even_if_her_
     mute.set_nonblocking(true).unwrap();
     let send = ["send", "second", "--home", "ana", "--story", STORY, "--service", "mute"];
     let (sending, _arrived) = start_until(&room, &send, |_| mute.accept().ok());
-    [app, sending].into_iter().for_each(kill);
+    [sending, app].into_iter().for_each(kill);
 
     std::fs::remove_dir_all(room.path("ana")).unwrap();
     std::fs::rename(room.path("copy"), room.path("ana")).unwrap();
@@ -186,23 +149,12 @@ fn no_count_hides_a_send_that_was_in_flight_when_the_app_was_killed_even_if_her_
     audit.fails(1, "no closing count");
 }
 
-#[test]
-fn an_audit_waits_for_the_count_of_a_session_that_the_app_keeps_open() {
-    let room = Newsroom::start();
-    let _app = start_app(&room);
-    room.succeed(&format!("send note --home ana --story {STORY}"));
-    let audit = room.run_until(&format!("audit --home edna --story {STORY}"), |ran| ran.out.contains("Proved"));
-    assert!(is_closed(&audit), "{audit:?}");
-}
-
-#[test]
-fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_command() {
-    let room = Newsroom::start();
+fn kill_a_file_as_its_session_opens(room: &Newsroom) {
     std::fs::write(room.path("note"), "news").unwrap();
     let signal_log = |signal| LOG_PORTS.map(|port| room.network.signal(&format!("log-{port}"), signal));
     signal_log(Signal::STOP);
     let send = ["send-file", "note", "--home", "ana", "--story", STORY];
-    let (sending, _) = start_until(&room, &send, |sending| {
+    let (sending, _) = start_until(room, &send, |sending| {
         let open = std::fs::read_dir(format!("/proc/{}/fd", sending.child.id())).ok()?.flatten();
         let mut files = open.filter_map(|it| it.path().read_link().ok());
         // The count is written in the turn in which the opening leaves.
@@ -212,7 +164,22 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_comma
     });
     kill(sending);
     signal_log(Signal::CONT);
+}
 
+#[test]
+fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_app() {
+    let room = Newsroom::start();
+    kill_a_file_as_its_session_opens(&room);
+    let _app = start_app(&room);
+    room.until(&format!("audit --home edna --story {STORY}"), |told| {
+        told["report"]["sessions"].as_u64() > Some(0) && told["report"]["faults"]["unclosed"].is_null()
+    });
+}
+
+#[test]
+fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_command() {
+    let room = Newsroom::start();
+    kill_a_file_as_its_session_opens(&room);
     room.succeed(&format!("send note --home ana --story {STORY}"));
     room.until(&format!("audit --home edna --story {STORY}"), |told| told["report"]["sessions"].as_u64() > Some(1));
     room.run_until(&format!("audit --home edna --story {STORY}"), is_closed);
@@ -220,24 +187,30 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_comma
 
 #[test]
 fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
-    let mut room = Newsroom::start();
-    let first = room.seal("-m one");
-    // No upload can end, so whoever begins one holds its item.
-    room.network.signal("inbox", Signal::STOP);
+    let room = Newsroom::start();
     let _app = start_app(&room);
     let outbox = room.path("ana/outbox");
-    let await_sending = |id: &str| {
-        let folder = std::fs::File::open(outbox.join(id)).unwrap();
+    let held = || {
+        // No upload can end, so whoever begins one holds its item.
+        room.network.signal("inbox", Signal::STOP);
+        let id = room.seal("-m one");
+        let folder = std::fs::File::open(outbox.join(&id)).unwrap();
         eventually("the app has it", || folder.try_lock().map(|()| folder.unlock()).err().ok_or(()));
+        id
     };
-    await_sending(&first);
-    room.network.spawn("redirect", &["outbox", "--home", "ana", "--resume", "--bureau", "any"]);
-    let entry = outbox.join(&first).join("entry.toml");
-    let is_redirected = || std::fs::read_to_string(&entry).unwrap().contains("bureau = \"any\"");
-    eventually("it is redirected", || is_redirected().then_some(()).ok_or(()));
-    room.network.kill("redirect");
-    await_sending(&first);
-    room.run(&format!("outbox --home ana --remove {first}")).ok();
+    // A stall can fail the sending that follows the change.
+    eventually("a change of bureau exits 0", || {
+        let (id, redirect) = (held(), ["outbox", "--home", "ana", "--resume", "--bureau", "any"]);
+        let mut redirecting = Running::start(&mut room.network.command(&redirect));
+        let entry = outbox.join(&id).join("entry.toml");
+        let is_redirected = || std::fs::read_to_string(&entry).unwrap().contains("bureau = \"any\"");
+        eventually("it is redirected", || is_redirected().then_some(()).ok_or(()));
+        room.network.signal("inbox", Signal::CONT);
+        let status = redirecting.child.wait().unwrap();
+        room.run(&format!("outbox --home ana --remove {id}")).ok();
+        status.success().then_some(()).ok_or(status)
+    });
+    room.run(&format!("outbox --home ana --remove {}", held())).ok();
     room.network.signal("inbox", Signal::CONT);
     let second = room.seal("-m two");
     assert_eq!(room.tend_outbox(), [&*second]);
@@ -246,8 +219,7 @@ fn the_outbox_can_be_changed_while_another_program_holds_its_items() {
 
 /// A home that has moved finds no standing count, as after a restart of the machine.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_session_at_rest_gets_its_count_after_her_machine_restarts() {
+fn a_send_that_exited_0_beside_the_app_has_its_count_after_her_machine_restarts() {
     let (room, mut stories) = (Newsroom::start(), 0..);
     room.network.add_editor("chief");
     let app = start_app(&room);
@@ -259,5 +231,17 @@ fn known_issue_a_session_at_rest_gets_its_count_after_her_machine_restarts() {
     std::fs::rename(room.path("ana"), room.path("restarted")).unwrap();
     room.succeed("doctor --home restarted");
     let told = room.until("audit --home chief", |told| told["error"].is_null());
+    assert!(told["report"]["faults"]["unclosed"].is_null(), "{told}");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_session_that_has_sent_nothing_gets_its_count_after_her_machine_restarts() {
+    let room = Newsroom::start();
+    kill_a_file_as_its_session_opens(&room);
+    std::fs::rename(room.path("ana"), room.path("restarted")).unwrap();
+    room.succeed(&format!("send note --home restarted --story {STORY}"));
+    let told =
+        room.until(&format!("audit --home edna --story {STORY}"), |told| told["report"]["sessions"].as_u64() > Some(1));
     assert!(told["report"]["faults"]["unclosed"].is_null(), "a known issue");
 }

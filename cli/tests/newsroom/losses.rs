@@ -117,11 +117,13 @@ fn lose_a_resealed_item(is_fetched_first: bool) {
 }
 
 pub fn add_endpoint(network: &mut Network, name: &str, service: &str) {
-    let site = format!("steady = true\nname = {name:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7401));
+    let before = network.names().iter().filter(|name| name.starts_with("endpoint-")).count() as u16;
+    let site =
+        format!("steady = true\nname = {name:?}\naddress = {:?}\nplace = {PLACE:?}", network.address(7400 + before));
     fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\n{service}")).unwrap();
     let told = network.run(&["admin", "add", "more.toml"]).ok();
     network.start_listed(&told);
-    network.await_status("2 endpoints");
+    network.await_status(&format!("{} endpoints", before + 1));
 }
 
 #[test]
@@ -158,6 +160,10 @@ fn a_reply_that_is_damaged_in_her_home_is_fetched_again_or_is_said_to_be_lost() 
     damage(&kept);
     room.succeed("replies --home ana --out answers");
     assert!(fs::read(room.path(&format!("answers/{id}/files/map"))).unwrap() == map);
+
+    // Each read of this fails, as on a bad sector.
+    fs::remove_file(&kept).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", &kept)).unwrap();
+    assert_eq!(room.replies(), ["thanks"]);
 
     fs::write(kept, "").unwrap();
     room.network.kill("inbox");

@@ -4,6 +4,7 @@
 mod browser;
 mod bureaus;
 mod certificates;
+mod collecting;
 #[path = "../common/mod.rs"]
 mod common;
 mod composing;

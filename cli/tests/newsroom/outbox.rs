@@ -149,3 +149,50 @@ fn a_post_with_no_answer_keeps_the_outbox_watchful_and_may_have_arrived() {
     room.network.signal("post", rustix::process::Signal::INT);
     room.network.await_log("post", "the item may have arrived");
 }
+
+#[test]
+fn an_outbox_that_runs_on_goes_by_her_home_as_it_is_now() {
+    let mut room = Newsroom::start();
+    let (path, stranger) = (room.path("ana/network.toml"), alibi_base::Identity::generate().public());
+    let present: alibi_records::Network = alibi_base::files::read_toml(&path).unwrap();
+    let outdated = alibi_records::Network { snapshot_keys: vec![stranger], ..present.clone() };
+    alibi_base::files::write_toml(&path, &outdated).unwrap();
+    room.seal("--message news");
+    room.network.spawn("outbox", &["outbox", "--home", "ana", "--watch"]);
+    room.network.await_log("outbox", "Waiting with");
+    alibi_base::files::write_toml(&path, &present).unwrap();
+    room.network.await_log("outbox", "Stored");
+}
+
+#[test]
+fn a_search_for_hosts_hides_from_what_any_waiting_item_forbids() {
+    let room = Newsroom::start();
+    room.seal("--message news --never NZ");
+    let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let never = Outbox::of(&ana).hidden_from().unwrap().unwrap().policy.never;
+    assert_eq!(never, ["NZ", crate::common::FAR].map(|code| code.parse().unwrap()).into());
+}
+
+#[test]
+fn an_item_that_waits_for_long_does_not_use_up_the_attempts_that_can_be_counted() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.run("admin stories edna --story sport").ok();
+    (0..20).for_each(|_| drop(room.run_until("outbox --home ana", |ran| ran.err.contains("has no editor"))));
+    room.run(&format!("admin stories edna --story {STORY}")).ok();
+    assert_eq!(room.tend_outbox(), [item]);
+    let attempts = |told: &serde_json::Value| told["items"][0]["facts"]["attempts"]["sessions"].as_u64();
+    let told = room.until("desk fetch --home edna --out edna-items", |told| attempts(told).is_some());
+    assert!(attempts(&told) <= Some(20), "{told}");
+}
+
+#[test]
+fn nothing_is_posted_without_a_message_that_was_to_come_or_with_an_area_that_was_to_be_avoided() {
+    let room = Newsroom::start();
+    let area = r#"{"type": "Polygon", "coordinates": [[[170, -45], [173, -45], [173, -43], [170, -45]]]}"#;
+    ["a.geojson", "a.qmd", "b.geojson"].iter().for_each(|name| fs::write(room.path(name), area).unwrap());
+    let post = |words| room.run(&format!("post --home ana --story {STORY} --later {words}"));
+    post("-m - a.qmd").fails(2, "nothing came from it");
+    post("--never-area a.geojson a.qmd b.geojson").fails(2, "may be another area's file");
+    post("--never-area a.geojson a.qmd -- b.geojson").ok();
+}

@@ -96,6 +96,7 @@ impl Services {
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
         match timeout(REPLY_TIMEOUT, call(name, &listed.service, body)).await.or(Err(Failure::NoReply))? {
             reply if !listed.service.is_inbox(name) => reply,
+            Ok(reply) if body.is_empty() && reply == alibi_protocol::service::INBOX_IS_WELL.as_bytes() => Ok(reply),
             Ok(reply) => self.stored.note_reply(&reply).await.map(|()| reply),
             // She would take it for delivery.
             Err(Failure::ReplyTooLarge) => Err(Failure::NotTheInbox),

@@ -113,11 +113,6 @@ pub const TARGETS: &[Target] = &[
         run: mail::reply,
         seeds: || vec![b"{\"message\":\"a\",\"files\":[[\"..b\",1],[\"c\",2]]}\n123".into()],
     },
-    Target {
-        name: "loan",
-        run: alibi_client::loan::reads_as_message,
-        seeds: || vec![vec![0], vec![1, 1, b'a'], vec![2, 9]],
-    },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
     Target {

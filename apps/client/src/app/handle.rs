@@ -35,14 +35,6 @@ pub struct Client {
     bells: broadcast::Sender<u64>,
 }
 
-/// The other ends of a [`Client`]'s channels, for whatever runs it.
-pub(super) struct Tellers {
-    pub status: watch::Sender<Status>,
-    pub flow: watch::Sender<Flow>,
-    pub last_sent: watch::Sender<Option<(String, SessionId)>>,
-    pub bells: broadcast::Sender<u64>,
-}
-
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Status {
     Starting,
@@ -81,12 +73,12 @@ pub enum NoReply {
     Lost,
 }
 
-pub(super) struct Waiters {
-    pub reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
-    pub verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
-    pub saved: oneshot::Sender<(ClaimId, Verdict)>,
+struct Waiters {
+    reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
+    verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
+    saved: oneshot::Sender<(ClaimId, Verdict)>,
     /// Whether a Proved verdict waits for its claim to be kept.
-    pub is_careful: bool,
+    is_careful: bool,
     /// One that does, with its claim and its times.
     proved: Option<(ClaimId, Verdict, Option<Timings>)>,
     /// The attempts that are yet to be refused or saved.
@@ -130,11 +122,10 @@ impl Waiters {
     }
 }
 
-pub(super) enum Order {
+enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
     Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
-    AwaitReceipts(oneshot::Sender<()>),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -152,10 +143,6 @@ impl Client {
     /// Neither stores anything.
     pub fn examine(reporter: &Reporter, profile: Profile, service: &str) -> anyhow::Result<Self> {
         Self::start_with(reporter, profile, |driver, id| driver.examine(id, service.to_owned()))
-    }
-
-    pub(super) fn start_to_lend(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
-        Self::start_with(reporter, profile, Driver::lend)
     }
 
     fn start_with(
@@ -177,10 +164,18 @@ impl Client {
         let (orders, inbox) = mpsc::channel();
         let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
         set_up(&mut driver, id);
-        let (client, Tellers { status: told, flow: flows, last_sent: sent_to, bells }) = Self::over(move |order| {
-            orders.send(order).ok();
-            waker.wake();
-        });
+        let (told, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
+        let (flows, sent_to) = (watch::Sender::default(), watch::Sender::default());
+        let client = Self {
+            orders: Arc::new(move |order| {
+                orders.send(order).ok();
+                waker.wake();
+            }),
+            status: told.subscribe(),
+            flow: flows.subscribe(),
+            last_sent: sent_to.subscribe(),
+            bells: bells.clone(),
+        };
         let (town_due, waiters, attempts) = Default::default();
         let worker = Worker { flows, town, town_due, sent_to, driver, id, waiters, attempts, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
@@ -190,13 +185,15 @@ impl Client {
         Ok(client)
     }
 
-    /// A client whose orders go to `orders`, which is dropped with its last clone.
-    pub(super) fn over(orders: impl Fn(Order) + Send + Sync + 'static) -> (Self, Tellers) {
-        let (status, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
-        let tellers = Tellers { status, flow: Default::default(), last_sent: Default::default(), bells: bells.clone() };
-        let (status, flow, last_sent) =
-            (tellers.status.subscribe(), tellers.flow.subscribe(), tellers.last_sent.subscribe());
-        (Self { orders: Arc::new(orders), status, flow, last_sent, bells }, tellers)
+    #[cfg(test)]
+    pub(crate) fn answering(answer: impl Fn(Request) -> Result<Reply, NoReply> + Send + Sync + 'static) -> Self {
+        let orders = Arc::new(move |order| {
+            if let Order::Offer(request, Waiters { reply: Some(reply), .. }) = order {
+                reply.send(answer(request)).ok();
+            }
+        });
+        let (flow, last_sent) = (watch::channel(Flow::default()).1, watch::channel(None).1);
+        Self { orders, status: watch::channel(Status::Starting).1, flow, last_sent, bells: broadcast::Sender::new(1) }
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -209,7 +206,7 @@ impl Client {
         self.offer(request, false)
     }
 
-    pub(super) fn offer(&self, request: Request, is_careful: bool) -> Trip {
+    fn offer(&self, request: Request, is_careful: bool) -> Trip {
         let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
         let waiters = Waiters {
             reply: Some(reply.0),
@@ -273,13 +270,6 @@ impl Client {
     /// Takes no more round trips. The session's count then goes to the log together with its last claims.
     pub fn finish(&self) {
         self.order(Order::Close);
-    }
-
-    /// Its claims go as after [`Self::finish`], but its session stays open. Once they are saved, its count outlives a kill.
-    pub(super) async fn await_receipts(&self) {
-        let (obey, obeyed) = oneshot::channel();
-        self.order(Order::AwaitReceipts(obey));
-        obeyed.await.ok();
     }
 
     /// No round trip that has not left yet ever does, unless it closes a stream.
@@ -361,10 +351,6 @@ impl Worker {
                     Ok(Order::Attempts(known, answer)) => {
                         self.attempts = Some(answer);
                         self.driver.seek_attempts(self.id, known);
-                    }
-                    Ok(Order::AwaitReceipts(obeyed)) => {
-                        self.driver.await_receipts(self.id);
-                        obeyed.send(()).ok();
                     }
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),

@@ -61,10 +61,21 @@ fn take_new(home: &Home) -> anyhow::Result<File> {
 
 fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
-    if !home.identity_path().exists() {
+    let had_key = home.identity_path().exists();
+    if !had_key {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
+    // A join writes that file only once its key is enrolled.
+    if home.network_path().exists() && had_key {
+        match knock(&invitation.contacts, hidden_from, &invitation.network.snapshot_keys, identity.clone(), None)? {
+            Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => {
+                let why = "this home has a key that is no reporter's, such as an editor's; give another with --home";
+                return Err(files::blame(home.path(), why).into());
+            }
+            called => called?,
+        }
+    }
     redeem(&identity, invitation, &invitation.contacts, hidden_from, &invitation.network.snapshot_keys)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;

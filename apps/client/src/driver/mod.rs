@@ -286,11 +286,6 @@ impl Driver {
         self.order(client, Core::withdraw);
     }
 
-    /// See [`Core::lend`].
-    pub(crate) fn lend(&mut self, client: ClientId) {
-        self.seats[client.0 as usize].core.lend();
-    }
-
     pub fn await_receipts(&mut self, client: ClientId) {
         self.order(client, |core, _, _| core.await_receipts());
     }

@@ -46,17 +46,12 @@ impl Core {
         }
     }
 
-    /// Has its sessions say that her app lends them. Call it before its first turn.
-    pub(crate) fn lend(&mut self) {
-        self.is_lent = true;
-    }
-
     /// Whether [`Self::transmit`] could hand out payload.
     pub(crate) fn may_transmit_payload(&self) -> bool {
         self.circuits.have_flights()
     }
 
-    /// The next round trip of an open session that has sent nothing yet, or whose command has ended.
+    /// The next round trip of an open session that has sent nothing yet, or whose command waits only for the log.
     pub(crate) fn pause_before(&self) -> Option<ClaimId> {
         self.session.as_ref()?.next().filter(|next| next.seq == 0 || self.offers.are_awaited)
     }

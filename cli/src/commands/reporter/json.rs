@@ -27,6 +27,10 @@ impl Json {
         self.fields.lock().extend(fields.as_object().expect("fields come in an object").clone());
     }
 
+    pub fn get(&self, name: &str) -> Option<Value> {
+        self.fields.lock().get(name).cloned()
+    }
+
     pub fn says(&self, name: &str, word: impl Into<Value>) -> bool {
         self.fields.lock().get(name).is_some_and(|value| *value == word.into())
     }

@@ -182,7 +182,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     }
     let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
-    passed_over.iter().for_each(|why| eprintln!("Passed over, since your home knows of no item there: {why}"));
+    passed_over.iter().for_each(|why| eprintln!("Passed over: {why}"));
     collected.unjudged.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     tell_fallen(&reporter, &asked.json)?;
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
@@ -288,9 +288,7 @@ impl<'a> Terminal<'a> {
 
 impl Host for Terminal<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
-        let reach = async |reporter: &Reporter, profile| {
-            running::reach(Client::borrow_or_start(reporter, profile).await?).await
-        };
+        let reach = async |reporter: &Reporter, profile| running::reach(Client::start(reporter, profile)?).await;
         // Once one bureau has answered, another's silence is no reason to show a landmark her address.
         let (line, _) = match self.has_connected.get() {
             true => reach(reporter, profile).await?,

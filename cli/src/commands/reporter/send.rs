@@ -65,10 +65,13 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
             eprintln!("That instance cannot reach its inbox; trying another.");
             tokio::time::sleep(UNTIL_AILING).await;
             if !crate::signals::has_come().load(std::sync::atomic::Ordering::SeqCst) {
+                let receipt = asked.json.get("receipt");
                 asked.json.note(json!({ "verdict": null, "saved": false, "receipt": null }));
                 let again = send(reporter, profile.clone(), request.clone(), &asked.json).await;
                 match asked.json.says("delivery", "not_sent") {
-                    true => asked.json.note(json!({ "delivery": "not_delivered" })),
+                    true => asked.json.note(
+                        json!({ "delivery": "not_delivered", "verdict": "proved", "saved": true, "receipt": receipt }),
+                    ),
                     false => outcome = again,
                 }
             }
@@ -87,7 +90,11 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
 
 async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Json) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
-    let (has_choice, client) = (!profile.bureaus.is_one(), Client::borrow_or_start(reporter, profile).await?);
+    let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
+    // Her app may have been the first to find it.
+    if alibi_client::loan::is_lending(&reporter.home) {
+        reporter.damage().iter().for_each(|notice| tracing::warn!("{notice}"));
+    }
     client.hush_when(crate::signals::has_come());
     let trip = client.round_trip(request);
     client.finish();

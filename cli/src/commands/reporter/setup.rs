@@ -99,9 +99,11 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
     let mut joined = alibi_client::join_with(home.clone(), key.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
+        let saved =
+            if was_in_use { Reporter::open_with(home.clone(), key.clone())?.settings } else { Settings::default() };
         invitation.contacts = alibi_client::find_hosts(
             &invitation.contacts,
-            settings.hidden_from().as_ref(),
+            change(&saved)?.hidden_from().as_ref(),
             &invitation.network.snapshot_keys,
         )?;
         joined = alibi_client::join_with(home, key, &invitation, change, set_up);

@@ -17,7 +17,7 @@ pub const UNKNOWN_COUNT: u64 = u64::MAX;
 /// Payload leaves only this long after a saved opening was signed. So a session that sent anything on some day has a
 /// record of that day or the one before, whatever became of its client.
 pub const OPENING_LASTS: Duration = Duration::from_secs(24 * 3600);
-/// How long a reporter's app keeps a session open for her next command.
+/// How long a reporter's app of release 0.7.0 keeps a session open for her next command.
 pub const LENT_FOR: Duration = Duration::from_secs(10);
 /// Such a session numbers its openings from here, so an audit knows that its count is worth waiting for.
 pub const FIRST_LENT_OPENING: u32 = 1 << 31;

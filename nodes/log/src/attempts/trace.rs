@@ -225,6 +225,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_item_with_over_a_thousand_sound_attempts_is_proved() {
+        let mut all = Trace::default();
+        for session in (0..=MOST_ATTEMPTS as u128).map(|number| SessionId(number.to_le_bytes())) {
+            if all.admits(session) {
+                all.take(session, &Body::Close { count: 0 }, &[]);
+            }
+        }
+        assert!(all.total().content().is_proved(), "a known issue");
+    }
+
+    #[test]
     fn no_reporter_can_make_a_trace_outgrow_its_reply_or_pass_for_whole_when_it_is_cut() {
         let mut trace = trace((0..MOST_RANGES as u64).map(|number| (u64::MAX - 2 * number, false)), None);
         assert!(trace.is_partial);

@@ -5,20 +5,21 @@
 //! to which she can prove no way.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 
-use alibi_base::files;
 use alibi_parcel::{Unopened, make_folder};
 use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
 use alibi_protocol::service::Failure;
 use alibi_stream::StreamError;
 use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
+use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
 use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
@@ -27,6 +28,7 @@ use crate::{Bureaus, Profile, Refusal, Settings};
 
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
 const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
 
 #[derive(Debug, Default)]
@@ -38,12 +40,14 @@ pub struct Collected {
     pub idle_tallies: Vec<Tally>,
     /// Whether that dropping may not have kept an Unproved round trip from exposing something.
     pub may_be_exposed: bool,
+    /// Whether a session reached her `--stop-after`, so that no other began.
+    pub has_stopped: bool,
     pub asked: Vec<String>,
     /// Why there may be more.
     pub troubles: Vec<anyhow::Error>,
     /// Why it is not known whether a disowned anchor timed an item that an editor has.
     pub unjudged: Option<anyhow::Error>,
-    /// Why each other bureau is of no use to her, at which she has no reason to expect a reply.
+    /// Why each other bureau is of no use to her.
     pub passed_over: Vec<anyhow::Error>,
     roster: Option<roster::Roster>,
     /// The bureaus at which she has reason to expect a reply, or which have listed one that she lacks.
@@ -83,15 +87,16 @@ impl Mailbox<'_> {
             expected = names.iter().cloned().collect();
         }
         make_folder(&self.folder)?;
-        let lock = self.folder.join("collecting.lock");
-        let (_alone, mut collected) = (spawn_blocking(move || files::take_turn(&lock)).await??, Collected::default());
+        let (known, mut collected) = (roster::Roster::known_to(self.reporter)?, Collected::default());
+        let forbidden =
+            Vec::from_iter(expected.extract_if(.., |name| asks_all && known.forbids(name, &profile.policy)));
         self.note_damaged_covers()?;
 
         let (mut due, mut failed) = (VecDeque::from(expected.clone()), Vec::new());
         let mut has_rest = asks_all;
         collected.expected.clone_from(&expected);
         loop {
-            while let Some(name) = due.pop_front() {
+            while let Some(name) = due.pop_front().filter(|_| !collected.has_stopped) {
                 if asks_all && collected.has_left(&name) {
                     continue;
                 }
@@ -105,14 +110,17 @@ impl Mailbox<'_> {
                         .keep_collecting(Profile { story: None, ..profile.clone() }, Errand::Look, &mut collected, host)
                         .await;
                 }
-                if !looks_first || collected.expected.contains(&name) {
+                if !looks_first || collected.expected.contains(&name) && !collected.has_stopped {
                     outcome = self.keep_collecting(profile, Errand::Fetch, &mut collected, host).await;
                 }
                 failed.extend(outcome.err().map(|why| (name, why)));
             }
             // What keeps her from each of her own bureaus, such as being offline, would keep her from the rest.
             let is_cut_off = !failed.is_empty() && failed.len() == expected.len();
-            if !std::mem::take(&mut has_rest) || is_cut_off && failed.iter().all(|(_, why)| is_her_own(why)) {
+            if !std::mem::take(&mut has_rest)
+                || collected.has_stopped
+                || is_cut_off && failed.iter().all(|(_, why)| is_her_own(why))
+            {
                 break;
             }
             if collected.roster.is_none() {
@@ -138,12 +146,24 @@ impl Mailbox<'_> {
                 }
             }
         }
+        for name in
+            forbidden.iter().filter(|name| collected.roster.as_ref().is_none_or(|it| it.forbids(name, &profile.policy)))
+        {
+            collected.passed_over.push(anyhow!(
+                "the bureau {name} is in a region that you forbid, so a reply that waits there cannot come; its editor can \
+                 give it again with --bureau"
+            ));
+        }
         for id in self.damaged()? {
             let mark = self.damage_mark(id);
             let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
         }
-        if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings) {
+        if collected.has_stopped {
+            collected
+                .troubles
+                .push(anyhow!("the asking has stopped at your --stop-after, and goes on only when you ask again"));
+        } else if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings) {
             collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
         }
         Ok(collected)
@@ -159,7 +179,9 @@ impl Mailbox<'_> {
     ) -> anyhow::Result<()> {
         for wait_ms in INBOX_WAITS_MS {
             match self.collect_by(profile.clone(), errand, collected, host).await {
-                Err(why) if is_broken_off(&why) => pause(host, Duration::from_millis(wait_ms)).await?,
+                Err(why) if is_broken_off(&why) && !collected.has_stopped => {
+                    pause(host, Duration::from_millis(wait_ms)).await?
+                }
                 outcome => return outcome,
             }
         }
@@ -174,7 +196,7 @@ impl Mailbox<'_> {
         host: &impl Host,
     ) -> anyhow::Result<()> {
         let (never_twice, lacks_roster) = (profile.policy.never_twice, collected.roster.is_none());
-        let name = profile.bureaus.to_string();
+        let (name, stop_after) = (profile.bureaus.to_string(), profile.stop_after);
         let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
         let talk = async |counter: &mut Counter| {
             let mut all = counter.list(Search::Mailbox(self.key())).await?;
@@ -183,6 +205,15 @@ impl Mailbox<'_> {
                 collected.expected.push(name.clone());
                 if errand == Errand::Look {
                     break;
+                }
+                let Some(_turn) = self.take_turn(held.label.id).await? else {
+                    let id = held.label.id;
+                    collected.troubles.push(anyhow!("your app or another command is still fetching the reply {id}"));
+                    continue;
+                };
+                if !self.lacks(held.label.id) {
+                    collected.new.push(held.label.id);
+                    continue;
                 }
                 let mut opened = self.download(counter, held).await?;
                 if matches!(opened, Err(Unopened::Damaged)) {
@@ -208,6 +239,7 @@ impl Mailbox<'_> {
         let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(&line, talk)) }).await;
         line.client().hush();
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+        collected.has_stopped |= stop_after.is_some_and(|most| tally.unproved.trips >= most.into());
         if !collected.expected.contains(&name) && !collected.expected.is_empty() {
             collected.idle_tallies.push(tally);
             return outcome.map(drop);
@@ -215,6 +247,20 @@ impl Mailbox<'_> {
         collected.may_be_exposed |= may_expose(&tally, never_twice);
         collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))
+    }
+
+    /// `None` if another program goes on fetching that reply.
+    async fn take_turn(&self, id: ItemId) -> anyhow::Result<Option<File>> {
+        let lock =
+            File::options().append(true).create(true).mode(0o600).open(self.folder.join(format!("{id}.lock")))?;
+        let give_up = Instant::now() + TURN_PATIENCE;
+        while Instant::now() < give_up {
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => sleep(TURN_POLL).await,
+                taken => return Ok(taken.map(|()| Some(lock))?),
+            }
+        }
+        Ok(None)
     }
 
     /// Goes on from what an earlier command fetched, and keeps the reply only if all of it opens.

@@ -32,6 +32,8 @@ const ENTRY: &str = "entry.toml";
 const OWN_COVER: &str = "own.sealed";
 /// It is there once the parcel that was stored is not known to have left damaged.
 const CHECKED: &str = "checked";
+/// It has a byte for each attempt.
+const ATTEMPTS: &str = "attempts";
 /// A lock on this file asks whoever is sending the item to let go of it.
 const WANTED: &str = "wanted";
 /// How often a program looks whether another wants an item, or has let go of it.
@@ -285,6 +287,16 @@ impl Entry {
     fn has_sound_cover(&self, reporter: &Reporter) -> bool {
         let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
         matches!(opened, Ok(Err(Unopened::NotYours)))
+    }
+
+    /// No verdict rests on this, and it may be too low.
+    pub fn attempts(&self) -> u64 {
+        self.folder.join(ATTEMPTS).metadata().map_or(0, |about| about.len())
+    }
+
+    pub fn note_attempt(&self) {
+        let file = File::options().append(true).create(true).mode(0o600).open(self.folder.join(ATTEMPTS));
+        file.and_then(|mut file| file.write_all(b"\n")).ok();
     }
 
     pub fn is_checked(&self) -> bool {

@@ -139,7 +139,7 @@ impl<'a> Mailbox<'a> {
             match open(&self.path_of(id), id, self.reporter) {
                 Ok((_, reply)) => replies.push(reply),
                 Err(Unopened::Damaged) => fs::rename(self.path_of(id), self.damage_mark(id))?,
-                Err(why) => return Err(why).with_context(|| self.path_of(id).display().to_string()),
+                Err(_) => _ = self.read(id, |_| Ok(())),
             }
         }
         replies.sort_by_key(|reply| (reply.written_ms, reply.id));
@@ -157,10 +157,11 @@ impl<'a> Mailbox<'a> {
         Ok(folder)
     }
 
-    /// Whatever finds a reply damaged has it fetched again.
+    /// Whatever finds a reply damaged or unreadable has it fetched again.
     fn read(&self, id: ItemId, read: impl FnOnce(&mut Parcel<File>) -> Result<(), Unopened>) -> Result<(), Unopened> {
         let outcome = self.parcel(id).and_then(|mut parcel| read(&mut parcel));
-        if matches!(outcome, Err(Unopened::Damaged)) {
+        // The failure may have been of where it was being written to.
+        if outcome.is_err() && self.path_of(id).exists() && self.parcel(id).and_then(|mut it| it.check()).is_err() {
             File::create(self.damage_mark(id))?;
         }
         outcome

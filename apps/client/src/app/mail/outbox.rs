@@ -16,9 +16,9 @@ use tokio::task::spawn_blocking;
 use super::asking::{CLOSE_PATIENCE, Counter, Unjudged, disowned, is_cleared, masthead};
 use super::entry::{self, Entry, TURN_POLL};
 use super::sending::{Attempt, Wanted};
-use super::{Facts, Fetched, Host, Interrupted, Item, News, State, Stuck, pause, roster, unless_stopped};
+use super::{Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, unless_stopped};
 use crate::transfer::Line;
-use crate::{Bureaus, Profile, Refusal, Reporter, Settings};
+use crate::{Bureaus, Hiding, Profile, Refusal, Reporter, Settings};
 
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -85,6 +85,20 @@ impl<'a> Outbox<'a> {
         Ok(listing)
     }
 
+    /// All that her usual policy forbids, and all that any item's does.
+    pub fn hidden_from(&self) -> anyhow::Result<Option<Hiding>> {
+        let mut hiding = Mailbox::of(self.reporter).settings()?.hidden_from();
+        if let Some(Hiding { policy, .. }) = &mut hiding {
+            for own in self.list()?.items.iter().filter_map(Item::policy) {
+                policy.never.extend(&own.never);
+                policy.areas.retain(|area| !own.areas.contains(area));
+                policy.areas.extend(&own.areas);
+            }
+            policy.check().context("your policy and those of your items are too large together")?;
+        }
+        Ok(hiding)
+    }
+
     /// From inside the item's seal.
     pub fn message(&self, id: ItemId) -> anyhow::Result<String> {
         Ok(entry::contents(&self.folder.join(id.to_string()), self.reporter)?.message)
@@ -146,7 +160,7 @@ impl<'a> Outbox<'a> {
                 State::Stopped => return Err(Stuck::Stopped.into()),
                 State::Waiting { .. } => {}
             }
-            let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
             let sent = async {
                 let (line, profile) = attempt.connect().await?;
                 attempt.send(line, profile).await
@@ -208,6 +222,14 @@ impl<'a> Outbox<'a> {
         }
     }
 
+    /// An outbox may run for days, so each session starts from her home as it is then. One that cannot be read gives no consent.
+    fn reporter_now(&self) -> Reporter {
+        Reporter::open_with(self.reporter.home.clone(), Some(self.reporter.identity.clone())).unwrap_or_else(|_| {
+            let settings = Settings { steady: None, start_anywhere: None, ..self.reporter.settings.clone() };
+            Reporter { settings, ..self.reporter.clone() }
+        })
+    }
+
     /// `None` if it has left the outbox, or if another program has it and this one `waits` for none.
     async fn take(&self, id: ItemId, waits: bool, host: &impl Host) -> anyhow::Result<Option<Entry>> {
         loop {
@@ -230,7 +252,7 @@ impl<'a> Outbox<'a> {
             if !is_waiting(entry.item()) {
                 continue;
             }
-            let mut attempt = Attempt { entry: &mut entry, reporter: self.reporter, host };
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
             // What kept one item from connecting would keep each of the others as long.
             if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
                 attempt.note(why);
@@ -251,15 +273,16 @@ impl<'a> Outbox<'a> {
 
     /// The items must have been stored before this call, under one policy.
     async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
-        let profile = items[0].profile(self.reporter, Some(bureau))?;
-        let standing = match unless_stopped(host, host.connect(self.reporter, profile.clone())).await {
+        let reporter = &self.reporter_now();
+        let profile = items[0].profile(reporter, Some(bureau))?;
+        let standing = match unless_stopped(host, host.connect(reporter, profile.clone())).await {
             Ok(line) => {
                 let standing = unless_stopped(host, self.standing(&line, items)).await;
                 line.client().hush();
                 line.close(CLOSE_PATIENCE).await.1.ok();
                 standing?
             }
-            Err(why) if roster::may_have_left(&why) => match roster::learn(self.reporter, profile, host).await {
+            Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
                 Ok(known) if !known.contains(bureau) => Standing::default(),
                 _ => return Err(why),
             },

@@ -24,6 +24,16 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// What her home remembers, which may be only a part.
+    pub(super) fn known_to(reporter: &Reporter) -> std::io::Result<Self> {
+        let instances = reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect();
+        Ok(Self { instances, disownings: None })
+    }
+
+    pub(super) fn forbids(&self, bureau: &str, policy: &Policy) -> bool {
+        self.contains(bureau) && self.outside(policy).iter().all(|name| name != bureau)
+    }
+
     pub fn contains(&self, bureau: &str) -> bool {
         self.instances.iter().any(|(name, _)| name == bureau)
     }
@@ -61,10 +71,14 @@ pub async fn at_any_bureau<T, F: Future<Output = anyhow::Result<T>>>(
     host: &impl Host,
     work: impl FnOnce(Line) -> F,
 ) -> anyhow::Result<T> {
-    let instances = reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect();
-    let known = Roster { instances, disownings: None };
+    let known = Roster::known_to(reporter)?;
     let allowed = known.outside(&profile.policy);
-    anyhow::ensure!(!allowed.is_empty(), "your policy rules out every bureau that you know");
+    let areas = profile.policy.areas.first().map(|_| "an area of yours".to_owned());
+    let regions = Vec::from_iter(profile.policy.never.iter().map(ToString::to_string).chain(areas)).join(", ");
+    anyhow::ensure!(
+        !allowed.is_empty(),
+        "every bureau that you know is in or beside a region that you forbid: {regions}"
+    );
     let bureaus = if allowed == known.names() { Bureaus::Any } else { Bureaus::Named(allowed.into_iter().collect()) };
     let profile = Profile { bureaus, story: None, item: None, ..profile };
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;

@@ -1,16 +1,21 @@
 //! One attempt to have a bureau store one item, in a session of its own.
 
-use alibi_protocol::mail;
+use alibi_protocol::mail::{self, Search};
+use alibi_protocol::service::{Reply, Request};
+use alibi_records::masthead::{Masthead, SignedMasthead};
 use alibi_records::receipts::Attempts;
+use alibi_stream::Carrier;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 
-use super::asking::{CLOSE_PATIENCE, masthead};
+use super::asking::{CLOSE_PATIENCE, Counter, masthead};
 use super::entry::Entry;
 use super::{Facts, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Upload};
 use crate::transfer::{Account, Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
+
+const UNHEEDING_ATTEMPTS: u64 = 10;
 
 /// An attempt that ended with the item in a majority of its bureau's stores.
 pub struct Sent {
@@ -64,11 +69,35 @@ pub struct Attempt<'a, H> {
 impl<H: Host> Attempt<'_, H> {
     /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
-        let connected = match self.connect_as_chosen().await {
+        let connected = match self.connect_when_worthwhile().await {
             Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
             connected => connected,
         };
         connected.inspect_err(|why| self.note(why))
+    }
+
+    /// Only so many attempts at an item can be counted. So one that keeps failing makes the next only once a session that
+    /// names no item has found an editor, and an inbox that can store.
+    async fn connect_when_worthwhile(&self) -> anyhow::Result<(Line, Profile)> {
+        let item = self.entry.item();
+        if self.entry.attempts() < UNHEEDING_ATTEMPTS {
+            return self.connect_as_chosen(true).await;
+        }
+        let look = async |line: Line| {
+            editors(&line, self.reporter, &item.story).await?;
+            // Only an inbox answers this, and only an inbox takes an empty message for a trial.
+            Counter::visit(&line, async |counter: &mut Counter| counter.list(Search::Items(Vec::new())).await).await?;
+            match line.call(Request::Message { service: mail::SERVICE.into(), body: Vec::new() }).await? {
+                Reply::Failed(why) => Err(why.into()),
+                _ => Ok(()),
+            }
+        };
+        let (line, _) = self.connect_as_chosen(false).await?;
+        let found = unless_stopped(self.host, unless_wanted(self.entry.wanted(), look(line.clone()))).await;
+        line.client().hush();
+        line.close(CLOSE_PATIENCE).await.1.ok();
+        found?;
+        self.connect_as_chosen(true).await
     }
 
     async fn connect_elsewhere(&mut self, why: anyhow::Error) -> anyhow::Result<(Line, Profile)> {
@@ -87,14 +116,18 @@ impl<H: Host> Attempt<'_, H> {
             return Err(Stuck::NoBureau { chosen: Bureaus::Named(chosen).to_string(), known }.into());
         }
         self.entry.change(|item| (item.terms.bureau, item.begun_at) = (Some(saved.to_string()), None))?;
-        self.connect_as_chosen().await
+        self.connect_as_chosen(true).await
     }
 
     /// To the bureau at which the item began, or else to any that she chose.
-    async fn connect_as_chosen(&self) -> anyhow::Result<(Line, Profile)> {
+    async fn connect_as_chosen(&self, is_attempt: bool) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         let connect = async |profile| {
-            let profile = Profile { story: Some(item.story.clone()), item: Some(item.tag), ..profile };
+            let profile = Profile {
+                story: is_attempt.then(|| item.story.clone()),
+                item: is_attempt.then_some(item.tag),
+                ..profile
+            };
             let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
             unless_stopped(self.host, line).await.map(|line| (line, profile))
         };
@@ -109,6 +142,7 @@ impl<H: Host> Attempt<'_, H> {
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
     pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
         let (host, stop_after) = (self.host, profile.stop_after);
+        self.entry.note_attempt();
         let stored = unless_wanted(self.entry.wanted(), self.upload(&line, profile)).await;
         let mut earlier = None;
         if let Ok((upload, _)) = &stored {
@@ -116,8 +150,15 @@ impl<H: Host> Attempt<'_, H> {
             earlier = unless_stopped(host, async { Ok(upload.other_attempts(&line).await) }).await.ok().flatten();
         }
         line.client().hush();
+        let has_stopped =
+            |tally: Tally| stored.is_err() && stop_after.is_some_and(|most| tally.unproved.trips >= most.into());
+        let so_far = *line.tally().borrow();
+        // She may end the program while it waits for the log.
+        if has_stopped(so_far) {
+            self.entry.change(|item| item.state = State::Stopped).ok();
+        }
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-        if stored.is_err() && stop_after.is_some_and(|most| tally.unproved.trips >= most.into()) {
+        if has_stopped(tally) {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
@@ -136,10 +177,7 @@ impl<H: Host> Attempt<'_, H> {
     /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
     async fn upload(&mut self, line: &Line, mut profile: Profile) -> anyhow::Result<(Upload, String)> {
         let (signed, masthead) =
-            unless_stopped(self.host, masthead(line, self.reporter, &self.entry.item().story)).await?;
-        if masthead.editors.is_empty() {
-            return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
-        }
+            unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story)).await?;
         let (bureau, mailbox) =
             (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
         line.client().keep_to(bureau.clone());
@@ -178,6 +216,14 @@ impl<H: Host> Attempt<'_, H> {
             self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
         }
     }
+}
+
+async fn editors(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {
+    let (signed, masthead) = masthead(line, reporter, story).await?;
+    if masthead.editors.is_empty() {
+        return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
+    }
+    Ok((signed, masthead))
 }
 
 async fn unless_wanted<T>(

@@ -38,14 +38,30 @@ impl Line {
                 Err(why) => break why,
             }
         };
-        // An opening that has left binds the client to its bureau, and may have connected.
-        if let Request::Stream { id, step: Step::Open { .. } } = request
-            && (lost > 0 || why == NoReply::Lost)
-        {
-            let close = Request::Stream { id, step: Step::Close { clean: false } };
-            drop(self.attempt(close));
+        match request {
+            // An opening that has left binds the client to its bureau, and may have connected.
+            Request::Stream { id, step: Step::Open { .. } } if lost > 0 || why == NoReply::Lost => {
+                self.close_behind(Request::Stream { id, step: Step::Close { clean: false } })
+            }
+            Request::Stream { step: Step::Close { .. }, .. } if !self.is_over(&why) && why != NoReply::Lost => {
+                self.close_behind(request)
+            }
+            _ => {}
         }
         Err(why)
+    }
+
+    /// Nobody waits for it, but a service would keep its connection until the stream expired.
+    fn close_behind(&self, close: Request) {
+        let (line, give_up, mut attempt) = (self.clone(), Instant::now() + PATIENCE, self.attempt(close.clone()));
+        tokio::spawn(async move {
+            while attempt.await.is_err_and(|why| why != NoReply::Lost && !line.is_over(&why))
+                && Instant::now() < give_up
+            {
+                sleep(RETRY_WAIT).await;
+                attempt = line.attempt(close.clone());
+            }
+        });
     }
 }
 
@@ -105,6 +121,19 @@ impl News {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_close_that_is_refused_holds_nobody_up_and_goes_once_it_can() {
+        let (began, (tell, mut left)) = (Instant::now(), tokio::sync::mpsc::unbounded_channel());
+        let line = Line::new(crate::Client::answering(move |request| match began.elapsed() < PATIENCE / 2 {
+            true => Err(NoReply::Refused(Refusal::NoLease)),
+            false => tell.send(request).map(|()| Reply::Done).or(Err(NoReply::Lost)),
+        }));
+        let close = Request::Stream { id: 1, step: Step::Close { clean: true } };
+        assert!(line.call(close.clone()).await.is_err() && began.elapsed().is_zero());
+        sleep(PATIENCE).await;
+        assert_eq!([(); 2].map(|()| left.try_recv().ok()), [Some(close), None]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_stream_asks_as_soon_as_there_is_no_circuit_so_that_its_patience_runs() {

@@ -44,7 +44,7 @@ fn a_new_command_is_done_in_three_round_trips_and_under_echo_two_first_stages_mo
 }
 
 #[test]
-fn a_command_that_borrows_an_open_session_is_done_in_two_round_trips_whatever_the_last_one_did() {
+fn a_program_that_awaits_receipts_in_an_open_session_is_done_in_two_round_trips_whatever_it_did_last() {
     let mut sim = used(1, Timing::Own, &[0, 1, 2]);
     sim.restart();
     for offers in [3, 1, 1] {

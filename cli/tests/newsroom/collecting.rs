@@ -1,0 +1,59 @@
+//! Fetching replies beside another program, and up to her limit of Unproved round trips.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::browser::Running;
+use crate::common::eventually;
+use crate::link::Link;
+use crate::pages::Page;
+use crate::{Newsroom, files_under, noise};
+
+/// Returns the item that the reply answers.
+fn leave_a_large_reply(room: &Newsroom) -> String {
+    fs::write(room.path("film"), noise(1, 20_000_000)).unwrap();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "large film");
+    item
+}
+
+#[test]
+fn a_program_that_is_fetching_one_reply_holds_up_no_other() {
+    let room = Newsroom::start();
+    let item = leave_a_large_reply(&room);
+    let is_fetching =
+        || files_under(&room.path("ana/mailbox")).iter().any(|it| it.extension() == Some("partial".as_ref()));
+    let _stopped = eventually("a command is stopped in mid-download", || {
+        fs::remove_dir_all(room.path("ana/mailbox")).unwrap();
+        let mut first = Running::start(&mut room.network.command(&["replies", "--home", "ana"]));
+        eventually("it fetches", || {
+            (is_fetching() || first.child.try_wait().unwrap().is_some()).then_some(()).ok_or(())
+        });
+        if first.child.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&first.child), Signal::STOP).unwrap();
+        }
+        is_fetching().then_some(first).ok_or(())
+    });
+    room.reply(&item, "urgent");
+    room.run_until("replies --home ana", |ran| ran.out.contains("urgent"));
+}
+
+#[test]
+fn the_app_asks_no_more_for_replies_once_a_session_has_reached_her_limit() {
+    let (room, lossy) = (Newsroom::start(), Link::start());
+    leave_a_large_reply(&room);
+    room.tend_outbox();
+    room.run("settings --home ana --stop-after 1").ok();
+    let mut ana = Page::open(lossy.attach(&mut room.network.command(&["app", "--home", "ana"])));
+    ana.tab.shows("#asking", "Checking has stopped at your limit");
+    // Another asking would begin after 5 s, and now last for 10.
+    lossy.cut(true);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert!(!ana.tab.text("#mailbox").contains("Checking…"));
+    let lost = lossy.lost();
+    ana.tab.click("#ask");
+    eventually("it asks when she says so", || (lossy.lost() > lost).then_some(()).ok_or(()));
+}
