@@ -127,7 +127,7 @@ impl Assessor {
             None if timed.is_some_and(proves) => Outcome::Rechecked,
             None => Outcome::WeakerPolicy,
             Some(_) if !could_prove && !covered => Outcome::WeakerPolicy,
-            Some(_) if !could_prove => Outcome::Missed(Miss::Doubtful),
+            Some(_) if !could_prove || is_disowned => Outcome::Missed(Miss::Doubtful),
             // Only where all that the times rest on is sound do they say how far it went.
             Some(Reason::TooSlow | Reason::LegTooSlow | Reason::OldBorders) if timed.is_some() => {
                 Outcome::Missed(if late_us > NARROW_US { Miss::Long } else { Miss::Narrow })

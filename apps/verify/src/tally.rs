@@ -293,7 +293,7 @@ impl Failures {
     fn add_to(self, report: &mut Report, outcome: Outcome) {
         let describe = |failure @ Failure { context, claim, verdict, .. }: &Failure| {
             let id = failure.id();
-            if let (Outcome::Disowned, Some(why)) = (outcome, &failure.objection) {
+            if let (Outcome::Disowned | Outcome::Missed(Miss::Doubtful), Some(why)) = (outcome, &failure.objection) {
                 return format!("{id}: {why}");
             }
             let timings =

@@ -1,24 +1,26 @@
 //! What every output of an audit says of a receipt whose anchor is disowned.
 
-use alibi_records::receipts::Day;
+use alibi_proof::Reason;
+use alibi_records::receipts::{Claim, Day};
 use alibi_records::roster::Member;
 
 use super::browser::Browser;
 use super::*;
 
+async fn disown(room: &Newsroom, from: Day) {
+    let member = Member { key: room.endpoint.0.public(), name: "paris".into(), role: Role::Disowned { from } };
+    room.rig.admin().enrol(vec![member]).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_output_calls_a_disowned_receipt_a_proof_and_only_a_later_list_restores_it() {
     let room = Newsroom::start().await;
     room.save_session(room.reporter("story", never(&["RU"])).await, 12).await;
-    let disown = async |from| {
-        let member = Member { key: room.endpoint.0.public(), name: "paris".into(), role: Role::Disowned { from } };
-        room.rig.admin().enrol(vec![member]).await.unwrap();
-    };
     let list = room.rig.path().join("editor/disowned.toml");
     room.alibi("audit --home editor", 0);
     std::fs::rename(&list, room.rig.path().join("earlier.toml")).unwrap();
 
-    disown(Day(1)).await;
+    disown(&room, Day(1)).await;
     let verify = "verify bundle --network editor/network.toml";
     let audited = room.alibi("audit --home editor --bundle bundle --page audit.html", 1);
     for told in [audited, room.alibi(verify, 1), room.alibi(&format!("{verify} --disowned earlier.toml"), 1)] {
@@ -28,9 +30,25 @@ async fn no_output_calls_a_disowned_receipt_a_proof_and_only_a_later_list_restor
     page.shows("#totals", "0 Proved, 0 Unproved, 12 disowned");
     page.shows("#rows td.bad", "Disowned anchor");
 
-    disown(Day(u16::MAX)).await;
+    disown(&room, Day(u16::MAX)).await;
     // A list is dated to the second.
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     room.alibi("audit --home editor", 0);
     assert_says(&room.alibi(verify, 0), "RU, by every");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disowned_anchors_times_make_no_miss_narrow() {
+    let room = Newsroom::start().await;
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    let late = Claim { measured: Ok(reporter.late(800)), ..reporter.claim(room.snapshot, true).0 };
+    room.save(&reporter.sign([(late, Verdict::Unproved(Reason::TooSlow))])).await;
+    room.save(&reporter.close()).await;
+    let audit = "audit --home editor --tolerate narrow=1,long=1,lost=1";
+    room.alibi(&format!("{audit} --bundle bundle"), 0);
+
+    disown(&room, Day(1)).await;
+    for told in [room.alibi(audit, 1), room.alibi("verify bundle --network editor/network.toml", 1)] {
+        assert!(told.contains("disowned") && !told.contains("Narrow misses (1)"), "{told}");
+    }
 }
