@@ -18,6 +18,8 @@ fn all_that_a_release_stored_opens_whole() {
     assert!(!archives.is_empty());
     for archive in archives {
         let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
+        // So that the boot which stored it is like any other.
+        network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
         let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
         assert!(unpacked.unwrap().success());
         exports_verify(&network);
@@ -132,9 +134,15 @@ fn nodes_start(network: &mut Network) {
     if is_before_0_7 {
         network.run(&["admin", "add-witnesses"]).ok();
     }
-    for home in fs::read_dir(network.home_of("")).unwrap() {
-        network.start_node(home.unwrap().file_name().to_str().unwrap());
+    let homes = fs::read_dir(network.home_of("")).unwrap().map(|home| home.unwrap().file_name().into_string().unwrap());
+    let (anchors, others): (Vec<_>, Vec<_>) =
+        homes.partition(|name| name.starts_with("relay-") || name.starts_with("endpoint-"));
+    others.iter().for_each(|name| network.start_node(name));
+    if !is_before_0_7 {
+        eventually("the directory", || network.run(&["admin", "members"]).out.find("tower").ok_or(()));
+        listings_are_as_stored(network);
     }
+    anchors.iter().for_each(|name| network.start_node(name));
     for name in (0..VOLUNTEERS).map(|number| format!("volunteer-{number}")) {
         network.spawn(&name, &["relay", "--home", &name]);
     }
@@ -147,6 +155,20 @@ fn nodes_start(network: &mut Network) {
     });
     eventually("their return", || network.run(&["status"]).out.find("1 landmark, 1 endpoint").ok_or(()));
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
+    if is_before_0_7 {
+        listings_are_as_stored(network);
+    } else {
+        // Release 0.7 named no machine, so its word does not outlast a reboot.
+        let members = network.run(&["admin", "members"]).ok();
+        assert!(!members.contains("steady"), "{members}");
+    }
+    network.run(&["admin", "resurvey", "--all", "--steady", "true"]).ok();
+    network.await_status("5 volunteer relays");
+    assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
+    log_holds(network, "all.jsonl");
+}
+
+fn listings_are_as_stored(network: &Network) {
     for (name, command) in LISTINGS {
         // Releases up to 0.5.0 did not say where an area lies.
         let (listed, stored) = (network.run(command).ok(), read(network, name));
@@ -154,10 +176,6 @@ fn nodes_start(network: &mut Network) {
             listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: ") || stored.contains(line));
         assert_eq!(String::from_iter(older_lines), stored);
     }
-    network.run(&["admin", "resurvey", "--all", "--steady", "true"]).ok();
-    network.await_status("5 volunteer relays");
-    assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
-    log_holds(network, "all.jsonl");
 }
 
 fn the_old_segment_gets_an_index(network: &Network) {
