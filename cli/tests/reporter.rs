@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::io::Write;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{BUREAU, FAR, LOG_PORTS, Network, PLACE, Ran, eventually};
 
@@ -96,6 +96,19 @@ fn her_clock_counts_only_on_a_physical_machine_or_while_she_states_that_it_is_st
     }
 }
 
+/// No other test runs beside this one, so that the machine seldom gives a late message its excuse.
+#[test]
+fn no_new_command_is_late_of_itself() {
+    let network = Network::start();
+    network.join("ana");
+    network.add_editor("editor");
+    for timing in ["--no-steady", "--steady"] {
+        ana(&network, &["settings", timing]).ok();
+        (0..50).for_each(|_| assert_eq!(network.prove("ana", "harbour", "hello"), "hello"));
+    }
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR]).ok();
+}
+
 #[test]
 fn a_receipt_that_the_log_could_not_take_is_saved_by_a_later_command() {
     assert!((0..3).any(|_| is_proved_and_saved_later()), "each message was late");
@@ -106,6 +119,7 @@ fn is_proved_and_saved_later() -> bool {
     let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut network = Network::with_services(&format!("services.echo.address = \"{}\"", slow.local_addr().unwrap()));
     network.join("ana");
+    let began = Instant::now();
     network.add_editor("editor");
     let mut send = network.command(&["send", "--home", "ana", "--service", "echo", "--story", "harbour", "hello"]);
     let send = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -117,7 +131,8 @@ fn is_proved_and_saved_later() -> bool {
     drop(arrived);
     let sent = Ran::from(send.wait_with_output().unwrap());
     assert_eq!(sent.out, "hello");
-    let is_proved = !sent.met_a_stall();
+    let is_proved = !sent.was_late();
+    assert!(is_proved || common::stalls::was_delayed_since(began), "{sent:?}");
     assert!(!sent.err.contains("and saved"), "{sent:?}");
     sent.fails(1, if is_proved { "not saved yet" } else { "Unproved" });
 

@@ -5,7 +5,7 @@
 
 pub mod gate;
 mod midnight;
-mod stalls;
+pub mod stalls;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -44,6 +44,7 @@ pub struct Network {
     running: BTreeMap<String, Child>,
     folder: tempfile::TempDir,
     repeats: AtomicUsize,
+    day: std::sync::Arc<()>,
 }
 
 /// What a finished command said.
@@ -144,7 +145,7 @@ impl Network {
 
     /// An empty folder, in which nothing runs yet.
     pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
-        midnight::keep_clear();
+        let day = midnight::keep_clear();
         stalls::watch();
         let environment = Box::new(|_: &[&str]| Vec::new());
         Self {
@@ -154,6 +155,7 @@ impl Network {
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
             repeats: 0.into(),
+            day,
         }
     }
 

@@ -1,10 +1,8 @@
 //! A test machine may stall for longer than any country allows, and the round trip is then rightly Unproved.
 //!
-//! So a message that was delivered, and Unproved only by its times, is sent again. Later audits of that network pass over
-//! as many such receipts as that can have left. With no stall nothing here has any effect.
-//!
-//! A long stall can rightly get a command refused too, but so can many bugs. So a refusal is repeated only if a thread of the
-//! test's own was held up around that time.
+//! A long stall can rightly get a command refused too. But bugs can cause both, so a command is repeated only if a thread of
+//! the test's own was held up as well. Later audits of that network pass over as many late receipts as that can have left.
+//! On a machine that is not seen to stall, nothing here has any effect.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, Once};
@@ -12,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use alibi_proof::Reason;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::Value;
 
 use super::{Network, PATIENCE, Ran};
@@ -23,32 +22,63 @@ const REPEATS: usize = 2;
 /// One command's attempts at its message.
 const RECEIPTS_EACH: usize = 3;
 
-/// A thread that wakes this late shows a stall. One round trip wakes about ten.
-const LATE: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// For this long after a stall, nodes may act on the times that they measured in it.
 const AFTERMATH: Duration = Duration::from_secs(15);
 
-static LAST_STALL: Mutex<Option<Instant>> = Mutex::new(None);
+/// One round trip wakes a dozen threads or more, on any cores, so many such waits can add up to its slack.
+static DELAYS: Watch = Watch::over(Duration::from_millis(4));
+/// What can get a command refused.
+static STALLS: Watch = Watch::over(Duration::from_millis(50));
 
-/// Starts the thread that notices stalls.
+/// When a sleeping thread last woke too late.
+struct Watch {
+    late: Duration,
+    last: Mutex<Option<Instant>>,
+}
+
+impl Watch {
+    const fn over(late: Duration) -> Self {
+        Self { late, last: Mutex::new(None) }
+    }
+
+    fn keep(&self) {
+        let mut before = Instant::now();
+        loop {
+            thread::sleep(LOOK_EVERY);
+            let now = Instant::now();
+            if now - before > LOOK_EVERY + self.late {
+                *self.last.lock().unwrap() = Some(now);
+            }
+            before = now;
+        }
+    }
+
+    fn has_seen_one_since(&self, then: Instant) -> bool {
+        self.last.lock().unwrap().is_some_and(|at| at > then)
+    }
+}
+
+/// Starts the threads that notice stalls.
 pub(super) fn watch() {
     static WATCHING: Once = Once::new();
     WATCHING.call_once(|| {
-        thread::spawn(|| {
-            loop {
-                let before = Instant::now();
-                thread::sleep(LOOK_EVERY);
-                if before.elapsed() > LOOK_EVERY + LATE {
-                    *LAST_STALL.lock().unwrap() = Some(Instant::now());
-                }
-            }
-        });
+        thread::spawn(|| STALLS.keep());
+        let allowed = sched_getaffinity(None).unwrap();
+        for core in (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)) {
+            thread::spawn(move || {
+                let mut only = CpuSet::new();
+                only.set(core);
+                sched_setaffinity(None, &only).unwrap();
+                DELAYS.keep();
+            });
+        }
     });
 }
 
-fn has_stalled_around(began: Instant) -> bool {
-    LAST_STALL.lock().unwrap().is_some_and(|at| at + AFTERMATH > began)
+/// Whether this machine has held a thread up since then, and so may have made a round trip late.
+pub fn was_delayed_since(then: Instant) -> bool {
+    DELAYS.has_seen_one_since(then)
 }
 
 /// Runs a reporter's command that must succeed, and again while it fails on a machine that is seen to stall. Returns the
@@ -58,7 +88,8 @@ pub(super) fn outlast(mut run: impl FnMut() -> Ran) -> (Ran, usize) {
     loop {
         let (began, ran) = (Instant::now(), run());
         let sent_nothing = !ran.err.contains("delivered") && !ran.err.contains("may have arrived");
-        let is_excused = ran.code == Some(1) && (sent_nothing || ran.met_a_stall()) && has_stalled_around(began);
+        let has_stalled = STALLS.has_seen_one_since(began - AFTERMATH);
+        let is_excused = ran.code == Some(1) && (sent_nothing || ran.was_late()) && has_stalled;
         if !is_excused || first.elapsed() > PATIENCE {
             return (ran, sent);
         }
@@ -68,7 +99,7 @@ pub(super) fn outlast(mut run: impl FnMut() -> Ran) -> (Ran, usize) {
 }
 
 impl Ran {
-    pub fn met_a_stall(&self) -> bool {
+    pub fn was_late(&self) -> bool {
         let says = |reason| self.err.contains(&format!("delivered, but Unproved: {reason}"));
         self.code == Some(1) && REASONS.into_iter().any(says)
     }
@@ -77,12 +108,12 @@ impl Ran {
 impl Network {
     /// Runs a command that sends a message, and again if that met a stall.
     pub fn past_stalls(&self, mut send: impl FnMut() -> Ran) -> Ran {
-        let (mut ran, mut repeats) = (send(), 0);
-        while ran.met_a_stall() && repeats < REPEATS {
+        let (mut began, mut ran, mut repeats) = (Instant::now(), send(), 0);
+        while ran.was_late() && was_delayed_since(began) && repeats < REPEATS {
             eprintln!("A message is sent again after a stall: {ran:?}");
-            (ran, repeats) = (send(), repeats + 1);
+            (began, ran, repeats) = (Instant::now(), send(), repeats + 1);
         }
-        if !ran.met_a_stall() {
+        if !ran.was_late() {
             self.repeats.fetch_add(repeats, Relaxed);
         }
         ran

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use crate::REPORTER;
 use crate::common::{Network, PLACE, echo_service, eventually, own_ip};
 use crate::files::{Bureau, has_always_resumed};
+use crate::{REPORTER, agrees_with_the_log};
 
 /// Adds an endpoint, which brings their number to `count`.
 pub fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
@@ -111,8 +111,10 @@ fn an_upload_goes_on_at_another_instance() {
         }
     }
     gate.open();
-    assert!(bureau.stored(&sending.wait()) == bytes);
+    let ran = sending.wait();
+    assert!(bureau.stored(&ran) == bytes);
     has_always_resumed(&gate);
+    agrees_with_the_log(&bureau.network, "leak", &ran);
 }
 
 /// The simulator's tests say how soon.
