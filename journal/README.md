@@ -200,3 +200,4 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Limits of time on a busy machine](steady-tests.md)
 - [The demo and the worlds' tests on a busy machine](tests-on-a-busy-machine.md)
 - [Tests that fail at random](tests-that-fail-at-random.md)
+- [A test excuses a late message only on evidence](excuses-need-evidence.md)
