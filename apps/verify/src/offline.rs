@@ -177,10 +177,11 @@ pub fn verify_with(
         for ((number, text), result) in some.drain(..).zip(results) {
             let mut objection = None;
             if let Ok(Verified { circuit, record, roots, receipt: Some((claim, verdict)), .. }) = &result {
-                let list = disowned.filter(|_| verdict.is_proved());
-                objection = list.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)));
+                objection =
+                    disowned.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)));
+                let lost_proof = objection.as_ref().filter(|_| verdict.is_proved());
                 // A bundle's audit reports these, and the next.
-                if let Some(why) = objection.as_ref().filter(|_| opened.is_none()) {
+                if let Some(why) = lost_proof.filter(|_| opened.is_none()) {
                     checked.fail(number, why);
                     continue;
                 }
@@ -190,7 +191,7 @@ pub fn verify_with(
                     checked.fail(number, format!("it was Proved under superseded borders, and by the newest, {reach}"));
                     continue;
                 }
-                if objection.is_none() {
+                if lost_proof.is_none() {
                     checked.count(met.entry(circuit.session()).or_default(), circuit, claim, *verdict);
                 }
             }
