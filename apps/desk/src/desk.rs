@@ -111,7 +111,7 @@ impl Desk {
     pub(crate) async fn learn_disowned(&self, shards: &Shards) -> anyhow::Result<()> {
         let list = alibi_directory::disowned(&shards.directory).await?;
         anyhow::ensure!(list.is_of(&self.network), "your network.toml lacks the key that signed the list");
-        Ok(files::write_toml(&self.disowned, &list)?)
+        Ok(list.keep_at(&self.disowned, &self.network)?)
     }
 
     /// Fetches from one home take turns.

@@ -1,8 +1,10 @@
 //! What every output of an audit says of a receipt whose anchor is disowned.
 
+use alibi_base::files;
 use alibi_proof::Reason;
+use alibi_records::Disowned;
 use alibi_records::receipts::{Claim, Day};
-use alibi_records::roster::Member;
+use alibi_records::roster::{Member, Roster};
 
 use super::browser::Browser;
 use super::*;
@@ -50,5 +52,21 @@ async fn a_disowned_anchors_times_make_no_miss_narrow() {
     disown(&room, Day(1)).await;
     for told in [room.alibi(audit, 1), room.alibi("verify bundle --network editor/network.toml", 1)] {
         assert!(told.contains("disowned") && !told.contains("Narrow misses (1)"), "{told}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_leaves_a_later_list_that_a_quicker_command_has_written() {
+    let room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    let key = Home::new(room.rig.path().join("directory-0")).signing_key().unwrap();
+    let mut roster = Roster::default();
+    let role = Role::Disowned { from: Day(1) };
+    roster.insert(Member { key: room.endpoint.0.public(), name: "paris".into(), role });
+    for (signer, code) in [(&Identity::generate(), 0), (&key, 1)] {
+        let later = Disowned::sign(signer, std::time::SystemTime::now(), 1 << 60, &roster);
+        files::write_toml(&room.rig.path().join("editor/disowned.toml"), &later).unwrap();
+        room.alibi(&format!("audit --home editor --bundle {code}.bundle"), 0);
+        room.alibi(&format!("verify {code}.bundle --network editor/network.toml"), code);
     }
 }

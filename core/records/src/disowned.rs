@@ -3,10 +3,11 @@
 //! A disowning comes after the receipts that it fails, so no export can hold it. The directory therefore signs the whole
 //! list with the time at which it read it. A check against that list is true as of that time, and says so.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_base::{Identity, PublicKey, Signature, codec, files};
 use serde::{Deserialize, Serialize};
 
 use crate::Network;
@@ -57,6 +58,15 @@ impl Disowned {
     /// Where the list is kept that goes with a `network.toml`.
     pub fn path_beside(network: &Path) -> PathBuf {
         network.with_file_name("disowned.toml")
+    }
+
+    /// Writes it there, unless a quicker command has written a later list.
+    pub fn keep_at(&self, path: &Path, network: &Network) -> io::Result<()> {
+        let _turn = files::take_turn(&path.with_extension("lock"))?;
+        if files::read_toml::<Self>(path).is_ok_and(|kept| kept.is_of(network) && kept.supersedes(self)) {
+            return Ok(());
+        }
+        files::write_toml(path, self)
     }
 
     #[must_use]

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use alibi_audit::viewer::Page;
 use alibi_audit::{Editor, Item, Loans, Memory, write_line};
-use alibi_base::{BadInput, Home, Identity, files};
+use alibi_base::{BadInput, Home, Identity};
 use alibi_log::Filter;
 use alibi_log::calls::Refusal;
 use alibi_proof::Policy;
@@ -136,7 +136,7 @@ impl Audit {
         let editor = Editor::connect(network.clone(), identity.clone()).await?.as_of(first);
         let reading = editor.begin(filter).await?;
         if editor.disowned().is_of(network) {
-            files::write_toml(&Disowned::path_beside(&Home::new(&self.home).network_path()), editor.disowned())?;
+            editor.disowned().keep_at(&Disowned::path_beside(&Home::new(&self.home).network_path()), network)?;
         }
         if reading.scope != *filter {
             eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);
