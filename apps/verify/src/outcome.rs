@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 
-use alibi_proof::{Borders, LegLimits, Policy, Reason, Verdict};
+use alibi_proof::{Borders, LegLimits, NARROW_US, Policy, Reason, Verdict};
 use alibi_records::receipts::{Circuit, Circuits, Claim, Limits, Times};
 use serde::{Deserialize, Serialize};
-
-/// A round trip that is late by no more than this is a narrow miss. Jitter on Wi-Fi and mobile links reaches it.
-const NARROW_US: i64 = 5_000;
 
 /// The kinds of Unproved round trip, worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -46,3 +46,6 @@ pub const LONGEST_PAIR_US: u32 = 30_000_000;
 pub const LEAST_RELAYS: usize = 3;
 /// The most. Its entry is a volunteer, so with the endpoint it has this many anchors, and stages, at most.
 pub const MOST_RELAYS: usize = 6;
+
+/// A round trip that is late by no more than this is a narrow miss. Jitter on Wi-Fi and mobile links reaches it.
+pub const NARROW_US: i64 = 5_000;

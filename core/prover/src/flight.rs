@@ -3,7 +3,7 @@
 use alibi_base::{Span, Stamp};
 use alibi_onion::ClientCircuit;
 use alibi_onion::client::Flaw;
-use alibi_proof::{Reason, Timing, Timings, Verdict};
+use alibi_proof::{NARROW_US, Reason, Timing, Timings, Verdict};
 use alibi_records::receipts::{Claim, ClaimId};
 
 use crate::claim::Timed;
@@ -53,6 +53,11 @@ fn reason(flaw: Flaw, timing: Timing) -> Reason {
         Flaw::Impossible if timing == Timing::Own => Reason::Suspended,
         Flaw::Impossible => Reason::TooFast,
     }
+}
+
+fn is_long_miss(course: &Course, mut timings: Timings) -> bool {
+    timings.stages.iter_mut().for_each(|time_us| *time_us = time_us.saturating_sub(NARROW_US as u32));
+    course.terms().too_slow(&timings).is_some()
 }
 
 impl InFlight {
@@ -119,8 +124,8 @@ impl InFlight {
             None | Some(Finding::SentOnce) => outcome,
             Some(Finding::Resent) => Err(Flaw::Lost),
             Some(Finding::Unacknowledged) if wire.is_open() => return None,
-            // No report could have made a proof of these, and they may show a diversion.
-            Some(_) if outcome.is_ok_and(|(timings, _)| course.terms().too_slow(&timings).is_some()) => outcome,
+            // These may show a diversion. A narrow miss's would also bound a resend, which nobody has timed.
+            Some(_) if outcome.is_ok_and(|(timings, _)| is_long_miss(course, timings)) => outcome,
             Some(Finding::Unacknowledged) => Err(Flaw::Closed),
         };
         Some(Settled { id: self.id, outcome })

@@ -172,6 +172,22 @@ fn a_late_reply_counts_as_it_comes_and_keeps_its_times_though_its_connection_is_
 }
 
 #[test]
+fn a_round_trip_that_no_report_covers_is_never_a_narrow_miss() {
+    for (late_ms, is_reported, reason) in
+        [(4, true, Reason::TooSlow), (4, false, Reason::TimedOut), (6, false, Reason::TooSlow)]
+    {
+        let mut sim = with_tcp(1, Timing::Own, 0);
+        assert!(sim.try_one().is_proved());
+        let spare = |(_, it): &(_, crate::Event)| {
+            if let crate::Event::Ready(it) = it { Some(it.max_rtt? - it.rtt) } else { None }
+        };
+        sim.diversion = sim.events.iter().find_map(spare).unwrap() + Duration::from_millis(late_ms);
+        sim.tcp.withholds_reports = !is_reported;
+        assert_eq!(sim.try_one().verdict(), Some(Verdict::Unproved(reason)), "{late_ms} ms");
+    }
+}
+
+#[test]
 fn after_an_hour_offline_she_has_said_why_tried_new_ports_and_carries_on() {
     for (seed, timing) in each_case().take(4) {
         let mut sim = with_tcp(seed, timing, usize::MAX);
