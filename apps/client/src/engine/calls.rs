@@ -19,11 +19,14 @@ use crate::turn::Turn;
 
 /// It is also each instance's turn.
 const BETWEEN_CALLS: Duration = Duration::from_secs(2);
+/// If she is not back from a visit by then, the instance that she left has failed too.
+const LONGEST_VISIT: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
 pub struct Calls {
     made: usize,
     next_at: Option<Stamp>,
+    visit_until: Stamp,
     /// The latest call that was answered, and the nonce of the lease that she has asked for by it.
     pub asked: Option<(LinkId, u32)>,
 }
@@ -31,6 +34,7 @@ pub struct Calls {
 impl Core {
     /// Calls go by the relays of the circuit in use, so nobody new sees her address.
     pub(super) fn call_the_absent(&mut self, turn: &mut Turn) {
+        self.streams.is_visiting = !turn.reached(self.calls.visit_until);
         let active = self.circuits.with_role(Role::Active).filter(|_| self.phase == Phase::Open);
         let needed = self.streams.instances().chain(self.prospects.sought(turn.now));
         let absent: Vec<Peer> = needed.filter(|it| active.is_some_and(|active| active.endpoint != it.key)).collect();
@@ -79,6 +83,10 @@ impl Core {
         let instance = self.circuits[id].endpoint;
         self.calls.asked = None;
         if lease.anchors.iter().flatten().any(|it| it.entry.key == instance && it.entry.is_steady()) {
+            if self.streams.instances().next().map(|first| first.key) == self.progress.goal().map(|goal| goal.endpoint)
+            {
+                self.calls.visit_until = turn.now + LONGEST_VISIT;
+            }
             // The lease in hand may be from while it was unlisted.
             self.renewal.is_doubted |= self.leases.newest() < lease.head.head.number;
             self.renewal.leaseless.retain(|(key, _)| *key != instance);

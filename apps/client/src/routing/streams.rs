@@ -11,6 +11,8 @@ pub struct OpenStreams {
     endpoint: Option<PublicKey>,
     /// Those that carry programs' connections, by their instance. No other can take one over.
     programs: Vec<(Peer, foldhash::HashSet<u64>)>,
+    /// Whether she has left the first of those instances only to give another its turn.
+    pub is_visiting: bool,
 }
 
 impl OpenStreams {
@@ -47,10 +49,18 @@ impl OpenStreams {
         self.programs.iter().map(|(instance, _)| *instance)
     }
 
-    /// Whether it has bytes of a connection at another instance than this, whose answer would end that.
+    /// Whether it has bytes of a connection at another instance than this, whose answer would end that. During a visit, a new
+    /// connection waits for her return, or neither instance would ever run out of them.
     pub fn is_elsewhere(&self, request: &Request, instance: PublicKey) -> bool {
-        let Request::Stream { id, step: Step::Exchange(_) } = request else { return false };
-        self.programs.iter().any(|(its, ids)| its.key != instance && ids.contains(id))
+        match request {
+            Request::Stream { id, step: Step::Exchange(_) } => {
+                self.programs.iter().any(|(its, ids)| its.key != instance && ids.contains(id))
+            }
+            Request::Stream { step: Step::Open { .. }, .. } => {
+                self.is_visiting && self.instances().next().is_some_and(|first| first.key != instance)
+            }
+            _ => false,
+        }
     }
 
     pub fn has_had_any(&self) -> bool {

@@ -34,7 +34,9 @@ impl Line {
                 }
                 Err(why) if self.is_over(&why) || Instant::now() > give_up => break why,
                 Err(NoReply::Lost) => lost += 1,
-                Err(NoReply::Refused(_)) if waits_out_refusals => sleep(RETRY_WAIT).await,
+                Err(NoReply::Refused(cause)) if waits_out_refusals || cause == Refusal::BureauChanged => {
+                    sleep(RETRY_WAIT).await
+                }
                 Err(why) => break why,
             }
         };

@@ -85,6 +85,25 @@ fn a_connection_waits_for_its_instance_while_new_ones_go_to_another() {
 }
 
 #[test]
+fn connections_that_overlap_all_end_up_at_one_instance_after_a_silence() {
+    for seed in 0..8 {
+        let mut sim = connected(seed);
+        sim.dead.insert(ENDPOINT);
+        assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
+        connect(&mut sim, 2);
+        sim.dead.clear();
+        for id in 3..50 {
+            assert!(within_s(&mut sim, id, open("wiki"), 5).is_some(), "seed {seed}, stream {id}");
+            if id > 6 {
+                within_s(&mut sim, id - 5, Step::Close { clean: true }, 1);
+            }
+            sim.run(Duration::from_millis(1_500));
+            assert!(id < 20 || within_s(&mut sim, 1, piece(), 1) == Some(Reply::Done), "seed {seed}, stream {id}");
+        }
+    }
+}
+
+#[test]
 fn a_connection_waits_for_an_instance_that_has_lost_the_directory() {
     for seed in 0..4 {
         let mut sim = connected(seed);
@@ -147,4 +166,17 @@ fn a_connection_outlasts_two_minutes_without_her_own_link_by_udp_and_by_tcp() {
         assert_eq!(persist(&mut sim, 1, piece(), PATIENCE), Some(Reply::Done), "seed {seed}");
         assert!(sim.now < began + PATIENCE, "seed {seed}");
     }
+}
+
+/// She has one lease and one circuit for payload at a time.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_lasting_connections_at_two_instances_do_not_wait_for_their_turns() {
+    let mut sim = connected(0);
+    sim.dead.insert(ENDPOINT);
+    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
+    connect(&mut sim, 2);
+    sim.dead.clear();
+    sim.run_s(30);
+    assert!([1, 2, 1, 2].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "a known issue");
 }
