@@ -110,10 +110,13 @@ fn join_again(
         contacts.operators.extend(known.operators);
         contacts = Contacts { landmarks: known.landmarks, bureaus: known.bureaus, ..contacts };
     }
+    if let Some(doors) = reporter.doors_beside(&contacts, hidden_from)? {
+        contacts = contacts.before(&doors);
+    }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
     match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
-        Ok(()) => reporter.take_hosts(contacts, &Contacts::default(), hidden_from)?,
+        Ok(()) => reporter.start_from(&contacts, false)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
             redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
         }

@@ -178,9 +178,12 @@ impl Reporter {
 
     /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
     fn first_contacts(&self) -> Arc<Contacts> {
-        let path = found_path(&self.home);
-        let are_all = read::<StoredContacts>(&path).is_ok_and(|found| found.are_all);
+        let (path, are_all) = (found_path(&self.home), self.has_forgotten_volunteers());
         read_contacts(&path).map_or(self.contacts.clone(), |found| merged(found, &self.contacts, are_all).into())
+    }
+
+    fn has_forgotten_volunteers(&self) -> bool {
+        read::<StoredContacts>(&found_path(&self.home)).is_ok_and(|found| found.are_all)
     }
 
     /// Whether a later invitation or a landmark has given her hosts in place of this stored list.
@@ -189,8 +192,12 @@ impl Reporter {
             .is_ok_and(|found| found.replaced.contains(&Hash::of_parts(&[list])))
     }
 
-    /// Makes these the contacts that her next command starts from.
+    /// Makes these the contacts that her next command starts from. If they `are_all`, she forgets every other volunteer.
     pub(crate) fn start_from(&self, contacts: &Contacts, are_all: bool) -> anyhow::Result<()> {
+        if are_all {
+            self.forget_plans()?;
+        }
+        let are_all = are_all || self.has_forgotten_volunteers();
         let stored = store::peek_all(&self.home.data())?;
         let lists = stored.iter().filter_map(|values| values.get(&(self.identity.public(), Slot::Contacts)));
         write_contacts(
@@ -326,8 +333,10 @@ mod tests {
     }
 
     #[test]
-    fn new_volunteers_replace_the_old_only_if_she_needs_her_consent_for_all_of_them() {
-        for (yields, claimed, kept) in [(true, "39.9,116.4", 1), (false, "39.9,116.4", 2), (true, "50.9,7.0", 2)] {
+    fn her_old_volunteers_are_tried_before_any_that_need_her_consent_until_she_has_forgotten_them() {
+        for (yields, claimed, are_tried) in
+            [(true, "39.9,116.4", true), (false, "39.9,116.4", false), (true, "50.9,7.0", false)]
+        {
             let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
             let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, settings) = Default::default();
             let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
@@ -343,11 +352,12 @@ mod tests {
             let reporter =
                 Reporter { home: Home::new(folder.path()), identity, network, contacts: old.into(), settings };
             let hiding = Hiding { policy: Policy::new(["CN".parse().unwrap()], false), yields };
-            reporter.take_hosts(new, &reporter.contacts, Some(&hiding)).unwrap();
-            assert_eq!(
-                (reporter.all_contacts().unwrap().volunteers.len(), reporter.first_contacts().snapshot),
-                (kept, 2)
-            );
+            for (are_all, is_kept) in [(false, true), (true, false), (false, false)] {
+                reporter.start_from(&new, are_all).unwrap();
+                let doors = reporter.doors_beside(&new, Some(&hiding)).unwrap().map(|it| it.volunteers);
+                assert_eq!(doors, (are_tried && is_kept).then(|| reporter.contacts.volunteers.clone()));
+                assert_eq!(reporter.first_contacts().snapshot, 2);
+            }
         }
     }
 

@@ -11,9 +11,12 @@ use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
 use super::reporter::{contacts_path, merged};
+use crate::driver::knock;
 use crate::platform::address;
 use crate::platform::nat64::{self, Prefix};
+use crate::platform::store::{self, Slot};
 use crate::routing::dial::outside;
+use crate::routing::memories::Memories;
 use crate::{Hiding, Refusal, Reporter};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
@@ -91,24 +94,32 @@ impl Reporter {
     pub fn find_hosts(&self, hidden_from: Option<&Hiding>) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
         let found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
+        let mut are_all = false;
+        if let Some(doors) = self.doors_beside(&found, hidden_from)? {
+            // Any of these rules her consent out, however long dead. Silence shows that they are only between two answers.
+            let knocked = knock(&found.clone().before(&doors), hidden_from, &[], self.identity.clone(), None)?;
+            are_all = knocked == Err(Refusal::NoRelayAnswers);
+            if are_all {
+                find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
+            }
+        }
         // The landmark may be cut off from the directory, and know less than she does.
-        self.take_hosts(found, &known, hidden_from)
+        self.start_from(&merged(found, &known, are_all), are_all)
     }
 
-    /// Has her next command start from the `new` contacts, and then the `older`. But if only her consent lets her call any of
-    /// the new volunteers, she forgets all others: one outside her regions would rule that consent out, however long dead.
-    pub(super) fn take_hosts(
+    /// The volunteers that she knows outside her regions, if there are any and only her consent would let her call a `new` one.
+    pub(super) fn doors_beside(
         &self,
-        new: Contacts,
-        older: &Contacts,
+        new: &Contacts,
         hidden_from: Option<&Hiding>,
-    ) -> anyhow::Result<()> {
-        let needs_consent =
-            |it: &Hiding| it.yields && outside(Some(&it.policy), new.volunteers.iter().copied()).is_empty();
-        let are_all = hidden_from.is_some_and(needs_consent);
-        if are_all {
-            self.forget_plans()?;
-        }
-        self.start_from(&merged(new, older, are_all), are_all)
+    ) -> anyhow::Result<Option<Contacts>> {
+        let Some(Hiding { policy, yields: true }) = hidden_from else { return Ok(None) };
+        let doors = |contacts: &Contacts| outside(Some(policy), contacts.volunteers.iter().copied());
+        let choices = store::peek(&self.home.data(), self.identity.public(), Slot::Choices)?;
+        let memories = Memories::recall(&choices.map(|bytes| (Slot::Choices, bytes)).into_iter().collect());
+        let planned = Contacts::naming(memories.planned_relays().filter(|relay| !relay.is_anchor()));
+        let known = self.all_contacts()?.before(&planned);
+        let known = Contacts { volunteers: doors(&known), operators: known.operators, ..Contacts::default() };
+        Ok((doors(new).is_empty() && !known.volunteers.is_empty()).then_some(known))
     }
 }
