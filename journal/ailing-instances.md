@@ -30,5 +30,5 @@ Real processes in five sites, with each reporter running `send` about twice a se
 - Silence and a lost directory keep their own rules. An instance cannot report its own silence.
 - Loss between an instance and the relays alone is not noticed.
 - An inbox that answers with a refusal starts no trial.
-- Open connections and uploads stay where they are, since moving would end them.
+- Open connections stay where they are, since moving would end them.
 - A lossy instance logs a warning, but `alibi status` does not name it.

@@ -14,6 +14,38 @@ The list of 0.7.0's known failures has rows that need no mend, and rows whose te
 | A new home gets no circuit while the directory is down. | Only the directory can say that her key is enrolled. Her receipts wait on her disk. |
 | Two towns of one country share a name, and the far larger is taken. | A reporter's town is only a hint. |
 
+## Left open
+
+| Row | What was tried, or why nothing was |
+|---|---|
+| An upload through many stalls stops every circuit. | At four stalls a second, 13% to 17% of bytes are Unproved, and a count fades only below 9%. On her last circuits, round trips of one cell or four still used all six up within a minute, on three seeds. At two stalls a second they lasted longer, but carried no more bytes on average. Only a weaker P6 would end it. |
+| One passing queue in 3,000 costs a circuit. | Any number of times can agree by chance. Asking for one more would pass this seed, and make her slower to leave every true detour. Nothing was tried. |
+| The proxy cannot reach a service at another instance while it has a connection. | Taking turns would do it, but would stall her open connections for seconds at a time. A refusal is the lesser harm. |
+| Once, a first message to a new bureau was refused as too slow. | It was not reproduced. A busy machine's circuits are truly slow, and a refusal is allowed. |
+
+## Tests that had been loosened
+
+| Test | Judgement | Now |
+|---|---|---|
+| Over 150 never-twice proofs on one seed | That count only shows that the run had proofs to misjudge, and chance alone takes it from about 100 to 220. | Over 30 of 60 seeds must each pass 150. What the test is about is asked of all 60. |
+| At most three circuits on a lossy link | On 7 of 31 seeds she uses more, since close losses pass a count that fades. | On every seed, a circuit must be stopped if and only if the rule, worked out from her events, says so. |
+| Fading is exercised in over 500 runs | The bar had been lowered to 200. | It is 500 again, of 5,000 runs that begin with the same 2,000. |
+| A very slow link has one cause | The product was wrong, and [is mended](bugs/outage-blames-the-directory.md). | It is as first written. |
+
+## What the mends cost
+
+These are shares of offers Proved in the simulator, one run each, before and after the mends to the stop, the allowance, the pace and the choice of instance. The later build also has other nodes' mends, and no mend was measured alone.
+
+| World | Before | After |
+|---|---|---|
+| `fenwater-meetable`, scale 0.01 | 96.9% | 96.9% |
+| `deaths`, scale 0.005 | 33.8% | 33.9% |
+| `churn`, the same | 53.1% | 54.5% |
+| `storms`, the same | 31.0% | 31.1% |
+| `outages`, the same | 33.8% | 33.8% |
+| `hostile`, scale 0.004 and load 60 | 44.3% | 41.7% |
+| The same, under `echo` | 33.8% | 37.1% |
+
 ## Limits on bulk that had been lowered
 
 Five limits in `apps/client/src/engine/tests/links.rs` had been lowered inside commits that changed the pace. Each was run again at its first value.

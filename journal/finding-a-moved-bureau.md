@@ -16,11 +16,8 @@ Only the last was built. With it, all 4 were back within 2 s of `status` passing
 A volunteer who has stolen an instance could keep its sign long after the revocation, lead her there, and so match her key to her address. So she heeds no sign from before the newest snapshot that she has used.
 Such a host was then still listed when she last connected, and her own contacts could have named it.
 
-A reporter who has never had a lease has no such number. She takes the newest among three volunteers' signs for it. Three who collude can still mislead her, if they answer first.
-A snapshot's number in the invitation would end that.
+A reporter who has never had a lease has no such number. She takes the newest among three volunteers' signs for it. [Her invitation bounds it too](bugs/volunteers-mislead-newcomer.md).
 
 **No amplifier.** A question is as long as the longest answer, and gets at most one. In a test, 20,000 questions in 20 s made a relay ask the directory 10 times.
 
 **A surprise.** The scenario could not even begin, since `status` never passed: the bureau's only store was lost with it, and the new bureau rightly reported the lost items. The operator must now accept that loss first.
-
-**What is left.** She asks only while no circuit is open. An old instance that still answers, though it is revoked, keeps her from asking, so the operator must stop it.

@@ -10,4 +10,4 @@ Case: `clients/forbidden-relay-is-pinged`. The independent test of 0.7.0's clien
 
 **Test.** `no_silence_makes_her_call_a_relay_in_a_forbidden_country`, in `apps/client/src/engine/tests/entries.rs`.
 
-**Cost.** A policy that forbids every relay that she knows is refused, where it used to work. A narrow `--only` on a large network will often do that, and she cannot learn of other relays without calling one. So `--start-anywhere` records her consent to the old behaviour. Naming a relay of every country in each invitation was dropped on paper: it would make invitations several times as long, and show a censor more relays.
+**Cost.** A policy that forbids every relay that she knows is refused, where it used to work. A narrow `--only` on a large network will often do that, and she cannot learn of other relays without calling one. So `--start-anywhere` records [her consent](start-anywhere-shows-address.md) to call one. Naming a relay of every country in each invitation was dropped on paper: it would make invitations several times as long, and show a censor more relays.

@@ -35,7 +35,7 @@ In the first, one client who offers 23 a second had 144 refused, and others of h
 | Under the default count too, take unjudged replies for Unproved, even all of them for just one | Bulk stalled whenever a count stood near its limit. A download under `echo` fell below 0.62 of its link, to 0.58. |
 | Count early under a fading count too | Of 12 seeds of an upload under `echo` among others' bursts, the worst had 3.7% Unproved, against 2.4%. Holding payload back does as much for the promise. |
 | Raise the floor in place of a new frame | The endpoint then answers no query, so losses looked like time-outs. The pace never found a policer, and 82% of an upload went Unproved. |
-| Send the stop at once under the default count too | Each stop threw away a window of a download. Behind a policer its goodput fell to 0.33, where 0.5 is asked. So there it goes one RTT and 200 ms later. |
+| Send the stop at once under the default count too | Each stop threw away a window of a download. Behind a policer its goodput fell to 0.33, where 0.5 is asked. [It was done later](stop-waits-under-default-count.md), with a mend to the pace. |
 
 **A lead that was ruled out,** by reading. Her kernel may resend over TCP after a lease has ended. Those cells were cleared under the lease, as ones in a router's queue were, and a resend is Unproved whenever it happens.
 A circuit that passes its count has its connection reset in that turn.
