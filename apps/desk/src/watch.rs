@@ -172,12 +172,13 @@ impl Watch {
     }
 
     fn take(&self, shard: u16, epoch: &str, activity: &Activity, asked_ms: u64) {
-        let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), false);
+        // A shift that is merged into an alert would make its own if it were read again.
+        let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), !activity.shifts.is_empty());
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
             let is_live = current.hear(shard, activity.is_last, asked_ms, now_ms);
             for ((_, key), found) in &activity.shifts {
-                has_news |= kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
+                kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
             }
             if is_live {
                 activity.counts.iter().for_each(|(story, counts)| stories.count(story, *counts, now_ms));
@@ -269,7 +270,49 @@ impl Watch {
 
 #[cfg(test)]
 mod tests {
+    use alibi_base::{Home, Identity, files};
+    use alibi_proof::{Disc, Timing};
+    use alibi_records::Network;
+    use alibi_records::receipts::{self, Anchor, Basis, Link, Session, Shift};
+    use alibi_records::snapshot::CircuitKey;
+
     use super::*;
+
+    fn shift(number: u64) -> Activity {
+        let (key, disc) = (PublicKey([1; 32]), Disc::new("52.23,21.01".parse().unwrap(), 1000));
+        let context = receipts::Context {
+            session: Session::start(key, [3; 16], &[0], None),
+            policy: Default::default(),
+            borders: Hash::ZERO,
+            endpoint_name: "warsaw".into(),
+            endpoint: Anchor { key, circuit_key: CircuitKey([2; 32]), disc },
+            hops: Vec::new(),
+            basis: Basis::Stages { timing: Timing::Own, link: Link::Udp },
+        };
+        let shift = Shift { stage: 0, before_us: 1, during_us: 2, seqs: number..number + 1 };
+        let shifts = vec![((None, key), (context, Day(1), shift))];
+        Activity { shifts, next: number + 1, is_last: true, ..Activity::default() }
+    }
+
+    #[test]
+    fn a_desk_that_restarts_reads_on_after_the_shifts_that_it_merged() {
+        let scratch = tempfile::tempdir().unwrap();
+        let home = Home::new(scratch.path());
+        let (name, [operator_keys, snapshot_keys, log_keys], directory, witnesses) = Default::default();
+        let network =
+            Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+        files::write_toml(&home.network_path(), &network).unwrap();
+        files::write_durably(&scratch.path().join("identity.key"), Identity::generate().key_file().as_bytes()).unwrap();
+        let desk = Desk::open(&home).unwrap();
+        alibi_parcel::make_folder(&desk.data).unwrap();
+        let watch = Watch::open(&desk).unwrap();
+        for activity in [Activity { is_last: true, ..Activity::default() }, shift(0), shift(1)] {
+            watch.take(0, "", &activity, unix_ms(SystemTime::now()));
+        }
+        let restarted = Watch::open(&desk).unwrap();
+        let kept = &restarted.state.borrow().kept;
+        assert_eq!((kept.alerts.0.len(), kept.read[&0].1), (1, 2));
+    }
 
     #[test]
     fn the_reply_after_one_that_waited_through_a_pause_is_not_live() {
