@@ -114,10 +114,16 @@ impl Desk {
         Ok(list.keep_at(&self.disowned, &self.network)?)
     }
 
-    /// Fetches from one home take turns.
-    pub(crate) fn take_turn(&self) -> anyhow::Result<File> {
-        make_folder(&self.data).with_context(|| self.data.display().to_string())?;
-        Ok(files::take_turn(&self.data.join("lock"))?)
+    /// Waits for the lock of this name.
+    pub(crate) async fn turn(&self, name: &str) -> anyhow::Result<File> {
+        let (data, path) = (self.data.clone(), self.data.join(name));
+        let take = move || {
+            if !data.exists() {
+                make_folder(&data).with_context(|| data.display().to_string())?;
+            }
+            Ok(files::take_turn(&path)?)
+        };
+        tokio::task::spawn_blocking(take).await?
     }
 
     /// Its newsroom says which of these `reporters` are enrolled.

@@ -14,14 +14,13 @@ use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
 use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
-use crate::memory::Memory;
+use crate::memory::{self, Memory};
 use crate::take::{Copies, Taken, Taker};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
@@ -93,11 +92,10 @@ impl Desk {
     /// Writes each item of her stories as `out/ID/`, unless that is there, and tells of each that is new.
     ///
     /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
+    /// Fetches may run side by side, and wait for each other only over the same item in the same folder.
     pub async fn fetch(&self, out: &Path, mut tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
         alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
-        let desk = self.clone();
-        let _turn = spawn_blocking(move || desk.take_turn()).await??;
-        let (mut memory, mut report) = (Memory::of(self)?, Report::default());
+        let mut report = Report::default();
         let connection = self.connect(Vec::new()).await?;
         let Connection { shards, newsroom: known, bureaus } = &connection;
         let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
@@ -106,11 +104,15 @@ impl Desk {
                 .troubles
                 .push(anyhow!("nothing is sealed to this key until the operator has run `alibi admin sign-editors`"));
         }
+        let turn = self.turn(memory::LOCK).await?;
+        let mut memory = Memory::of_or_anew(self, &mut report.troubles)?;
         let read = timeout(LOG_TIME, memory.read_on(shards, stories.as_deref()));
         let (read, learned) = tokio::join!(read, self.learn_disowned(shards));
         report.troubles.extend(learned.context("cannot learn which anchors are disowned").err());
         let read = read.unwrap_or_else(|_| Err(anyhow!("it was not read to its end within {} s", LOG_TIME.as_secs())));
         report.troubles.extend(read.context("the log has not shown whether items are missing").err());
+        report.troubles.extend(memory.save(self).err());
+        drop(turn);
         let mut stock = Stock::default();
         let expected = Vec::from_iter(memory.delivered.keys().copied());
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
@@ -129,9 +131,18 @@ impl Desk {
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
         let certifier = &Certifier::new(shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
-            let (taken, folder) = (taker.take(id, &copies).await, Folder::new(self, out, id));
-            let before = folder.certificate();
-            (id, stock.confirm(&taken, &copies).await, before, certifier.certify(&folder).await, taken, folder)
+            let (turn, folder) = (taker.turn(id).await, Folder::new(self, out, id));
+            let turn = match turn {
+                Err(why) if !taker.has(id) => return (id, Ok(()), None, Ok(None), Err(why), folder),
+                turn => turn,
+            };
+            let (taken, before) = (taker.take(id, &copies).await, folder.certificate());
+            let confirmed = stock.confirm(&taken, &copies).await;
+            let word = match turn {
+                Ok(_turn) => certifier.certify(&folder).await,
+                Err(why) => Err(why),
+            };
+            (id, confirmed, before, word, taken, folder)
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
         let mut others = Vec::new();
@@ -160,19 +171,22 @@ impl Desk {
                         report.for_others += 1;
                     }
                 }
-                Err(_) if memory.dismissed.contains(&id) => {}
                 Err(why) => report.unfetched.push(Unfetched { id, why }),
             }
         }
         drop(takes);
-        memory.others.extend(others);
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
 
         report.absent = stock.absent(&memory, taker);
-        memory.troubled = report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)).collect();
-        memory.absent = report.absent.iter().map(|it| (it.id, it.absence)).collect();
-        report.troubles.extend(memory.save(self).err());
-        let renewed = self.renew_replies(&connection, &stock.silent, &mut report).await;
+        let noted = memory.note(self, &report, others).await;
+        report.troubles.extend(noted.err());
+        report.unfetched.retain(|it| !memory.dismissed.contains(&it.id));
+        report.absent.retain(|it| !memory.dismissed.contains(&it.id));
+        let renewed = async {
+            let _turn = self.turn("replies.lock").await?;
+            self.renew_replies(&connection, &stock.silent, &mut report).await
+        }
+        .await;
         report.troubles.extend(renewed.context("the bureaus may lack replies of yours").err());
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
@@ -223,14 +237,13 @@ impl Stock {
     /// A parcel does not show whom it is sealed to, so only their number can show that one is gone.
     fn may_lack_a_parcel(&self, id: ItemId, memory: &Memory) -> bool {
         memory.times_delivered(id) > self.copies.get(&id).map_or(0, Vec::len)
-            && !memory.dismissed.contains(&id)
             && self.fetched.iter().all(|(_, label)| label.id != id)
     }
 
     /// A silent bureau's items stay as it last showed them.
     fn absent(&self, memory: &Memory, taker: &Taker) -> Vec<Absent> {
         let fetched = BTreeSet::from_iter(self.fetched.iter().map(|(_, label)| label.id));
-        let is_known = |id| self.copies.contains_key(id) || memory.dismissed.contains(id) || taker.has(*id);
+        let is_known = |id| self.copies.contains_key(id) || taker.has(*id);
         let absent = memory.delivered.iter().filter(|(id, _)| !is_known(id)).filter_map(|(id, delivery)| {
             let absence = if self.silent.contains(&delivery.bureau) {
                 *memory.absent.get(id)?

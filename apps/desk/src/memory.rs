@@ -8,13 +8,17 @@ use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
 use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId, story_key};
 use alibi_records::word::Word;
+use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::desk::{read_json, write_json};
-use crate::{Absence, Desk};
+use crate::{Absence, Desk, Report};
 
 const FILE: &str = "memory.json";
+pub const LOCK: &str = "lock";
+/// After an item's id, it names a file that outlasts the memory.
+const DISMISSED: &str = ".dismissed";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Memory {
@@ -42,8 +46,36 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn of(desk: &Desk) -> anyhow::Result<Self> {
-        Ok(read_json(&desk.data.join(FILE))?.unwrap_or_default())
+    fn of(desk: &Desk) -> anyhow::Result<Self> {
+        let mut memory: Self = read_json(&desk.data.join(FILE))?.unwrap_or_default();
+        memory.dismissed.extend(alibi_parcel::ids_in(&desk.data, DISMISSED)?);
+        Ok(memory)
+    }
+
+    /// One that cannot be read is set aside, and she is told what that costs.
+    pub fn of_or_anew(desk: &Desk, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Self> {
+        Self::of(desk).or_else(|why| {
+            let aside = desk.data.join(format!("damaged-{FILE}"));
+            std::fs::rename(desk.data.join(FILE), &aside).with_context(|| format!("{why:#}"))?;
+            troubles.push(anyhow!(
+                "{why:#}. It is set aside as {}, and the log is read again. A missing item that the log has since pruned \
+                 or lost is no longer named",
+                aside.display()
+            ));
+            Self::of(desk)
+        })
+    }
+
+    /// Notes how the fetch ended that began with this memory, beside what others have noted since.
+    pub async fn note(&mut self, desk: &Desk, report: &Report, others: Vec<UploadId>) -> anyhow::Result<()> {
+        let _turn = desk.turn(LOCK).await?;
+        let before = std::mem::replace(self, Self::of(desk)?);
+        self.troubled.retain(|id| !before.troubled.contains(id));
+        self.troubled.extend(report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)));
+        self.absent.retain(|id, _| !before.absent.contains_key(id));
+        self.absent.extend(report.absent.iter().map(|it| (it.id, it.absence)));
+        self.others.extend(others);
+        self.save(desk)
     }
 
     pub fn save(&self, desk: &Desk) -> anyhow::Result<()> {
@@ -106,10 +138,11 @@ impl Memory {
 
 impl Desk {
     /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
-    pub fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
-        let (_turn, mut memory) = (self.take_turn()?, Memory::of(self)?);
+    pub async fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
+        let (_turn, mut memory) = (self.turn(LOCK).await?, Memory::of(self)?);
         let id =
             ItemId::pick(typed, memory.troubled.union(&memory.dismissed).copied(), "that the last fetch failed for")?;
+        write_json(&self.data.join(format!("{id}{DISMISSED}")), &())?;
         memory.dismissed.insert(id);
         memory.save(self).map(|()| id)
     }

@@ -1,8 +1,10 @@
 //! Fetching one item into its folder.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use alibi_base::Hash;
 use alibi_parcel::{Draft, Parcel, Unopened};
 use alibi_protocol::mail::{Ask, Held, ItemId};
 use alibi_protocol::upload::UploadId;
@@ -35,6 +37,12 @@ pub struct Taker {
 }
 
 impl Taker {
+    /// The right to write in this item's folder.
+    pub async fn turn(&self, id: ItemId) -> anyhow::Result<File> {
+        let folder = Hash::of_parts(&[self.out.canonicalize()?.as_os_str().as_encoded_bytes()]);
+        self.desk.turn(&format!("{id}-{folder:.16}.lock")).await.context("another fetch may be writing it")
+    }
+
     /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
     pub async fn take(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
         if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {

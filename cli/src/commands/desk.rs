@@ -122,7 +122,7 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
             eprintln!("{PROOF_ENDS}");
         }
-        Task::Dismiss { editor, item } => println!("Dismissed {}.", editor.open()?.0.dismiss(&item)?),
+        Task::Dismiss { editor, item } => println!("Dismissed {}.", runtime.block_on(editor.open()?.0.dismiss(&item))?),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -11,6 +11,7 @@ mod composing;
 mod desk_page;
 mod disownings;
 mod editors;
+mod fetching;
 mod link;
 mod loans;
 mod locking;

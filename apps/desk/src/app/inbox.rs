@@ -68,6 +68,11 @@ impl Inbox {
 }
 
 impl List {
+    pub fn dismiss(&mut self, id: ItemId) {
+        self.absent.retain(|it| it.id != id);
+        self.unfetched.retain(|(other, _)| *other != id);
+    }
+
     fn add(&mut self, new: &Fetched) {
         self.items.retain(|known| known.item.id != new.item.id);
         self.items.push(new.clone());

@@ -120,8 +120,8 @@ async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer
 }
 
 async fn dismiss(State(app): Shared, Path(id): Path<ItemId>) -> Answer<()> {
-    let desk = app.desk.clone();
-    spawn_blocking(move || desk.dismiss(&id.to_string())).await??;
+    app.desk.dismiss(&id.to_string()).await?;
+    app.inbox.list.send_modify(|list| list.dismiss(id));
     app.watch.delivered.notify_one();
     Ok(())
 }
