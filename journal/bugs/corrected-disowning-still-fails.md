@@ -12,4 +12,4 @@ Case: `audits/corrected-disowning-still-fails`. The independent test of 0.7.0's 
 
 **Cost.** Release 0.7.0 cannot read the report of such a bundle. It fails that bundle either way.
 
-**Beside it.** After two changes of keys, `verify --fingerprint` refuses the present list. That is right: a bundle has only the keys of its day, and nothing in it vouches for later ones. The message says to give the present `network.toml`.
+**Beside it.** After two changes of keys, `verify --fingerprint` refuses the present list. That is right: a bundle has only the keys of its day, and nothing in it vouches for later ones. The message says to give the present `network.toml`, which [can go beside the fingerprint](fingerprint-or-list-but-not-both.md).

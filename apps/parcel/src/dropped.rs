@@ -79,17 +79,17 @@ impl<'a> Tree<'a> {
         for (end, _) in path.match_indices('/') {
             let folder = &path[..=end];
             if !self.folders.contains_key(folder) {
-                let inside = self.add(parent, &path[parent.len()..end])?;
+                let inside = self.add(parent, &path[parent.len()..end], names::take)?;
                 self.folders.insert(folder, inside);
             }
             parent = folder;
         }
-        self.add(parent, &path[parent.len()..])
+        self.add(parent, &path[parent.len()..], names::take_keeping)
     }
 
-    fn add(&mut self, parent: &'a str, name: &str) -> Result<String, BadInput> {
+    fn add(&mut self, parent: &'a str, name: &str, take: names::Take) -> Result<String, BadInput> {
         self.entries += 1;
-        let name = names::take(name, self.taken.entry(parent).or_default());
+        let name = take(name, self.taken.entry(parent).or_default());
         match format!("{}/{name}", self.folders.get(parent).map_or(FILES, String::as_str)) {
             _ if self.entries > MOST_ENTRIES => Err(too_many()),
             path if path.len() > names::MAX_PATH_BYTES => Err(files::blame(name.as_ref(), names::TOO_LONG)),

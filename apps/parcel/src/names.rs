@@ -28,11 +28,27 @@ pub fn name_as_text(name: &OsStr) -> String {
     name.as_encoded_bytes().utf8_chunks().map(|chunk| chunk.valid().to_owned() + &escaped(chunk.invalid())).collect()
 }
 
+pub type Take = fn(&str, &mut HashSet<String>) -> String;
+
 /// The plain name that is nearest to this one and not yet `taken`, as `photo (2).jpg` is to `photo.jpg`.
 pub fn take(name: &str, taken: &mut HashSet<String>) -> String {
     let name = name.replace(is_unsafe, "_");
     let (stem, ending) =
         name.split_at(name.rfind('.').filter(|at| *at > 0 && name.len() - at < 16).unwrap_or(name.len()));
+    take_numbered(stem, ending, taken)
+}
+
+/// A file whose name is taken keeps it in a folder of its own, as `photo.jpg (2)/photo.jpg`. A certificate finds a file by
+/// its name, and could not tell a number that was added from one that was there.
+pub fn take_keeping(name: &str, taken: &mut HashSet<String>) -> String {
+    let own = take(name, &mut HashSet::new());
+    match take_numbered(&own, "", taken) {
+        free if free == own => own,
+        folder => format!("{folder}/{own}"),
+    }
+}
+
+fn take_numbered(stem: &str, ending: &str, taken: &mut HashSet<String>) -> String {
     let numbered = |number| {
         let ending = if number == 1 { ending.to_owned() } else { format!(" ({number}){ending}") };
         stem[..stem.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending

@@ -22,6 +22,7 @@ pub struct Sources {
 
 struct Walk {
     as_text: fn(&OsStr) -> String,
+    take_file: names::Take,
     files: Vec<(String, PathBuf)>,
     entries: usize,
     bytes: u64,
@@ -67,16 +68,22 @@ impl Sources {
 
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
     pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        Self::gather_by(name_as_text, message, paths, home)
+        Self::gather_by(name_as_text, names::take_keeping, message, paths, home)
+    }
+
+    /// The same files for an archive, in which the second of one name is numbered.
+    pub fn gather_for_archive(paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
+        Self::gather_by(name_as_text, names::take, Vec::new(), paths, home)
     }
 
     /// The same files, with the names that release 0.7.0 gave them.
     pub fn gather_as_released(paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        Self::gather_by(|name| name.to_string_lossy().into(), Vec::new(), paths, home)
+        Self::gather_by(|name| name.to_string_lossy().into(), names::take, Vec::new(), paths, home)
     }
 
     fn gather_by(
         as_text: fn(&OsStr) -> String,
+        take_file: names::Take,
         message: Vec<u8>,
         paths: &[PathBuf],
         home: &Home,
@@ -85,12 +92,12 @@ impl Sources {
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
         let (mut walk, mut taken) =
-            (Walk { as_text, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+            (Walk { as_text, take_file, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
-            let name = names::take(&as_text(named.file_name().unwrap_or_default()), &mut taken);
             let (about, before) = (path.metadata().map_err(blame)?, walk.files.len());
+            let name = walk.name(named.file_name().unwrap_or_default(), &about, &mut taken);
             walk.add(format!("{FILES}/{name}"), path, &about, about.file_type().is_fifo())?;
             if walk.files.len() == before {
                 return Err(files::blame(path, "there is no file in it"));
@@ -104,6 +111,13 @@ impl Sources {
 }
 
 impl Walk {
+    fn name(&mut self, given: &OsStr, about: &Metadata, taken: &mut HashSet<String>) -> String {
+        let take = if about.is_dir() { names::take } else { self.take_file };
+        let name = take(&(self.as_text)(given), taken);
+        self.entries += name.matches('/').count();
+        name
+    }
+
     fn add(&mut self, inside: String, path: &Path, about: &Metadata, is_named_pipe: bool) -> Result<(), BadInput> {
         self.entries += 1;
         if self.entries > MOST_ENTRIES {
@@ -133,8 +147,9 @@ impl Walk {
         let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         entries.iter().try_for_each(|entry| {
-            let (path, name) = (entry.path(), names::take(&(self.as_text)(&entry.file_name()), &mut taken));
+            let path = entry.path();
             let about = entry.metadata().map_err(|why| files::blame(&path, why))?;
+            let name = self.name(&entry.file_name(), &about, &mut taken);
             self.add(format!("{inside}/{name}"), &path, &about, false)
         })
     }

@@ -27,11 +27,10 @@ const LINES_A_BATCH: usize = 256;
 const NAMED: usize = 20;
 
 /// Where the verifier's trust in the keys comes from. A bundle's own copy proves nothing: anyone can make keys.
-#[expect(clippy::large_enum_variant, reason = "there is one for each file")]
 pub enum Trust {
     Network(Network),
-    /// One bundle's [`Sealed::fingerprint`].
-    Fingerprint(Hash),
+    /// One bundle's [`Sealed::fingerprint`], and any keys to use in place of its own. Those vouch for no later ones.
+    Fingerprint(Hash, Option<Network>),
 }
 
 #[derive(Debug, Default)]
@@ -150,13 +149,13 @@ pub fn verify_with(
     let mut checked = Checked::default();
     let (network, fingerprint) = match (trust, &header) {
         (Trust::Network(network), _) => (network, None),
-        (Trust::Fingerprint(_), None) if is_object(&first.1) && Line::parse(&first.1).is_err() => {
+        (Trust::Fingerprint(..), None) if is_object(&first.1) && Line::parse(&first.1).is_err() => {
             return Ok(Checked::failing(first.0, "this is not the bundle that has that fingerprint"));
         }
-        (Trust::Fingerprint(_), None) => return Err(BadInput::new("only a bundle can be checked by a fingerprint")),
-        (Trust::Fingerprint(trusted), Some(header)) => {
+        (Trust::Fingerprint(..), None) => return Err(BadInput::new("only a bundle can be checked by a fingerprint")),
+        (Trust::Fingerprint(trusted, present), Some(header)) => {
             let names_keys = header.bundle == 1 && keys_fingerprint(&header.network) == trusted;
-            (header.network.clone(), (!names_keys).then_some(trusted))
+            (present.unwrap_or_else(|| header.network.clone()), (!names_keys).then_some(trusted))
         }
     };
     let (mut opened, mut some) = match header.map(|header| Opened::new(header, later, &first.1, &network)) {
@@ -167,7 +166,7 @@ pub fn verify_with(
     if disowned.is_some_and(|list| !list.is_of(&network)) {
         return Err(BadInput::new(
             "the list of disowned anchors was changed, or is not signed with any of these keys; if the network has changed \
-             its keys since, give its present network.toml to --network",
+             its keys since, give its present network.toml to --network, beside any --fingerprint",
         ));
     }
     checked.as_of = disowned.map(|list| list.as_of.clone());

@@ -19,6 +19,7 @@ mod losses;
 mod outbox;
 mod pages;
 mod round;
+mod verifying;
 
 use std::fs;
 use std::net::TcpStream;

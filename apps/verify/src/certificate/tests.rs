@@ -262,9 +262,3 @@ fn a_file_that_was_overwritten_by_one_with_a_like_name_does_not_pass() {
     assert_eq!(passes("card/a.jpg"), [true, false, true]);
     assert_eq!(passes("item/files/a.jpg"), [true, false, false]);
 }
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_second_of_two_files_with_one_name_passes_under_that_name() {
-    assert!(passes("card/a.jpg")[1], "a known issue");
-}

@@ -20,7 +20,7 @@ pub const NO_LIST: &str = "To learn whether the operator has since disowned a la
 const LONGEST_CERTIFICATE: u64 = 16 * Certificate::MOST_BYTES as u64;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("keys").required(true))]
+#[command(group = clap::ArgGroup::new("keys").required(true).multiple(true))]
 pub struct Verify {
     /// Exported receipts, one JSON object a line; a bundle; or an item's certificate
     file: PathBuf,
@@ -30,7 +30,7 @@ pub struct Verify {
     /// The file with the network's public keys
     #[arg(long, value_name = "NETWORK_TOML", group = "keys")]
     network: Option<PathBuf>,
-    /// Accept only the one bundle that has this fingerprint, and use its own copy of the keys
+    /// Accept only the one bundle that has this fingerprint, and without --network use its own copy of the keys
     #[arg(long, value_name = "HASH", group = "keys")]
     fingerprint: Option<Hash>,
     /// For a bundle of the first format: a newer bundle, whose permit shows that the same key is an editor's
@@ -56,7 +56,10 @@ impl Verify {
     pub fn run(self) -> anyhow::Result<bool> {
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
-        let trust = network.map(Trust::Network).or(self.fingerprint.map(Trust::Fingerprint)).expect("clap needs one");
+        let trust = match self.fingerprint {
+            Some(fingerprint) => Trust::Fingerprint(fingerprint, network),
+            None => Trust::Network(network.expect("clap needs one")),
+        };
         let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
         let read_permit = |path| LaterPermit::read(open(path)?).map_err(|why| files::blame(path, why));
         let later = self.permit_from.as_deref().map(read_permit).transpose()?;
@@ -67,7 +70,7 @@ impl Verify {
         (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;
         if let Some(certificate) = Certificate::read(&start).map_err(|why| files::blame(&self.file, why))? {
             let Trust::Network(network) = &trust else {
-                return Err(BadInput::new("a certificate needs --network").into());
+                return Err(BadInput::new("a certificate needs --network, and has no fingerprint").into());
             };
             let folder = files::folder_of(&self.file);
             return super::certificate::verify(

@@ -52,7 +52,7 @@ impl Contents {
             }
             _ => {
                 let name =
-                    contents.add_archive(&Sources::gather(Vec::new(), &paths, home)?, paths.len() == 1, spool)?;
+                    contents.add_archive(&Sources::gather_for_archive(&paths, home)?, paths.len() == 1, spool)?;
                 released = Some(Sources::gather_as_released(&paths, home)?);
                 name
             }

@@ -1,0 +1,49 @@
+//! Sound files that `verify` must pass, beside unsound ones that are much like them.
+
+use std::fs;
+
+use alibi_base::{Identity, files};
+use alibi_records::roster::Roster;
+use alibi_records::{Disowned, Network};
+
+use crate::{Newsroom, STORY};
+
+#[test]
+fn each_of_two_posted_files_with_one_name_passes_under_it_and_one_with_a_like_name_does_not() {
+    let (room, paths) = (Newsroom::start(), ["one/a.jpg", "two/a.jpg", "two/a (2).jpg"]);
+    for path in paths {
+        fs::create_dir_all(room.path(&path[..3])).and_then(|()| fs::write(room.path(path), path)).unwrap();
+    }
+    let post = [&["post", "--home", "ana", "--story", STORY, "--later"], &paths[..]].concat();
+    let certificate = format!("edna-items/{}/certificate.json", room.network.run(&post).ok().trim());
+    room.tend_outbox();
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
+    let verify =
+        |path| room.network.run(&["verify", &certificate, "--network", "edna/network.toml", "--file", path]).code;
+    assert_eq!(paths.map(verify), [Some(0); 3]);
+    fs::write(room.path(paths[1]), paths[2]).and_then(|()| fs::write(room.path(paths[2]), paths[1])).unwrap();
+    assert_eq!(paths.map(verify), [0, 1, 1].map(Some));
+}
+
+#[test]
+fn a_bundle_is_held_to_its_fingerprint_and_to_a_list_that_newer_keys_signed() {
+    let room = Newsroom::start();
+    room.seal("--message news");
+    room.tend_outbox();
+    let audit = format!("audit --home edna --story {STORY} --bundle bundle");
+    let said = room.run_until(&audit, |ran| ran.err.contains("fingerprint is ")).err;
+    let fingerprint = &said.split_once("fingerprint is ").unwrap().1[..64];
+    let (mut present, key) = (Network::read(&room.path("edna/network.toml")).unwrap(), Identity::generate());
+    present.snapshot_keys.push(key.public());
+    files::write_toml(&room.path("present.toml"), &present).unwrap();
+    let list = Disowned::sign(&key, std::time::SystemTime::now(), 1000, &Roster::default());
+    files::write_toml(&room.path("list.toml"), &list).unwrap();
+
+    let verify = |options: &str| room.run(&format!("verify bundle --disowned list.toml --fingerprint {options}"));
+    verify(fingerprint).fails(2, "present network.toml");
+    let both = verify(&format!("{fingerprint} --network present.toml"));
+    assert!(both.out.contains("The bundle is whole") && both.out.contains(&list.as_of), "{both:?}");
+    assert_eq!(both.code, room.run(&format!("verify bundle --fingerprint {fingerprint}")).code);
+    let other = verify(&format!("{} --network present.toml", "0".repeat(64)));
+    assert!(other.code == Some(1) && other.out.contains("not the bundle that has that fingerprint"), "{other:?}");
+}
