@@ -16,6 +16,7 @@ mod link;
 mod loans;
 mod locking;
 mod losses;
+mod model;
 mod outbox;
 mod pages;
 mod round;
