@@ -1,6 +1,6 @@
 # After two changes of keys, `verify` checked a fingerprint or the list of disownings, but not both
 
-**Found by** the independent test of the mended audits.
+**Found by** the independent test of 0.7.0's audits.
 
 **It showed** as exit 2 from `verify --fingerprint --disowned`, with advice to give `--network`, which was refused beside a fingerprint.
 

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bureau::Bureau;
 
+pub(crate) const ABOUT: &str = "item.json";
 const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
@@ -81,17 +82,23 @@ impl Desk {
     }
 
     /// Every item that she has fetched, the oldest first.
-    pub fn items(&self) -> anyhow::Result<Vec<Item>> {
-        let mut items = Vec::from_iter(self.ids()?.into_iter().filter_map(|id| Some(self.record(id)?.item)));
+    pub(crate) fn items(&self, out: &Path) -> anyhow::Result<Vec<Item>> {
+        let mut items = Vec::from_iter(self.ids()?.into_iter().filter_map(|id| self.item(id, out)));
         items.sort_by_key(|item| (item.written_ms, item.id));
         Ok(items)
+    }
+
+    /// Its folder in `out` stands in for a record that is damaged.
+    pub(crate) fn item(&self, id: ItemId, out: &Path) -> Option<Item> {
+        let written = || read_json(&out.join(id.to_string()).join(ABOUT)).ok()?.filter(|item: &Item| item.id == id);
+        self.record(id).map(|record| record.item).or_else(written)
     }
 
     pub(crate) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
         alibi_parcel::ids_in(&self.data, ".json").with_context(|| self.data.display().to_string())
     }
 
-    /// One that cannot be read is made again by the next fetch.
+    /// One that cannot be read is made again by the next fetch, if a bureau still has the item.
     pub(crate) fn record(&self, id: ItemId) -> Option<Record> {
         read_json(&self.data.join(format!("{id}.json"))).ok().flatten()
     }

@@ -126,7 +126,7 @@ impl Desk {
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
-        wanted.extend(only_here.filter(|id| self.record(*id).is_some()).map(|id| (id, Copies::new())));
+        wanted.extend(only_here.map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
         let certifier = &Certifier::new(shards, &self.network, &memory);
@@ -153,13 +153,13 @@ impl Desk {
             let word = word.with_context(|| format!("the certificate of {id} is left to the next fetch"));
             let word = word.map_err(|why| report.troubles.push(why)).unwrap_or_else(|()| folder.word());
             match taken {
-                Ok(Taken::Hers { record, is_new }) => {
+                Ok(Taken::Hers { item, is_new, .. }) => {
                     let attempts = |it: Certificate| Some(folder.check(&it).ok()?.word.attempts);
                     let is_changed = !is_new
                         && before != folder.certificate()
                         && before.and_then(attempts) != word.as_ref().map(|word| word.attempts);
                     let facts = word.map(|word| folder.facts(&word));
-                    let fetched = Fetched { is_changed, ..Fetched::new(record.item, folder, is_new, facts) };
+                    let fetched = Fetched { is_changed, ..Fetched::new(item, folder, is_new, facts) };
                     is_new.then(|| tell(&fetched));
                     report.items.push(fetched);
                 }
@@ -184,7 +184,7 @@ impl Desk {
         report.absent.retain(|it| !memory.dismissed.contains(&it.id));
         let renewed = async {
             let _turn = self.turn("replies.lock").await?;
-            self.renew_replies(&connection, &stock.silent, &mut report).await
+            self.renew_replies(out, &connection, &stock.silent, &mut report).await
         }
         .await;
         report.troubles.extend(renewed.context("the bureaus may lack replies of yours").err());
@@ -224,11 +224,11 @@ impl Stock {
 
     /// Leaves her word at each bureau that has the item and lacks that, as one may after a loss.
     async fn confirm(&self, taken: &anyhow::Result<Taken>, copies: &Copies) -> anyhow::Result<()> {
-        let Ok(Taken::Hers { record, .. }) = taken else { return Ok(()) };
-        let label = Label { kind: Kind::Fetched, id: record.item.id, shelf: record.fetched };
+        let Ok(Taken::Hers { item, fetched: Some(shelf), .. }) = taken else { return Ok(()) };
+        let label = Label { kind: Kind::Fetched, id: item.id, shelf: *shelf };
         for (bureau, _) in copies {
             if !self.fetched.contains(&(bureau.name.clone(), label)) {
-                bureau.put(&record.item.story, label, None).await?;
+                bureau.put(&item.story, label, None).await?;
             }
         }
         Ok(())

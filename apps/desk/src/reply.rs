@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -47,8 +48,9 @@ impl Desk {
     /// After a failure the same words and files go as the same reply, so she gets them once.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
-        let Record { item, mailbox, .. } =
-            self.record(id).context("its record is damaged; `alibi desk fetch` makes it again")?;
+        let Record { item, mailbox, .. } = self
+            .record(id)
+            .context("its record is damaged; `alibi desk fetch` makes it again if a bureau has the item")?;
         let Connection { newsroom, bureaus, .. } = self.connect(vec![item.sender_key]).await?;
         ensure!(newsroom.editor.edits(&item.story), "this key no longer has the story {:?}", item.story);
         ensure!(
@@ -114,11 +116,12 @@ impl Desk {
     /// Accounts for each recent reply: it is where its reader asks, or is stored there again, or the report says why not.
     pub(crate) async fn renew_replies(
         &self,
+        out: &Path,
         connection: &Connection,
         silent: &BTreeSet<String>,
         report: &mut Report,
     ) -> anyhow::Result<()> {
-        let mut replies = self.recent_replies(&mut report.troubles)?;
+        let mut replies = self.recent_replies(out, &mut report.troubles)?;
         if replies.is_empty() {
             return Ok(());
         }
@@ -166,7 +169,7 @@ impl Desk {
     }
 
     /// Each with the item that it answers. Her copies of older ones are dropped.
-    fn recent_replies(&self, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Vec<(Kept, Item)>> {
+    fn recent_replies(&self, out: &Path, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Vec<(Kept, Item)>> {
         let told = self.disowned().ok().flatten().and_then(|list| list.as_of.parse().ok());
         let recent = |kept: anyhow::Result<Kept>| {
             let kept = match told {
@@ -174,8 +177,8 @@ impl Desk {
                 None => Some(kept?),
             };
             let Some(kept) = kept else { return Ok(None) };
-            let record = kept.item().and_then(|id| self.record(id));
-            Ok(Some((kept, record.context("the record of an answered item is damaged")?.item)))
+            let item = kept.item().and_then(|id| self.item(id, out));
+            Ok(Some((kept, item.context("the record of an answered item is damaged")?)))
         };
         Ok(Kept::all(self)?
             .into_iter()

@@ -6,24 +6,24 @@ use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_parcel::{Draft, Parcel, Unopened};
-use alibi_protocol::mail::{Ask, Held, ItemId};
+use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 
 use crate::bureau::Bureau;
-use crate::desk::{Record, write_json};
+use crate::desk::{ABOUT, Record, write_json};
 use crate::remote::Remote;
 use crate::{Desk, Item};
-
-const ABOUT: &str = "item.json";
 
 pub type Copies = Vec<(Arc<Bureau>, Held)>;
 
 pub enum Taken {
     Hers {
-        record: Record,
+        item: Item,
+        /// Where she says that she has it, unless that is lost with its record and its parcel.
+        fetched: Option<Shelf>,
         is_new: bool,
     },
     /// These parcels are sound, and sealed only to others.
@@ -46,7 +46,7 @@ impl Taker {
     /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
     pub async fn take(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
         if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {
-            return Ok(Taken::Hers { record, is_new: false });
+            return Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new: false });
         }
         let (mut others, mut failure) = (Vec::new(), None);
         for (bureau, held) in copies {
@@ -63,6 +63,9 @@ impl Taker {
                 Err(why) if matches!(why.downcast_ref(), Some(Unopened::NotYours)) => others.push(held.file),
                 Err(why) => failure = Some(why.context(format!("from {}", bureau.name))),
             }
+        }
+        if let Some(item) = self.desk.item(id, &self.out).filter(|_| failure.is_none() && self.has(id)) {
+            return Ok(Taken::Hers { item, fetched: None, is_new: false });
         }
         failure.map_or(Ok(Taken::Others(others)), Err)
     }
@@ -101,6 +104,6 @@ impl Taker {
             draft.finish(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;
         }
         self.desk.keep(&record)?;
-        Ok(Taken::Hers { record, is_new })
+        Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new })
     }
 }

@@ -5,15 +5,19 @@ use std::fs::{self, File};
 use crate::common::eventually;
 use crate::{Newsroom, ids};
 
+fn wipe(room: &mut Newsroom) {
+    room.network.kill("inbox");
+    fs::remove_dir_all(room.path("site")).unwrap();
+    room.start_inbox();
+}
+
 /// Items that are lost for good, as edna's last fetch has told her.
 fn lose<const N: usize>(room: &mut Newsroom) -> [String; N] {
     let items = [(); N].map(|()| room.seal("--message lost"));
     room.tend_outbox();
     room.tend_outbox();
     items.iter().for_each(|item| _ = room.run(&format!("outbox --home ana --remove {item}")).ok());
-    room.network.kill("inbox");
-    fs::remove_dir_all(room.path("site")).unwrap();
-    room.start_inbox();
+    wipe(room);
     assert_eq!(ids(&room.fetch("edna")["absent"]).len(), N);
     items
 }
@@ -29,6 +33,20 @@ fn a_damaged_memory_keeps_no_item_from_her_and_undoes_no_dismissal() {
     room.run("desk fetch --home edna --out edna-items").fails(1, "memory.json");
     let told = room.fetch("edna");
     assert_eq!([ids(&told["items"]), ids(&told["absent"])], [[new], [missing]]);
+}
+
+#[test]
+fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_stays_listed_and_keeps_its_reply() {
+    let mut room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.tend_outbox();
+    room.reply(&item, "thanks");
+    fs::write(room.path(&format!("edna/data/desk/{item}.json")), [0; 512]).unwrap();
+    wipe(&mut room);
+    assert_eq!(room.fetch_all("edna"), [item]);
+    assert_eq!(room.replies(), ["thanks"]);
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub struct List {
 impl Inbox {
     /// It starts with the items that are on her disk, so she can read them offline.
     pub fn open(desk: &Desk, out: PathBuf) -> anyhow::Result<Self> {
-        let items = desk.items()?.into_iter().filter_map(|item| {
+        let items = desk.items(&out)?.into_iter().filter_map(|item| {
             let folder = Some(Folder::new(desk, &out, item.id)).filter(|folder| folder.path.exists())?;
             let facts = folder.certificate().map(|_| folder.certified(|_, facts| facts));
             Some(Fetched::new(item, folder, false, facts))
