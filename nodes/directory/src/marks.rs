@@ -122,6 +122,21 @@ impl Account {
         Some(rest)
     }
 
+    /// The same for the marks of the stores' items, of which one or two may never have been confirmed.
+    ///
+    /// Among a million marks, some pair passes for that by chance once in 30 million times. Three would too often.
+    pub fn rest_among(&self, stored: &[Mark]) -> Option<Vec<Mark>> {
+        self.rest_in(stored).or_else(|| {
+            let (mut rest, number) = (self.lacks(stored), u64::from_be_bytes);
+            let excess = number(sum_of(self.marks.iter().chain(&rest))).wrapping_sub(number(self.sum?));
+            let odd = BTreeSet::from_iter(rest.iter().copied().map(number).chain([0]));
+            let mut pairs = odd.iter().map(|&one| [one, excess.wrapping_sub(one)]);
+            let pair = pairs.find(|[one, other]| one != other && odd.contains(other))?;
+            rest.retain(|mark| !pair.contains(&number(*mark)));
+            Some(rest)
+        })
+    }
+
     pub fn change(&mut self, change: &Change) {
         match change {
             Change::Add(marks) => {

@@ -199,7 +199,7 @@ impl Stored {
         if held.has_gap && held.sum.is_some() && held.rest_in(&marks).is_none() {
             let (mut found, _) = self.unrolled(&names).await?;
             let all = Vec::from_iter(marks.iter().copied().chain(found.iter().map(Name::mark)));
-            let rest = BTreeSet::from_iter(held.rest_in(&all).unwrap_or_default());
+            let rest = BTreeSet::from_iter(held.rest_among(&all).unwrap_or_default());
             found.retain(|name| rest.contains(&name.mark()));
             marks.extend(found.iter().map(Name::mark));
             names.extend_from_slice(&found);
@@ -371,6 +371,14 @@ mod tests {
         _folder: TempDir,
     }
 
+    async fn store_one(inbox: &str) -> Mark {
+        let (mut inbox, mut reply) = (TcpStream::connect(inbox).await.unwrap(), String::new());
+        inbox.write_all(b"news").await.unwrap();
+        inbox.shutdown().await.unwrap();
+        inbox.read_to_string(&mut reply).await.unwrap();
+        Name::at(reply.strip_prefix(INBOX_STORED).unwrap().trim_end()).unwrap().mark()
+    }
+
     impl Gap {
         async fn new(named: &[Mark], unnamed: &[Mark]) -> Self {
             let (folder, mut kept) = (tempfile::tempdir().unwrap(), Vec::new());
@@ -378,11 +386,7 @@ mod tests {
             let (address, serving) = alibi_inbox::serve(store, any, Guests::default()).unwrap();
             tokio::spawn(serving);
             for _ in 0..4 {
-                let (mut inbox, mut reply) = (TcpStream::connect(address).await.unwrap(), String::new());
-                inbox.write_all(b"news").await.unwrap();
-                inbox.shutdown().await.unwrap();
-                inbox.read_to_string(&mut reply).await.unwrap();
-                kept.push(Name::at(reply.strip_prefix(INBOX_STORED).unwrap().trim_end()).unwrap().mark());
+                kept.push(store_one(&address.to_string()).await);
             }
             let sum = Some(sum_of(kept.iter().chain(named).chain(unnamed)));
             let account = Account { marks: [named, &kept[3..]].concat(), sum, has_gap: true };
@@ -426,15 +430,26 @@ mod tests {
         assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
     }
 
+    /// Whether sound stores close a gap, if their first so many items are not in the endpoint's sum.
+    async fn is_closed_beside(others: usize) -> bool {
+        let gap = Gap::new(&[], &[]).await;
+        let last = store_one(&gap.stored.inboxes["inbox"]).await;
+        let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
+        let foreign = &account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[..others];
+        account.sum = Some(sum_of(gap.kept.iter().chain([&last]).filter(|mark| !foreign.contains(mark))));
+        *gap.directory.0.0.lock() = Some(account);
+        !gap.stored.lost(false).await.unwrap().may_be_more
+    }
+
+    #[tokio::test]
+    async fn sound_stores_close_a_gap_although_they_have_one_or_two_items_that_were_never_confirmed() {
+        assert!(is_closed_beside(1).await && is_closed_beside(2).await);
+    }
+
     #[tokio::test]
     #[should_panic(expected = "a known issue")]
-    async fn known_issue_sound_stores_close_a_gap_although_they_have_another_instances_item() {
-        let gap = Gap::new(&[], &[]).await;
-        let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
-        let foreign = account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[0];
-        account.sum = Some(sum_of(gap.kept.iter().filter(|mark| **mark != foreign)));
-        *gap.directory.0.0.lock() = Some(account);
-        assert!(!gap.stored.lost(false).await.unwrap().may_be_more, "a known issue");
+    async fn known_issue_sound_stores_close_a_gap_although_they_have_three_items_of_another_instance() {
+        assert!(is_closed_beside(3).await, "a known issue");
     }
 
     #[tokio::test]
