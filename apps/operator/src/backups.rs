@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Peer, PublicKey, files};
+use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
 use alibi_log::archiving::{Incomplete, back_up};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
@@ -16,9 +16,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
-use crate::Session;
 use crate::replicas::{FORMAT, Group, check_format};
 use crate::strays::{advice, strays};
+use crate::{Folder, Session};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
@@ -55,6 +55,14 @@ pub(crate) fn hold_still(folder: &Path) -> Result<Option<File>, BadInput> {
     File::open(folder.join(LOCK)).ok().map(|lock| lock.try_lock_shared().map(|()| lock).map_err(busy)).transpose()
 }
 
+impl Folder {
+    /// Each opens a backup of the log. A replica has one too, so a backup outlives the loss of this folder.
+    pub(crate) fn backup_keys(&self) -> anyhow::Result<Vec<Identity>> {
+        let of_log = self.network.log_keys.iter().flat_map(|key| Identity::read(&self.key_path(key)));
+        Ok([self.home().identity()?].into_iter().chain(of_log).collect())
+    }
+}
+
 impl Session {
     /// Copies every group into a folder, fetching only what an earlier backup there lacks.
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
@@ -83,7 +91,7 @@ impl Session {
         for group in &groups {
             let (node, folder) = (&self.node, out.join(group.to_string()));
             let copied = match group.shard {
-                Some(_) => back_up(node, &group.members, &folder, &archive).await,
+                Some(_) => back_up(node, &group.members, &folder, &archive, &self.folder.backup_keys()?).await,
                 None => Admin::new(node, &group.members).backup(&folder).await.map(drop).map_err(Into::into),
             };
             match copied.with_context(|| format!("cannot back up {group}")) {

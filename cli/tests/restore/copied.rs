@@ -36,3 +36,18 @@ fn a_command_syncs_the_folder_in_which_it_last_renames_or_deletes() {
     let of_the_copy = syncs("admin backup backup").into_iter().rfind(|it| it.contains("/backup/directory"));
     assert!(of_the_copy.unwrap().ends_with("/files"));
 }
+
+#[test]
+fn a_backup_shows_no_story_to_whoever_lacks_the_keys_and_opens_with_a_replicas() {
+    let network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let found =
+        std::process::Command::new("grep").args(["-rl", "harbour"]).arg(network.path("backup")).output().unwrap();
+    assert_eq!(found.status.code(), Some(1), "her story is in {}", String::from_utf8_lossy(&found.stdout));
+    let key = alibi_base::Home::new(network.home_of("log-7100")).signing_key().unwrap();
+    alibi_replica::Source::open(&network.path("backup/log-0"), &[key]).unwrap().verify().unwrap();
+    assert!(alibi_replica::Source::read(&network.path("backup/log-0")).is_err());
+}

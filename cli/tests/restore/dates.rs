@@ -56,8 +56,8 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
     switch.step_logs_date(10);
     eventually("a backup in which the shard has noted that date", || {
         network.run(&["admin", "backup", "backup"]).ok();
-        let (saved, date) = (std::fs::read(network.path("backup/log-0/manifest")), codec::encode(&Some(in_days(10))));
-        saved.unwrap().windows(date.len()).position(|bytes| bytes == date).ok_or(())
+        let (backup, date) = (network.open_backup("backup/log-0"), codec::encode(&Some(in_days(10))));
+        backup.saved().unwrap().windows(date.len()).position(|bytes| bytes == date).ok_or(())
     });
     let replicas = network.stop("log");
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();

@@ -11,12 +11,17 @@ const ENDPOINT: u16 = 7400;
 const LYON: &str = "45.76,4.84";
 
 impl Network {
+    pub fn open_backup(&self, shard: &str) -> alibi_replica::Source {
+        let operator = alibi_base::Home::new(self.path("alibi-network")).identity().unwrap();
+        alibi_replica::Source::open(&self.path(shard), &[operator]).unwrap()
+    }
+
     /// Restarts all of the first shard's replicas on copies of a backup, which is what an old disk would hold.
     pub fn put_shard_on(&mut self, backup: &str) {
         for name in self.stop("log") {
             let data = self.home_of(&name).join("data");
             fs::remove_dir_all(&data).unwrap();
-            self.copy(&self.path(backup), data.to_str().unwrap());
+            self.open_backup(backup).copy_to(&data).unwrap();
             self.start_node(&name);
         }
     }
@@ -137,7 +142,7 @@ fn a_replica_that_lagged_vouches_for_no_others_that_went_back() {
     for name in &names {
         let data = network.home_of(name).join("data");
         fs::remove_dir_all(&data).unwrap();
-        network.copy(&network.path("backup/log-0"), data.to_str().unwrap());
+        network.open_backup("backup/log-0").copy_to(&data).unwrap();
         network.start_node(name);
     }
     network.shows_the_loss();

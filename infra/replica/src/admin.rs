@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Identity, Peer, PublicKey};
 use alibi_rpc::{Call, Node};
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::barring::Bar;
 use crate::changing::{Change, Changed, Edit};
 use crate::member::Member;
+use crate::store::cipher::Cipher;
 use crate::store::disk::Disk;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::transfer::Copy;
@@ -165,17 +166,20 @@ impl Admin {
     /// If the folder holds an earlier backup, its blocks are checked, and only what is new or damaged is fetched. Nobody
     /// else may use the folder meanwhile.
     pub async fn backup(&self, folder: &Path) -> Result<u64, AdminError> {
-        self.backup_with(folder, |_, _| Ok(Vec::new())).await
+        self.backup_with(folder, &[], |_, _| Ok(Vec::new())).await
     }
 
     /// The same for a machine that moves files elsewhere. `take_over` is given its saved state and the files of the
     /// earlier backup, and may block. It backs up what was moved, and names those of the files that this has made needless.
+    ///
+    /// A new backup is encrypted for the `holders`, if there are any. One that was begun in the clear stays so.
     pub async fn backup_with(
         &self,
         folder: &Path,
+        holders: &[Identity],
         take_over: impl Fn(&[u8], &crate::Files) -> std::io::Result<Vec<String>> + Clone + Send + 'static,
     ) -> Result<u64, AdminError> {
-        let disk = Arc::new(Disk::open(folder)?);
+        let mut disk = Disk::open(folder)?;
         if disk.wal().read_dir()?.next().is_some() {
             return Err(AdminError::Refused(format!("{} is a replica's own folder", folder.display())));
         }
@@ -184,8 +188,11 @@ impl Admin {
         if held.is_none() && disk.manifest().try_exists()? {
             return refused("has a damaged manifest, so it may hold what the group does not");
         }
-        let (held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
-        let save = loop {
+        let (mut held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
+        let is_new = held.applied.is_none() && !holders.is_empty();
+        disk.cipher = Cipher::unseal(&mut held, holders)?.or(is_new.then(Cipher::random));
+        let disk = Arc::new(disk);
+        let mut save = loop {
             let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
                 // Its disk is slow, and the next call goes to another.
                 Err(crate::GroupError::Rpc(alibi_rpc::Error::TimedOut)) if tries > 1 => {
@@ -208,13 +215,14 @@ impl Admin {
                 Err(error) => Err(error),
             };
             match copied {
-                Ok(()) => break save,
+                Ok(()) => break Arc::unwrap_or_clone(save),
                 // A replica that has died, or whose disk fails, gives no save again.
                 Err(_) if tries > 1 => tries -= 1,
                 Err(error) => return Err(AdminError::Refused(format!("copying from {}: {error}", from.address))),
             }
         };
         let entries = save.applied.next_index();
+        disk.cipher.iter().for_each(|cipher| cipher.seal(&mut save, holders));
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
         Ok(entries)
     }

@@ -1,7 +1,6 @@
 //! Founding a group: from nothing, or from a backup.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use serde::Serialize;
 
 use crate::raft::{self, Entry, LEAP, LogId, Members};
 use crate::store::blocks;
-use crate::store::disk::{self, Disk};
+use crate::store::disk::Disk;
 use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
@@ -47,13 +46,7 @@ pub async fn restore(
     let (disk, save, wal, records) = blocking(move || {
         source.verify()?;
         let (disk, mut save, tail) = (open_empty(&data)?, source.save.clone(), &source.tail);
-        for (name, _) in save.files.iter().filter(|(_, extent)| extent.len > 0) {
-            // The source's files may be read-only, and these must not be.
-            let mut file = File::create(disk.files().join(name))?;
-            io::copy(&mut File::open(source.disk.files().join(name))?, &mut file)?;
-            file.sync_all()?;
-        }
-        disk::sync(&disk.files())?;
+        source.copy_files(&disk)?;
 
         let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
         let ends = Vec::from_iter(save.files.iter().map(|(name, extent)| (save.end_of(name), *extent)));
@@ -94,7 +87,7 @@ pub struct Examined {
 }
 
 pub fn examine(source: &Path) -> io::Result<Examined> {
-    let Source { disk, save, tail, .. } = Source::read(source)?;
+    let Source { disk, save, tail, .. } = Source::unopened(source)?;
     Ok(Examined {
         members: raft::nodes(&save.members).collect(),
         epoch: save.epoch,
@@ -110,7 +103,7 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
 
 /// Whether the source is a copy of another group than that of these replicas, present or past.
 pub fn is_foreign(source: &Path, replicas: &[Peer]) -> io::Result<bool> {
-    Ok(Source::read(source)?.save.is_foreign_to(replicas.iter().map(|peer| peer.key)))
+    Ok(Source::unopened(source)?.save.is_foreign_to(replicas.iter().map(|peer| peer.key)))
 }
 
 /// The machine as a restore from this source would begin it, in memory.

@@ -1,11 +1,12 @@
 //! What a restore reads: a backup, or the folder of a stopped replica. Nothing is written there.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use alibi_base::codec;
+use alibi_base::{Identity, codec};
 use alibi_records::witness::{EntryId, Held, Register};
 use openraft::EntryPayload;
 
@@ -13,7 +14,8 @@ use crate::backup::files_of;
 use crate::raft::{self, Entry};
 use crate::state::apply_to;
 use crate::store::blocks;
-use crate::store::disk::Disk;
+use crate::store::cipher::Cipher;
+use crate::store::disk::{self, Disk};
 use crate::store::manifest::Manifest;
 use crate::store::suffix::Suffix;
 use crate::store::wal::Wal;
@@ -39,12 +41,45 @@ pub enum Doubt {
 }
 
 impl Source {
+    /// One that is not encrypted.
     pub fn read(folder: &Path) -> io::Result<Self> {
+        Self::open(folder, &[])
+    }
+
+    /// It may be encrypted for any one of these holders.
+    pub fn open(folder: &Path, holders: &[Identity]) -> io::Result<Self> {
+        let (mut source, mut disk) = (Self::unopened(folder)?, Disk::as_it_is(folder));
+        disk.cipher = Cipher::unseal(&mut source.save, holders)?;
+        Ok(Self { disk: disk.into(), ..source })
+    }
+
+    /// Nothing of its machine may be read.
+    pub(crate) fn unopened(folder: &Path) -> io::Result<Self> {
         let disk = Arc::new(Disk::as_it_is(folder));
         let unsound = || io::Error::other(format!("{} holds no sound backup or replica", folder.display()));
         let save = Manifest::read(&disk.manifest())?.filter(|save| save.applied.is_some()).ok_or_else(unsound)?;
         let tail = Wal::peek(disk.clone(), save.applied)?.into();
         Ok(Self { disk, save, tail, omitted: BTreeSet::new() })
+    }
+
+    /// Fills an empty folder with its save, as a replica's disk had that.
+    pub fn copy_to(&self, data: &Path) -> io::Result<()> {
+        let disk = Disk::open(data)?;
+        self.copy_files(&disk).and_then(|()| self.save.write(&disk))
+    }
+
+    pub(crate) fn copy_files(&self, to: &Disk) -> io::Result<()> {
+        for (name, extent) in self.save.files.iter().filter(|(_, extent)| extent.len > 0) {
+            // The source's files may be read-only, and these must not be.
+            let mut file = File::create(to.files().join(name))?;
+            for range in blocks::chunks(0..blocks::stored_len(extent.len)) {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                self.disk.read_stored(&self.disk.files().join(name), range.start, &mut bytes)?;
+                file.write_all(&bytes)?;
+            }
+            file.sync_all()?;
+        }
+        disk::sync(&to.files())
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -198,10 +198,11 @@ impl Copy<'_> {
             let (path, mut stored) = (path.clone(), vec![0; (place.end - place.start) as usize]);
             let (disk, is_synced) = (self.disk.clone(), blocks.end <= of.synced);
             let check = move || {
-                let piece = blocks::read_stored(&path, place.start, &mut stored).and_then(|()| extent.decode(&stored));
+                let piece =
+                    disk.read_stored(&path, place.start, &mut stored).ok().and_then(|()| extent.decode(&stored));
                 // Bytes whose sync has failed read back sound, and only writing them again gets them to the disk.
                 if piece.is_some() && !is_synced {
-                    disk.write_at(&path, place.start, &stored)?;
+                    disk.write_stored(&path, place.start, stored)?;
                 }
                 Ok(piece)
             };
@@ -216,7 +217,7 @@ impl Copy<'_> {
         let write = move || {
             let stored =
                 extent.encode(&blocks, &piece).ok_or_else(|| io::Error::other("a chunk fails its checksum"))?;
-            disk.write_at(&path, place.start, &stored)
+            disk.write_stored(&path, place.start, stored)
         };
         blocking(write).await.map(|()| copied)
     }

@@ -79,8 +79,8 @@ pub struct Restoring<'a> {
     pub archive: Option<&'a Path>,
     /// One replica's home, which says where the shard's own stores are.
     pub home: &'a Home,
-    /// All of the log's that the operator has, the oldest first.
-    pub signing_keys: &'a [Identity],
+    /// The operator's own, and all of the log's that she has. They open a backup and an archive.
+    pub secret_keys: &'a [Identity],
     pub shard: u16,
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
@@ -112,7 +112,7 @@ impl Restoring<'_> {
     /// Tries the orders out on a copy in memory.
     pub async fn plan(&self) -> io::Result<Plan> {
         let (mut source, mut orders, shard) =
-            (alibi_replica::Source::read(self.source)?, self.orders.clone(), self.shard);
+            (alibi_replica::Source::open(self.source, self.secret_keys)?, self.orders.clone(), self.shard);
         let (mut kept_holds, mut doubtful_days) = (BTreeSet::new(), BTreeSet::new());
         source.omit::<Log>(self.moved, |command, _| match command {
             Command::Hold { name, hold: Hold { version, filter: None } } => {
@@ -172,8 +172,7 @@ impl Restoring<'_> {
         let Some(settings) = Settings::of(self.home)? else { return Ok(None) };
         let network: Network = files::read_toml(&self.home.network_path())?;
         let own = self.home.signing_key()?;
-        let keys =
-            self.signing_keys.iter().chain([&own]).map(|key| Key::new(network.log_keys.first(), key, self.shard));
+        let keys = self.secret_keys.iter().chain([&own]).map(|key| Key::new(network.log_keys.first(), key, self.shard));
         Ok(Some((settings.open()?, keys.collect())))
     }
 }

@@ -98,10 +98,10 @@ impl Session {
         let now = choose_time(&copies, &heard, &tell)?;
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
-        let folder = self.folder.lock()?;
+        let (folder, keys) = (self.folder.lock()?, self.folder.backup_keys()?);
         for Copy { group, held, .. } in &copies {
             folder.homes_of(&folder.group(group.shard)?)?;
-            held.iter().try_for_each(|(copy, _)| Source::read(copy)?.verify())?;
+            held.iter().try_for_each(|(copy, _)| Source::open(copy, &keys)?.verify())?;
         }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
@@ -322,7 +322,7 @@ impl Folder {
                     source: copy,
                     archive,
                     home: &own[0],
-                    signing_keys: &self.log_signing_keys(),
+                    secret_keys: &self.backup_keys()?,
                     shard,
                     absent_on: *absent_on,
                     has_lost_holds: self.has_lost_holds()?,

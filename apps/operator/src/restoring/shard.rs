@@ -1,6 +1,5 @@
 //! What the operator is told of a shard's restore, and what her folder keeps of it.
 
-use alibi_base::Identity;
 use alibi_base::plural::counted;
 use alibi_log::Plan;
 
@@ -11,11 +10,6 @@ use crate::retention::ADVICE_ON_LOST_HOLDS;
 const LOST_HOLDS: &str = "lost-holds";
 
 impl Folder {
-    /// Those whose secrets it has.
-    pub(super) fn log_signing_keys(&self) -> Vec<Identity> {
-        self.network.log_keys.iter().flat_map(|key| Identity::read(&self.key_path(key))).collect()
-    }
-
     pub(super) fn has_lost_holds(&self) -> std::io::Result<bool> {
         self.home().path().join(LOST_HOLDS).try_exists()
     }

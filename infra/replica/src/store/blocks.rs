@@ -4,10 +4,7 @@
 //! changes a stored byte, any range can be checked alone, and the last CRC vouches for the whole file.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -52,11 +49,6 @@ pub fn stored_len(len: u64) -> u64 {
 pub fn is_name(name: &str) -> bool {
     name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.bytes().all(|c| c.is_ascii_alphanumeric() || b"._-".contains(&c))
-}
-
-/// Fills `bytes` from a file. A missing, short or unreadable file is damage like any other.
-pub fn read_stored(path: &Path, offset: u64, bytes: &mut [u8]) -> Option<()> {
-    if bytes.is_empty() { Some(()) } else { File::open(path).ok()?.read_exact_at(bytes, offset).ok() }
 }
 
 /// Cuts a range that starts at a block into chunks.

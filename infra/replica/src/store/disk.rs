@@ -7,13 +7,14 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::cipher::Cipher;
 use super::watchdog::Watchdog;
 use crate::Unavailable;
 
@@ -31,6 +32,8 @@ const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
 
 pub struct Disk {
     folder: PathBuf,
+    /// If it is an encrypted backup.
+    pub cipher: Option<Cipher>,
     patient: AtomicBool,
     failing_writes: AtomicUsize,
     writes: Watchdog,
@@ -69,6 +72,7 @@ impl Disk {
     pub fn as_it_is(folder: &Path) -> Self {
         let disk = Self {
             folder: folder.into(),
+            cipher: None,
             patient: false.into(),
             failing_writes: 0.into(),
             writes: Watchdog::default(),
@@ -204,6 +208,21 @@ impl Disk {
             () = hang => Err(Unavailable::DiskFull),
             done = work => Ok(done),
         }
+    }
+
+    /// Fills `bytes` from one of the machine's files. A missing, short or unreadable file is damage like any other.
+    pub fn read_stored(&self, path: &Path, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if !bytes.is_empty() {
+            File::open(path)?.read_exact_at(bytes, offset)?;
+            self.cipher.iter().for_each(|cipher| cipher.apply(path, offset, bytes));
+        }
+        Ok(())
+    }
+
+    /// Durably puts bytes where [`Self::read_stored`] finds them.
+    pub fn write_stored(&self, path: &Path, offset: u64, mut bytes: Vec<u8>) -> io::Result<()> {
+        self.cipher.iter().for_each(|cipher| cipher.apply(path, offset, &mut bytes));
+        self.write_at(path, offset, &bytes)
     }
 
     /// Durably puts bytes at an offset of a file, making it if need be.

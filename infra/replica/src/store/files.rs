@@ -208,7 +208,7 @@ impl Files {
         file.copy_unwritten(place.start + on_disk as u64..place.end, &mut stored);
         drop(table);
         let path = self.0.disk.files().join(name);
-        let read = self.0.disk.watch_read(|| blocks::read_stored(&path, place.start, &mut stored[..on_disk]));
+        let read = self.0.disk.watch_read(|| self.0.disk.read_stored(&path, place.start, &mut stored[..on_disk]).ok());
         Ok((extent, blocks, read.and_then(|()| extent.decode(&stored))))
     }
 

@@ -1,6 +1,7 @@
 //! A replica's folder: `manifest` (the last save), `files/` (the machine's) and `wal/` (what came after the save).
 
 pub mod blocks;
+pub mod cipher;
 pub mod disk;
 pub mod files;
 pub mod manifest;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer};
+use alibi_base::{Hash, Identity, Peer};
 use alibi_replica::{Admin, Files, Group, Unavailable};
 use alibi_rpc::{Call, Node};
 use alibi_stores::Store;
@@ -73,18 +73,26 @@ struct Copier {
 }
 
 /// Brings the copy of a shard in `folder` up to date, and puts all that the shard has sealed into the store in `archive`.
-pub async fn back_up(node: &Node, replicas: &[Peer], folder: &Path, archive: &Path) -> anyhow::Result<()> {
+///
+/// Any one of the `holders` opens it.
+pub async fn back_up(
+    node: &Node,
+    replicas: &[Peer],
+    folder: &Path,
+    archive: &Path,
+    holders: &[Identity],
+) -> anyhow::Result<()> {
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
     let it = copier.clone();
     // The copying itself refuses a manifest that cannot be read.
-    let earlier = alibi_replica::Source::read(folder).ok();
+    let earlier = alibi_replica::Source::open(folder, holders).ok();
     let holds = earlier.as_ref().and_then(|it| it.saved()).map(Log::holds_in).transpose()?.unwrap_or_default();
     let take_over =
         move |saved: &[u8], held: &Files| check_holds(&holds, saved).and_then(|()| it.lock().take_over(saved, held));
-    Admin::new(node, replicas).backup_with(folder, take_over).await?;
-    let folder = folder.to_owned();
-    spawn_blocking(move || copier.lock().finish(&folder)).await?
+    Admin::new(node, replicas).backup_with(folder, holders, take_over).await?;
+    let (folder, holders) = (folder.to_owned(), holders.to_vec());
+    spawn_blocking(move || copier.lock().finish(&alibi_replica::Source::open(&folder, &holders)?)).await?
 }
 
 /// Refuses to replace a backup's holds by a saved state that has lost one.
@@ -143,10 +151,10 @@ impl Copier {
     }
 
     /// Adds what the replicas will drop next, from the copy of the shard, and takes out what was pruned.
-    fn finish(&self, copy: &Path) -> anyhow::Result<()> {
+    fn finish(&self, copy: &alibi_replica::Source) -> anyhow::Result<()> {
         let Some((inventory, files)) = &self.last else { return Ok(()) };
         let archive = self.open()?;
-        let (log, key) = (alibi_replica::replay::<Log>(copy, &Limits::FORMAT_1)?, &inventory.catalogue.key);
+        let (log, key) = (copy.replay::<Log>(&Limits::FORMAT_1)?, &inventory.catalogue.key);
         let copied = inventory.catalogue.in_custody(Custody::Copied).map(|object| object.contents.clone());
         for contents in copied.chain(log.uncopied()) {
             let packer = Packer::new(log.files(), contents, key)?;

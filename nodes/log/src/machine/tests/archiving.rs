@@ -413,13 +413,13 @@ async fn a_restore_with_new_witnesses_takes_back_what_the_archive_has_and_calls_
     fs::write(home.path().join("archive.toml"), format!("folders = {:?}", BOTH.map(|it| stores.folder(it)))).unwrap();
     let replicas = [alibi_base::Peer { key: signing_key.public(), address: ([192, 0, 2, 1], 1).into() }];
     alibi_replica::create(source, &replicas).unwrap();
-    let (orders, archive, absent_on, signing_keys) =
+    let (orders, archive, absent_on, secret_keys) =
         (&Orders::default(), None, None, &[Identity::generate(), signing_key]);
     let restoring = crate::Restoring {
         source,
         archive,
         home,
-        signing_keys,
+        secret_keys,
         shard: 0,
         absent_on,
         orders,

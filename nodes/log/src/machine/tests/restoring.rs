@@ -24,7 +24,7 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (L
         source: &source,
         archive: None,
         home: &alibi_base::Home::new(folder.path()),
-        signing_keys: &[],
+        secret_keys: &[],
         shard: 0,
         absent_on: None,
         has_lost_holds: false,
