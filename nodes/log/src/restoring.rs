@@ -215,6 +215,13 @@ pub(crate) fn carry_out(
     }
     apply(copy, Command::Restored { orders: FirstOrders::default(), today: Loss::UNDATED })?;
     forks.iter().try_for_each(|&record| apply(copy, Command::PruneAgain(record.clone())))?;
+    let size = copy.tree().size;
+    for Pruning { record, forked, .. } in orders.pruned.iter().filter(|it| it.record.shard == shard) {
+        // Within the copy's leaves, it would vouch that the prune saw what another copy has there.
+        if copy.room_for(record).is_some() && (!forked || record.leaves.start >= size) {
+            apply(copy, Command::PruneAbsent(record.clone()))?;
+        }
+    }
     apply(copy, Command::Compare(spans))?;
     Ok(done)
 }

@@ -52,6 +52,7 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
         [
             (taken.receipts > 0).then(|| format!("takes back {} from the archive.", counted(taken.receipts, "receipt"))),
             taken.left.iter().min().zip(taken.left.iter().max()).map(left),
+            (!taken.unlisted.is_empty()).then(|| format!("may have more in {}, which cannot be listed.", taken.unlisted.join(" or "))),
             (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
         ]
     });

@@ -13,7 +13,7 @@ use super::{Log, State};
 use crate::store::{
     Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object, ObjectId, Recent, Segment, Source, items,
 };
-use crate::{Filter, Totals};
+use crate::{Filter, TILE_LEAVES, Totals};
 
 /// Each may come twice, or late.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -129,13 +129,19 @@ impl Log {
 
     fn adopt(&mut self, Adoption { object, tiles, totals, attempts }: Adoption) {
         let Contents::Segment(segment) = object.contents.clone() else { return };
-        let (start, size, cut) = (segment.leaves.start, self.state.tree.size(), self.state.cut());
+        let (start, size) = (segment.leaves.start, self.state.tree.size());
         let Some(entries) = self.entries().filter(|_| start >= size) else { return };
         entries.insert(object.contents.id(), Entry { object, custody: Custody::Dropped });
-        self.seal();
-        self.state.tree.push_tiles(&self.files, cut, start, &tiles);
         self.state.totals.add(totals);
         attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
+        self.push_sealed(segment, &tiles);
+    }
+
+    /// Goes on to the end of a segment of which it gets no file. Before its last `tiles`, all new leaves are padding.
+    pub(super) fn push_sealed(&mut self, segment: Segment, tiles: &[Hash]) {
+        self.seal();
+        let (cut, start) = (self.state.cut(), segment.end() - tiles.len() as u64 * TILE_LEAVES);
+        self.state.tree.push_tiles(&self.files, cut, start, tiles);
         self.recent.advance(segment.leaves.end - 1);
         self.state.segments.push(segment);
         self.state.open = true;

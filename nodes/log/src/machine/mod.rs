@@ -94,6 +94,8 @@ pub enum Command {
         /// If so, the shard has gone back. Otherwise its restore lost them.
         is_of_this_epoch: bool,
     },
+    /// Written by a restore, for a segment that its copy never had.
+    PruneAbsent(Pruned),
 }
 
 #[derive(Debug)]
@@ -145,6 +147,10 @@ impl Machine for Log {
                 Ok(Outcome::Done)
             }
             Command::PruneAgain(gone) => self.prune_again(&gone).map(|()| Outcome::Done),
+            Command::PruneAbsent(gone) => {
+                self.prune_absent(gone);
+                Ok(Outcome::Done)
+            }
             Command::PruneShared(gone, branches) => self.prune_shared(&gone, &branches).map(|()| Outcome::Done),
             Command::Name(name) => {
                 self.take_name(name);

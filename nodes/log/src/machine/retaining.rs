@@ -93,6 +93,25 @@ impl Log {
         if self.still_has(gone).is_some_and(is_shared) { self.prune_again(gone) } else { Ok(()) }
     }
 
+    /// Where among its segments that one would be, if no other has any of its leaves.
+    pub fn room_for(&self, gone: &Pruned) -> Option<usize> {
+        let number = self.state.segments.partition_point(|segment| segment.end() <= gone.leaves.start);
+        self.state.segments.get(number).is_none_or(|next| gone.leaves.end <= next.leaves.start).then_some(number)
+    }
+
+    /// No later receipt then takes the leaves that the pruning names, and the stores are swept of its day.
+    pub(super) fn prune_absent(&mut self, gone: Pruned) {
+        let Some(number) = self.room_for(&gone) else { return };
+        let Pruned { leaves, day, receipts, ordered_by, ordered_on, .. } = gone;
+        let segment =
+            Segment { leaves, day, receipts, pruned: Some((ordered_by, ordered_on).into()), ..Segment::default() };
+        if number < self.state.segments.len() {
+            self.state.segments.insert(number, segment);
+        } else {
+            self.push_sealed(segment, &[]);
+        }
+    }
+
     /// Carries out the orders that a restore by a release up to 0.7 has logged.
     pub(super) fn repeat(&mut self, FirstOrders { holds, pruned }: FirstOrders) -> io::Result<()> {
         holds.into_iter().for_each(|(name, filter)| self.set_filter(name, filter));

@@ -23,6 +23,8 @@ pub struct TakenBack {
     pub receipts: u64,
     /// Whether some store has shown anything of this shard.
     pub saw_a_store: bool,
+    /// The stores that could not be listed.
+    pub unlisted: Vec<String>,
     /// The day of each later segment that is left, since it cannot be read, or another history has its leaves.
     pub left: Vec<Day>,
     /// From the copy's last day to the last that was taken.
@@ -66,6 +68,8 @@ impl TakingBack<'_> {
         let (archive, folder) = (self.archive, keys.first()?.folder);
         let stocks = archive.at_each(&Vec::from_iter(0..archive.stores.len()), |store, _| archive.stock(store, folder));
         taken.saw_a_store = stocks[..self.live].iter().flatten().any(|stock| !stock.is_empty());
+        let unlisted = archive.stores.iter().zip(&stocks).filter(|(_, stock)| stock.is_err());
+        taken.unlisted = unlisted.map(|(store, _)| store.label.clone()).collect();
         let mut named = BTreeMap::new();
         for object in stocks.iter().flatten().flatten().filter_map(|(path, _)| Object::of_path(path)) {
             if let Contents::Segment(Segment { leaves, day, .. }) = &object.contents

@@ -286,7 +286,7 @@ async fn a_restore_takes_back_what_was_held_or_archived_after_a_pruned_day_and_n
             hold(&mut log, "case", 1, Some(story(1)));
             stores.prune(&mut log, Day(4));
             assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), []);
-            assert_eq!(stores.days_in(&copy), [2, 4]);
+            assert_eq!([stores.days_in(&copy), stores.swept(&copy)], [[2, 4]; 2]);
             let saved = read_in(stores.view(&log), &Filter::default(), log.tree());
             assert!(read_in(stores.view(&copy), &Filter::default(), copy.tree()) == saved[..2], "{had}");
         })

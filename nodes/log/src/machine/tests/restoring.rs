@@ -118,3 +118,14 @@ async fn a_survivor_of_any_moment_is_restored_to_the_live_shards_holds_and_all_i
         }
     }
 }
+
+#[tokio::test]
+async fn a_pruning_never_names_receipts_that_were_saved_after_a_restore() {
+    let (mut pruned, mut copy) = (log_of_days(&[(2, 1), (2, 2)]).await, log_of_days(&[(2, 1)]).await);
+    prunable(&pruned, Day(3)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
+    let (orders, context) = (Orders { pruned: pruned.prunings(0), ..held() }, context(1, 0));
+    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
+    copy.apply(append(&copy, Day(2), &[(context.clone(), run(&context, &mut StdRng::seed_from_u64(0)))])).unwrap();
+    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
+    assert_eq!(days_left(&copy), [2]);
+}
