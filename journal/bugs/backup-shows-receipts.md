@@ -1,13 +1,15 @@
-# A backup shows the operator every receipt (open)
+# A backup showed every receipt to whoever had it
 
-Found by comparing the manual's promises: the operator's key reads no receipts, and yet it fetches a backup.
+**Found by** comparing the manual's promises.
 
-**Why no fix can keep them from her.** A restore after the loss of every host must work from her folder and the backup alone. So whatever key opened an encrypted backup would be in her folder, or follow from it.
-She could restore onto her own machine, enrol herself as an editor there, and read everything, with the product's own commands and no trace on the real network. A key that only the replicas held would not help, since
-`init` writes their homes in her folder, and she runs their hosts. A key that only editors held would make every restore wait for one, and still leave her the replicas' disks, which must be readable to be served.
+**How it showed.** `grep` found a reporter's story in it, and it had the key to its own `archive`.
 
-Encrypting under her key would pass the test and hide nothing from her, so it was not done. A backup's folder is made readable by its owner alone.
+**Cause.** A backup was a plain copy of a replica's folder.
 
-**What holds.** No read of the log answers her key, so reading through the network takes an enrolment that the roster shows.
+**Fix.** A shard's files and state are encrypted under a random key. That lies in the manifest, once for the operator's key and once for each of the log's signing keys. No restore can do without a signing key, so none needs anything new. The files are encrypted by offset, so a backup is still checked and extended in place.
 
-**Test.** `known_issue_a_backup_shows_the_operator_no_receipt`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+This hides nothing from the operator, and nothing can: she could restore onto her own machine, and enrol herself as an editor there.
+
+**Test.** `a_backup_shows_no_story_to_whoever_lacks_the_keys_and_opens_with_a_replicas`.
+
+**Cost.** A folder that an earlier release began stays in the clear, since a crash while rewriting it could spoil the only copy. The directory's part is not encrypted. The files have checksums, but are not authenticated. An earlier release cannot restore such a backup.
