@@ -4,9 +4,9 @@
 |---|---|
 | `status` exits 0 after a lone landmark has rebooted and come back with a wide disc | [Mended](bugs/status-passes-with-wide-disc.md). The disc is true, but of little use. |
 | Open connections and uploads stay at an instance that loses packets | No bug. A connection lives at its instance, so moving would end it. `status` names the instance. |
-| `items_unknown` for a sound inbox, once the directory is restored and the roll is lost | Open, and no mend was built. All that is left of the confirmed items is their sum. Trying each item as the odd one out would excuse one unconfirmed item, but not another instance's many. It errs towards an alarm. |
+| `items_unknown` for a sound inbox, once the directory is restored and the roll is lost | Open beyond [two odd items](bugs/unconfirmed-item-leaves-gap.md). All that is left of the confirmed items is their sum, which cannot pick out another instance's many. It errs towards an alarm. |
 | The proxy cannot reach a service that only another instance has, while it has a connection | Open, and not tried. A client has one circuit for payload, so the proxy would need a client for each instance. |
-| An inbox whose only folder is dead takes no file for its buckets | Open, and not tried. Pieces are written in place, which a bucket cannot do. |
-| While every folder fails, buckets that answer before they sync can lose a message in a power cut | Open. No S3 call shows a sync, so the only mend is to refuse, which would stop inboxes whose servers do sync, as the manual asks. The roll reports the loss. |
-| A backup passes when most stores were wiped, and the one that has the items is down | Open. That is just how a new inbox with one dead store looks. Refusing both was tried, and [cut off editors](bugs/upgrade-with-store-down.md). The roll reports the items as lost. |
+| An inbox whose only folder is dead takes no file for its buckets | Open, and not tried. Pieces are written in place, which a bucket cannot do. Gathering them in a temporary folder would leave sources' files on a disk that nobody listed. |
+| While every folder fails, buckets that answer before they sync can lose a message in a power cut | [Mended](bugs/unsynced-buckets-confirm-alone.md) |
+| A backup passes when most stores were wiped, and the one that has the items is down | [Mended](bugs/backup-passes-with-wiped-stores.md) |
 | A flood of set-ups under the addresses of listed relays | Open. See [the mend for other addresses](bugs/flood-from-strangers.md). |
