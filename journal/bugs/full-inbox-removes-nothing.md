@@ -6,7 +6,7 @@
 
 **Cause.** The first note of a removal had to make its folder.
 
-**Fix.** Those folders are made when a store is marked. A note is an empty file.
+**Fix.** Those folders are made when a store is marked. A note is an empty file, and each item is deleted before the next is noted.
 
 **Test.** `a_removal_takes_the_drafts_of_its_item_and_needs_no_new_folder_for_its_note`.
 

@@ -95,8 +95,9 @@ impl Stores {
         let unread = missed.iter().filter(|name| !after.shows_that_no_store_has(name)).count();
         ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
         let unfounded = Vec::from_iter(read.iter().copied().filter(|standing| *standing != Standing::Founded));
-        if let Some(unread) = (0..last).find(|&index| first.standing(index).is_none() && !are_enough(&unfounded, last))
-        {
+        if let Some(unread) = (0..last).find(|&index| {
+            matches!(first.standing(index), None | Some(Standing::Blank)) && !are_enough(&unfounded, last)
+        }) {
             bail!(
                 "{} has not been read since the other stores were empty, so it may have items that the backup lacks; \
                  all others were copied",

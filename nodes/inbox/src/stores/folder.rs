@@ -3,6 +3,7 @@
 //! It does not go through `object_store`, whose local store makes files that every user can read, and cannot make a
 //! file's folder appear whole.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::ops::Range;
@@ -126,12 +127,19 @@ impl Medium for Folder {
         make_folder(&self.0.join(path))
     }
 
-    fn remove(&self, path: &str) -> io::Result<()> {
-        let (drafts, prefix) =
-            (if path.starts_with(MESSAGES) { MESSAGES } else { INCOMING }, draft_prefix(path.as_ref()));
-        for draft in self.list(drafts)?.iter().filter(|draft| draft.starts_with(&prefix) && Name::at(path).is_some()) {
-            remove_whole(&self.0.join(drafts).join(draft))?;
+    fn remove_drafts(&self, names: &[Name]) -> io::Result<()> {
+        let prefixes = BTreeSet::from_iter(names.iter().map(|name| draft_prefix(name.to_string().as_ref())));
+        let is_theirs = |draft: &&String| draft.split_inclusive('~').next().is_some_and(|it| prefixes.contains(it));
+        for folder in [MESSAGES, INCOMING] {
+            self.list(folder)?
+                .iter()
+                .filter(is_theirs)
+                .try_for_each(|it| remove_whole(&self.0.join(folder).join(it)))?;
         }
+        Ok(())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
         remove_whole(&self.0.join(path))
     }
 

@@ -41,7 +41,12 @@ pub trait Medium: Send + Sync {
         Ok(())
     }
 
-    /// Deletes a path, what is directly under it, and what crashes have left of writing an item there.
+    /// Deletes what crashes have left of writing these items.
+    fn remove_drafts(&self, _names: &[Name]) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Deletes a path, and what is directly under it, if there is any.
     fn remove(&self, path: &str) -> io::Result<()>;
 
     /// Writes an item from a source, which it reads to its end first.

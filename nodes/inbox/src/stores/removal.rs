@@ -10,7 +10,7 @@ use alibi_base::BadInput;
 use alibi_protocol::upload::UploadId;
 use anyhow::{Context, ensure};
 
-use super::calls::Wait;
+use super::calls::{Outcomes, Wait};
 use super::stock::Standing;
 use super::{Member, Stores};
 use crate::disk::{CHECKED, PARTIAL, SPARE};
@@ -46,12 +46,17 @@ impl Stores {
             name.ok_or_else(|| BadInput(format!("{typed:?} is no item of this inbox, so nothing was removed")))
         };
         let names = items.iter().map(find).collect::<Result<std::collections::BTreeSet<_>, _>>()?;
-        // Every store has the notes before any loses a copy, so a running inbox puts none back.
+        let finish = |mut outcomes: Outcomes<()>| {
+            let done = outcomes.try_for_each(|(index, done)| done.map_err(|error| self.blame(index, &error)));
+            done.context("the removal is unfinished; run it again")
+        };
+        let all = Vec::from_iter(names.clone());
+        finish(self.start(self.all(), Wait::WRITING, move |_, member| member.medium.remove_drafts(&all)))?;
+        // Every store has an item's note before any loses its copy, so a running inbox puts none back. Each item that
+        // goes makes room for the next note.
         let steps: [fn(&Member, &Name) -> io::Result<()>; 2] = [Member::note_removal, delete];
-        for (step, name) in steps.into_iter().flat_map(|step| names.iter().cloned().map(move |name| (step, name))) {
-            for (index, done) in self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)) {
-                done.map_err(|error| self.blame(index, &error)).context("the removal is unfinished; run it again")?;
-            }
+        for (step, name) in names.iter().flat_map(|name| steps.map(|step| (step, name.clone()))) {
+            finish(self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)))?;
         }
         Ok(names.len())
     }

@@ -241,6 +241,8 @@ fn a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left_is_down() {
     assert!(site.command().back_up().is_err());
     site.restart();
     assert!(site.message(2).is_ok() && site.command().back_up().is_err());
+    site.disks[2].set(Mode::Unmounted);
+    assert!(site.command().back_up().is_err());
 
     site.disks[2].set(Mode::Up);
     site.refill();
@@ -290,7 +292,7 @@ fn a_removal_takes_the_drafts_of_its_item_and_needs_no_new_folder_for_its_note()
     let (item, incoming, own) = (site.file(1).unwrap(), folder.path().join("incoming"), site.inbox.member(0));
     own.put(&item.name, &own.read_record(&item.name).unwrap(), Crash(&incoming)).unwrap_err();
     assert_eq!(incoming.read_dir().unwrap().count(), 1);
-    own.medium.remove(&item.name.to_string()).unwrap();
+    site.inbox.remove(&[item.path]).unwrap();
     assert_eq!(incoming.read_dir().unwrap().count(), 0);
 }
 
