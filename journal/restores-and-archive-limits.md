@@ -40,10 +40,6 @@ It changes what the witnesses keep, does not help a second restore, and passes d
 While the segment with a session's first opening cannot be read, an audit of that session stops, even if it has no gap. That segment [may have a worse receipt](bugs/lost-segment-stops-later-audit.md) for one of its round trips.
 To rule that out, the replicas would have to keep something of every unclosed session in every dropped segment. So the stop is the right answer, and the manual describes it.
 
-## A backup is in the clear
-
-A backup is a replica's folder, which is checked and extended in place, and read by all the code that reads a replica. Encrypting it takes a new format, a key that outlives the folder, and a migration. It was not tried.
-
 ## No election while no disk takes writes
 
 A vote that is not on a disk can be given twice after a restart, so a group with no writable majority cannot safely elect. A majority now [keeps its reserve](bugs/full-followers-block-pruning.md), so the log's own growth cannot bring this about.
