@@ -18,7 +18,7 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::taking_back::{TakenBack, TakingBack};
+use self::taking_back::{BROUGHT_BYTES, TakenBack, TakingBack};
 use crate::archiving::Settings;
 use crate::calls::Retained;
 use crate::days::Span;
@@ -152,8 +152,14 @@ impl Restoring<'_> {
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let prunings = Vec::from_iter(orders.pruned.iter().filter(|it| it.record.shard == shard));
             let (filed, seen) = head.as_ref().map(|head| (head.filed(), &head.spans[..])).unwrap_or_default();
-            let taking =
-                keys.as_deref().map(|keys| TakingBack { archive: &archive, live, keys, prunings: &prunings, filed });
+            let taking = keys.as_deref().map(|keys| TakingBack {
+                archive: &archive,
+                live,
+                keys,
+                prunings: &prunings,
+                filed,
+                brought_bytes: BROUGHT_BYTES,
+            });
             let mut taken_back = taking.map(|taking| taking.give_to(&mut copy)).transpose()?;
             let mut spans = head.as_ref().map(|head| copy.lacking(head, 0, false)).unwrap_or_default();
             spans.extend(taken_back.as_ref().and_then(|taken| taken.doubt(seen)));

@@ -44,8 +44,8 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
                       into the folder `archive` within the copy, and restore again before you start the replicas.";
         let left = |(first, last)| {
             format!(
-                "cannot take back {} that the archive has, of {first} to {last}. If a store is down or damaged, mend it, \
-                 and restore again before you start the replicas.",
+                "cannot take back {} that the archive has, of {first} to {last}. Unless an earlier restore left those, \
+                 mend the stores, and restore again before you start the replicas.",
                 counted(taken.left.len() as u64, "later segment")
             )
         };

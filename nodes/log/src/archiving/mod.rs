@@ -31,6 +31,7 @@ pub use backup::{Incomplete, back_up};
 use condition::Found;
 pub use condition::{Condition, GetCondition, StoreCondition};
 use parking_lot::Mutex;
+pub(crate) use settings::COPIES;
 pub use settings::Settings;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;

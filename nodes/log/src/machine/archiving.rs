@@ -8,6 +8,7 @@ use alibi_base::Hash;
 use alibi_records::receipts::Attempt;
 use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::{Log, State};
 use crate::store::{
@@ -15,7 +16,7 @@ use crate::store::{
 };
 use crate::{Filter, TILE_LEAVES, Totals};
 
-/// Each may come twice, or late.
+/// Each that a leader gives may come twice, or late.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Archival {
     /// From here on the tree is cut into pieces of this level.
@@ -34,6 +35,8 @@ pub enum Archival {
     Spare(u64, Vec<Filter>),
     /// Written by a restore.
     Adopt(Box<Adoption>),
+    /// The next bytes of a file of the segment that is about to be adopted.
+    Bring(String, ByteBuf),
 }
 
 impl Archival {
@@ -116,7 +119,8 @@ impl Log {
                     Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
                 }
             }
-            Archival::Adopt(adoption) => self.adopt(*adoption),
+            Archival::Adopt(adoption) => self.adopt(*adoption)?,
+            Archival::Bring(name, bytes) => _ = self.files.append(&name, &bytes),
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));
                 if let Some(entry) = entry.filter(|entry| entry.custody != Custody::Copied) {
@@ -127,14 +131,17 @@ impl Log {
         Ok(())
     }
 
-    fn adopt(&mut self, Adoption { object, tiles, totals, attempts }: Adoption) {
-        let Contents::Segment(segment) = object.contents.clone() else { return };
-        let (start, size) = (segment.leaves.start, self.state.tree.size());
-        let Some(entries) = self.entries().filter(|_| start >= size) else { return };
-        entries.insert(object.contents.id(), Entry { object, custody: Custody::Dropped });
+    /// One whose files were brought is archived and dropped as any other is.
+    fn adopt(&mut self, Adoption { object, tiles, totals, attempts }: Adoption) -> io::Result<()> {
+        let Contents::Segment(segment) = object.contents.clone() else { return Ok(()) };
+        let (start, size, is_brought) =
+            (segment.leaves.start, self.state.tree.size(), self.files.len(&segment.runs_file()) > 0);
+        let Some(entries) = self.entries().filter(|_| start >= size) else { return Ok(()) };
+        entries.extend((!is_brought).then(|| (object.contents.id(), Entry { object, custody: Custody::Dropped })));
         self.state.totals.add(totals);
         attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
-        self.push_sealed(segment, &tiles);
+        self.push_sealed(segment.clone(), &tiles);
+        if is_brought { self.recent.add(&self.files, &segment) } else { Ok(()) }
     }
 
     /// Goes on to the end of a segment of which it gets no file. Before its last `tiles`, all new leaves are padding.

@@ -18,6 +18,8 @@ pub struct Found {
     pub segment: Segment,
     /// How many the copy lacks.
     pub receipts: u64,
+    /// How many of the shard's own stores list it.
+    pub stores: usize,
     /// The number of the last snapshot that they name.
     snapshot: u64,
     /// Or else, if it starts within the copy, the records past that.
@@ -26,15 +28,19 @@ pub struct Found {
 
 impl Found {
     /// `lost` was read from that object, for a copy of this size.
-    pub fn new(lost: Lost, object: &Object, size: u64) -> Self {
+    pub fn new(lost: Lost, object: &Object, size: u64, stores: usize) -> Self {
         let (segment, receipts, snapshot) = (lost.segment.clone(), lost.receipts(), lost.last_snapshot());
         let whole = if segment.leaves.start < size { Err(lost) } else { Ok(lost.adoption(object)) };
-        Self { segment, receipts, snapshot, whole }
+        Self { segment, receipts, stores, snapshot, whole }
     }
 
     /// By leaf, and then the one that was saved last.
     pub fn rank(&self) -> impl Ord + use<> {
-        (self.segment.leaves.start, Reverse((self.segment.day, self.snapshot, self.segment.leaves.end)))
+        (self.segment.leaves.start, self.age())
+    }
+
+    fn age(&self) -> impl Ord + use<> {
+        Reverse((self.segment.day, self.snapshot, self.segment.leaves.end))
     }
 
     pub fn fits(&self, copy: &Log) -> bool {
@@ -44,6 +50,20 @@ impl Found {
             Err(_) => copy.open_segment().is_some_and(|open| (open.leaves.start, open.day) == (leaves.start, *day)),
         }
     }
+}
+
+/// The places in `found` of the `row`, and of the latest others that share no leaf.
+pub fn chosen(copy: &Log, found: &[Found], row: &BTreeSet<usize>) -> BTreeSet<usize> {
+    let (mut places, mut by_leaf) = (Vec::from_iter(0..found.len()), BTreeMap::<u64, usize>::new());
+    places.sort_by_key(|place| (!row.contains(place), found[*place].age()));
+    for place in places.into_iter().filter(|&place| found[place].fits(copy)) {
+        let leaves = &found[place].segment.leaves;
+        if by_leaf.range(..leaves.end).next_back().is_none_or(|(_, &other)| found[other].segment.end() <= leaves.start)
+        {
+            by_leaf.insert(leaves.start, place);
+        }
+    }
+    by_leaf.into_values().collect()
 }
 
 /// The places in `found`, which is in order, of the longest row that leads from the copy to one of the `filed` spans.

@@ -3,19 +3,24 @@
 //! Each keeps its leaves, so a pruning names what it always did. Up to the first gap that gives the tree which the shard
 //! had, and the witnesses' spans show which days are whole, as they do for any copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use alibi_records::receipts::Day;
 use alibi_replica::Machine;
 
-use super::histories::{Found, witnessed_row};
+use super::histories::{Found, chosen, witnessed_row};
 use super::lost::Lost;
 use crate::Pruning;
+use crate::archiving::COPIES;
 use crate::days::Span;
 use crate::machine::{Archival, Command, Log};
 use crate::store::{Archive, Contents, Key, Object, Segment, Source};
+
+/// The replicas hold all that they are brought in memory as they start.
+pub const BROUGHT_BYTES: u64 = 1 << 30;
+const BYTES_A_COMMAND: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct TakenBack {
@@ -44,6 +49,8 @@ pub struct TakingBack<'a> {
     pub prunings: &'a [&'a Pruning],
     /// The spans of the tree that the witnesses last saw.
     pub filed: &'a [Span],
+    /// How much of it the replicas get on their own disks. The rest stays where it lies.
+    pub brought_bytes: u64,
 }
 
 impl TakingBack<'_> {
@@ -53,8 +60,23 @@ impl TakingBack<'_> {
         found.sort_by_key(Found::rank);
         let row = witnessed_row(copy, &found, self.filed);
         let whole_until = row.last().map(|&last| found[last].segment.day);
-        let (row, rest): (Vec<_>, Vec<_>) = found.into_iter().enumerate().partition(|(it, _)| row.contains(it));
-        row.into_iter().chain(rest).try_for_each(|(_, found)| taken.take(copy, found, key))?;
+        let chosen = chosen(copy, &found, &row);
+        // What too few stores have comes first, and then the newest, whose copies may not have settled.
+        let (mut brought, mut bytes) = (Vec::from_iter(chosen.iter().rev().copied()), 0);
+        brought.sort_by_key(|&place| found[place].stores >= COPIES);
+        brought.retain(|&place| {
+            bytes += found[place].segment.bytes();
+            bytes <= self.brought_bytes
+        });
+        let brought = BTreeSet::from_iter(brought);
+        let (chosen, rest): (Vec<_>, Vec<_>) = found.into_iter().enumerate().partition(|(it, _)| chosen.contains(it));
+        for (place, found) in chosen.into_iter().chain(rest) {
+            if let (Ok(adoption), true) = (&found.whole, brought.contains(&place) && found.fits(copy)) {
+                let archived = Source::of_stray(copy.files(), self.archive, key, &adoption.object)?;
+                taken.bring(copy, archived)?;
+            }
+            taken.take(copy, found, key)?;
+        }
         // A restore doubts the days from that of its last segment on, which may be of an older history.
         if let Some(Day(day)) = whole_until.filter(|day| copy.segments().last().is_some_and(|last| last.day < *day)) {
             taken.order(copy, Command::Date(Day(day.saturating_add(1))))?;
@@ -87,7 +109,9 @@ impl TakingBack<'_> {
             if let Some(may_be_another) = pruned.get(&(day, start)) {
                 taken.left.extend(may_be_another.then_some(day));
             } else if let Some(lost) = open(key, object).and_then(|it| Lost::read(it, copy.tree().size)) {
-                found.push(Found::new(lost, object, copy.tree().size));
+                let (path, stocks) = (object.path(), stocks[..self.live].iter().flatten());
+                let stores = stocks.filter(|stock| stock.contains_key(&path)).count();
+                found.push(Found::new(lost, object, copy.tree().size, stores));
             } else {
                 taken.left.push(day);
             }
@@ -101,6 +125,16 @@ impl TakenBack {
     pub(crate) fn doubt(&self, spans: &[Span]) -> Option<Span> {
         let is_shown = spans.iter().filter_map(|span| span.tree).any(|tree| tree.size > self.unbroken_from);
         self.days.filter(|_| !is_shown).map(|(first, last)| Span { first, last, tree: None })
+    }
+
+    fn bring(&mut self, copy: &mut Log, (files, segment): (Source, Segment)) -> io::Result<()> {
+        for (name, len) in segment.files() {
+            for offset in (0..len).step_by(BYTES_A_COMMAND as usize) {
+                let bytes = files.read(&name, offset, BYTES_A_COMMAND.min(len - offset) as usize)?;
+                self.order(copy, Command::Archive(Archival::Bring(name.clone(), bytes.into())))?;
+            }
+        }
+        Ok(())
     }
 
     fn take(&mut self, copy: &mut Log, found: Found, key: Key) -> io::Result<()> {

@@ -30,21 +30,24 @@ impl Recent {
     ) -> io::Result<Self> {
         let generation = segments.last().map_or(0, |last| last.leaves.end.saturating_sub(1) / leaves);
         let mut recent = Self { leaves, generation, current: HashMap::default(), previous: HashMap::default() };
-        let start = recent.start();
-        for segment in segments.iter().filter(|segment| segment.leaves.end > start && is_on_disk(segment)) {
-            let dictionary = Dictionaries::default().get(files, segment)?;
-            Records::new(files, segment).scan(
-                segment.leaves.start.max(start - start % TILE_LEAVES),
-                |leaf, stored| {
-                    let context = dictionary.hash(stored.context)?;
-                    if leaf >= start {
-                        recent.insert(leaf, stored.into_record(segment.day, context).run.id());
-                    }
-                    Ok(())
-                },
-            )?;
-        }
+        segments.iter().filter(|segment| is_on_disk(segment)).try_for_each(|segment| recent.add(files, segment))?;
         Ok(recent)
+    }
+
+    /// Reads as much of the next segment as it covers.
+    pub fn add(&mut self, files: &Files, segment: &Segment) -> io::Result<()> {
+        let start = self.start();
+        if segment.leaves.end <= start {
+            return Ok(());
+        }
+        let dictionary = Dictionaries::default().get(files, segment)?;
+        Records::new(files, segment).scan(segment.leaves.start.max(start - start % TILE_LEAVES), |leaf, stored| {
+            let context = dictionary.hash(stored.context)?;
+            if leaf >= start {
+                self.insert(leaf, stored.into_record(segment.day, context).run.id());
+            }
+            Ok(())
+        })
     }
 
     /// The first leaf that it covers.

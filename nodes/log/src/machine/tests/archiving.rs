@@ -249,11 +249,15 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
 }
 
 /// As a restore does, with the orders that this log has had and the witnesses' `spans`. Returns the days that are left.
+///
+/// The replicas have room for about one segment.
 fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Span>) -> Vec<Day> {
     let (key, mut orders) = (log.catalogue().unwrap().key, Orders::default());
     orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
     let (archive, prunings) = (&stores.open(), &Vec::from_iter(&orders.pruned));
-    let taken = TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans }.give_to(copy).unwrap();
+    let brought_bytes = log.segments().iter().map(Segment::bytes).max().unwrap();
+    let taken =
+        TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans, brought_bytes }.give_to(copy).unwrap();
     spans.extend(taken.doubt(&spans));
     carry_out(copy, Some(stores.open()), &orders, 0, spans).unwrap();
     *copy = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
@@ -336,6 +340,36 @@ async fn a_restore_takes_back_the_history_that_the_witnesses_saw_and_names_what_
     }
 }
 
+#[tokio::test]
+async fn a_restore_gives_the_replicas_a_segment_that_only_one_store_has() {
+    let mut copy = log_of_days(&[]).await;
+    with_archived_days(&[(1, 1), (1, 2), (9, 9)], move |log, stores, dropped| {
+        fs::remove_file(stores.chunk(1, &log, &dropped[0])).unwrap();
+        restore_beside(&mut copy, &log, &stores, log.spans());
+        fs::remove_file(stores.chunk(0, &log, &dropped[0])).unwrap();
+        assert_eq!(stores.days_in(&copy), [1, 2]);
+        let (.., record) = read_in(stores.view(&copy), &story(1), copy.tree()).remove(0);
+        assert_eq!(copy.recent.find(&record.run.id()), Some(0));
+        assert_eq!(stores.take_all(&mut copy), dropped[..1]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn past_a_pruned_segment_a_restore_takes_the_later_of_two_histories() {
+    let own = [(1, 1), (2, 4), (3, 5), (9, 9)];
+    let abandoned = [&own[..1], &[(4, 2); 70], &own[3..]].concat();
+    let (mut copy, mut other) = (log_of_days(&own[..1]).await, log_of_days(&abandoned).await);
+    with_archived_days(&own, move |mut log, stores, _| {
+        other.apply(begin()).unwrap();
+        stores.take_all(&mut other);
+        stores.prune(&mut log, Day(5));
+        assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), [Day(2)]);
+        assert_eq!(stores.days_in(&copy), [5]);
+    })
+    .await;
+}
+
 /// So there is no limit to how much it takes.
 #[tokio::test]
 async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and_attempts() {
@@ -352,7 +386,9 @@ async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and
     aside(|| {
         stores.take_all(&mut log);
         let (archive, keys) = (&stores.open(), &[log.catalogue().unwrap().key]);
-        let taken = TakingBack { archive, live: 2, keys, prunings: &[], filed: &[] }.give_to(&mut copy).unwrap();
+        let taken = TakingBack { archive, live: 2, keys, prunings: &[], filed: &[], brought_bytes: 0 }
+            .give_to(&mut copy)
+            .unwrap();
         assert!(50 * codec::encode(&taken.commands).len() < log.stored_bytes() as usize);
         let kept = |log: &Log| {
             let attempts = log.files.read("items", 0, log.files.len("items") as usize).unwrap();
