@@ -95,7 +95,7 @@ impl Orders {
             let own = self.holds.entry(name.clone()).or_insert_with(|| theirs.clone());
             if theirs.version < own.version {
                 let unseen = theirs.filter.filter(|it| may_have_forked && lost && own.filter.as_ref() != Some(it));
-                displaced.extend(unseen.map(|filter| (name, filter)));
+                displaced.extend(unseen.filter(|_| name != Hold::STAND_IN).map(|filter| (name, filter)));
                 continue;
             }
             if own.filter == theirs.filter || theirs.version > own.version && !may_have_forked {
@@ -153,6 +153,10 @@ mod tests {
         let mut orders = Orders { holds: holds((3, Some(2))), pruned: Vec::new() };
         assert_eq!(orders.join(holds((1, Some(1))), true, true), ["case-2".to_owned()].into());
         assert_eq!(orders.holds["case-2"].filter, Some(filter(1)));
+
+        let mut orders =
+            Orders { holds: [(Hold::STAND_IN.into(), Hold { version: 2, filter: None })].into(), ..orders };
+        assert!(orders.join(Hold::stand_in(&BTreeMap::new(), 1).into_iter().collect(), true, true).is_empty());
     }
 
     #[test]

@@ -56,6 +56,8 @@ impl Found {
 pub fn chosen(copy: &Log, found: &[Found], row: &BTreeSet<usize>) -> BTreeSet<usize> {
     let (mut places, mut by_leaf) = (Vec::from_iter(0..found.len()), BTreeMap::<u64, usize>::new());
     places.sort_by_key(|place| (!row.contains(place), found[*place].age()));
+    // A row may begin after the copy's open segment, which must then stay as it is.
+    places.retain(|place| row.first().is_none_or(|first| place >= first));
     for place in places.into_iter().filter(|&place| found[place].fits(copy)) {
         let leaves = &found[place].segment.leaves;
         if by_leaf.range(..leaves.end).next_back().is_none_or(|(_, &other)| found[other].segment.end() <= leaves.start)
