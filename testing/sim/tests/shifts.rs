@@ -73,6 +73,37 @@ fn a_diversion_is_in_the_log_in_time_for_an_alert() {
     }
 }
 
+/// Each of three volunteers holds a sixth of that time, both ways.
+#[test]
+fn a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log() {
+    for (seed, added_ms) in (0..3).flat_map(|seed| [400.0, 500.0, 1_000.0].map(|ms| (seed, ms))) {
+        let mut world = world(seed, 35.0, LastMile::default(), &[120.0, 600.0]);
+        world.clients.retain(|client| client.is_virtual);
+        let delay =
+            |at_s, ms| (0..16).map(move |it| Event { at_s, action: Action::Delay { node: Node::Relay(it), ms } });
+        world.events = delay(15.0, added_ms / 6.0).chain(delay(23.0, 0.0)).collect();
+        assert_all_shift(&world);
+    }
+}
+
+#[test]
+fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
+    for seed in 0..3 {
+        let mut world = world(seed, 50.0, LastMile::default(), &[120.0, 600.0]);
+        world.clients.retain(|client| client.is_virtual);
+        let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+        world.events = [(15.0, 1_500.0), (30.0, 0.0)].map(delay).into();
+        assert_all_shift(&world);
+    }
+}
+
+fn assert_all_shift(world: &World) {
+    let findings = alibi_sim::simulate(world, None).unwrap();
+    assert_eq!(findings.summary.broken_promises(), [""; 0]);
+    let has_shift = |client| findings.shifts.iter().any(|it| it.client == client);
+    assert!((0..world.clients.len()).all(has_shift), "seed {}, {:?}", world.settings.seed, world.events[0]);
+}
+
 /// About one seed in twenty has a miss.
 #[test]
 #[should_panic(expected = "a known issue")]

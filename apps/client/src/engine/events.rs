@@ -38,7 +38,13 @@ impl Core {
 
     fn handle(&mut self, id: LinkId, event: WireEvent, turn: &mut Turn) {
         let circuit = &mut self.circuits[id];
+        if let WireEvent::Probed { outcome, .. } | WireEvent::Finished { outcome, .. } = event
+            && let (Err(Flaw::TimedOut | Flaw::NoEcho), Some(proving)) = (outcome, &mut circuit.proving)
+        {
+            proving.lookout.overdue();
+        }
         match event {
+            WireEvent::Control(_) | WireEvent::Pong { .. } | WireEvent::Crowded { .. } if circuit.lingers() => {}
             WireEvent::Ready { welcome } => {
                 let Welcome { record, date_s, is_ailing, credential, services } = Welcome::decode(&welcome);
                 if let Some(new) = credential.filter(|new| self.credential.replace(*new) != Some(*new)) {
@@ -78,6 +84,13 @@ impl Core {
                 outcome.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
+            }
+            WireEvent::Looked(timings) => {
+                if let Some(timings) = timings {
+                    circuit.health.heard_endpoint(turn.now);
+                    circuit.watch(timings, turn.now);
+                }
+                circuit.proving.iter_mut().for_each(|proving| proving.lookout.looked(timings.is_some()));
             }
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
@@ -295,7 +308,7 @@ impl Core {
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
             if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn)
             {
-                circuit.wire.close();
+                circuit.give_up(turn.now);
                 self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if let Some(hop) = circuit.health.suspect() {
                 self.suspect(id, hop, turn);

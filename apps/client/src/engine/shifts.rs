@@ -5,15 +5,26 @@ use crate::turn::Turn;
 
 impl Core {
     pub(super) fn look_out(&mut self, turn: &mut Turn) {
-        let Some(session) = &self.session else { return };
+        let Some(session) = &self.session else {
+            return self.circuits.iter_mut().filter(|circuit| circuit.lingers()).for_each(|circuit| circuit.close());
+        };
         for circuit in self.circuits.iter_mut().filter(|circuit| circuit.is_watched()) {
+            let (lingers, is_cued) = (circuit.lingers(), circuit.is_cued());
             let Some(proving) = &mut circuit.proving else { continue };
             if let Some(shift) = proving.lookout.take_shift(session.sent()) {
                 tracing::debug!(?shift, "a circuit has stayed too slow");
                 let signed = session.shift(&self.profile.identity, &proving.course, shift);
                 signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
-            } else if proving.lookout.may_probe(!circuit.health.is_fit(), &mut self.traffic.allowance, turn) {
+            } else if proving.lookout.may_look_far(is_cued, turn) {
+                proving.lookout.looking_far(circuit.wire.look(turn.now).is_ok(), turn);
+            } else if !lingers
+                && !proving.lookout.is_looking_far()
+                && proving.lookout.may_probe(!circuit.health.is_fit(), &mut self.traffic.allowance, turn)
+            {
                 proving.lookout.probing(circuit.wire.probe(turn.now).ok(), turn);
+            }
+            if lingers && !proving.lookout.is_looking_far() {
+                circuit.wire.close();
             }
         }
     }

@@ -291,7 +291,27 @@ impl Circuit {
 
     /// Whether its lookout has yet to learn if it stays late.
     pub fn is_watched(&self) -> bool {
-        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking())
+        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking()) || self.lingers()
+    }
+
+    /// Whether its probes wait for cues, and so never leave once it has turned very slow.
+    pub fn is_cued(&self) -> bool {
+        !self.wire.cue_time().is_zero()
+    }
+
+    /// Whether it is gone for all but its lookout.
+    pub fn lingers(&self) -> bool {
+        self.role == Role::Gone && self.proving.is_some() && self.wire.is_open()
+    }
+
+    /// Ends one that is taken for dead. Over TCP only a reset keeps her kernel from sending what it holds.
+    pub fn give_up(&mut self, now: Stamp) {
+        let may_linger = self.is_cued() && self.link() == Link::Udp;
+        if may_linger && self.proving.as_mut().is_some_and(|proving| proving.lookout.left_for_dead()) {
+            self.wire.give_up(now);
+        } else {
+            self.wire.close();
+        }
     }
 
     /// Shows its lookout a probe's or round trip's times, whatever its role.

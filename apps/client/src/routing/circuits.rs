@@ -72,8 +72,9 @@ impl Circuits {
     }
 
     pub fn drop_gone(&mut self, turn: &mut Turn) {
-        self.iter().filter(|circuit| circuit.role == Role::Gone).for_each(|gone| turn.forget(gone.id()));
-        self.0.retain(|circuit| circuit.role != Role::Gone || circuit.has_flights());
+        let is_over = |circuit: &Circuit| circuit.role == Role::Gone && !circuit.lingers();
+        self.iter().filter(|circuit| is_over(circuit)).for_each(|gone| turn.forget(gone.id()));
+        self.0.retain(|circuit| !is_over(circuit) || circuit.has_flights());
     }
 
     pub fn prefetch(&self) {

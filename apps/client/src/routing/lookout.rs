@@ -22,6 +22,10 @@ const LOOKS: u8 = 6;
 const GAP: Duration = Duration::from_millis(600);
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
 const MOST_UNANSWERED: u8 = 4;
+/// Once a circuit has slowed by this much, its cues and echoes come after it has given up on them.
+const FAR_US: u32 = 200_000;
+/// So that each answer is another look, although they overlap.
+const FAR_GAP: Duration = Duration::from_millis(650);
 
 #[derive(Default)]
 pub struct Lookout {
@@ -32,6 +36,17 @@ pub struct Lookout {
     spell: Option<Box<Spell>>,
     /// Its own latest.
     pub probe: Option<Trip>,
+    far: Far,
+}
+
+/// Looks at a circuit that is too slow for probes. It gets one, and more only while their times agree, as no overload's do.
+#[derive(Default)]
+struct Far {
+    /// Whether it has had that one since the circuit was last in time.
+    has_begun: bool,
+    allowed: u8,
+    awaited: u8,
+    next_at: Stamp,
 }
 
 /// Times in a row that were all too late.
@@ -65,7 +80,19 @@ impl Lookout {
     pub fn timed(&mut self, times: StageTimes, slack_us: i32, slack: Slack, now: Stamp) {
         lower(self.usual.get_or_insert(times), &times);
         if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
-            return self.spell = None;
+            (self.spell, self.far.has_begun, self.far.allowed) = (None, false, 0);
+            return;
+        }
+        if self
+            .usual
+            .iter()
+            .flat_map(|usual| usual.iter())
+            .zip(times.iter())
+            .map(|(usual_us, us)| us - usual_us)
+            .sum::<u32>()
+            > FAR_US
+        {
+            self.overdue();
         }
         let begin = || Spell {
             slack,
@@ -94,8 +121,53 @@ impl Lookout {
         }
     }
 
+    /// Takes word that an answer took too long to be timed, or never came.
+    pub fn overdue(&mut self) {
+        if self.from_seq.is_some() && !std::mem::replace(&mut self.far.has_begun, true) {
+            self.far.allowed = 1;
+        }
+    }
+
+    /// Takes word that the circuit is taken for dead, and returns whether it must stay open, in case it is only slow.
+    pub fn left_for_dead(&mut self) -> bool {
+        self.far.has_begun = self.far.awaited > 0 || self.spell.as_ref().is_some_and(|spell| spell.is_told);
+        self.overdue();
+        self.is_looking_far()
+    }
+
+    pub fn is_looking_far(&self) -> bool {
+        self.far.allowed + self.far.awaited > 0
+    }
+
+    /// Only a circuit that `is_cued` needs to.
+    pub fn may_look_far(&mut self, is_cued: bool, turn: &mut Turn) -> bool {
+        self.far.allowed *= u8::from(is_cued);
+        self.far.allowed > 0 && turn.reached(self.far.next_at)
+    }
+
+    pub fn looking_far(&mut self, has_left: bool, turn: &mut Turn) {
+        let Far { allowed, awaited, next_at, .. } = &mut self.far;
+        (*allowed, *awaited, *next_at) = (*allowed - 1, *awaited + u8::from(has_left), turn.after(FAR_GAP));
+    }
+
+    /// Takes the end of such a look, after its times.
+    pub fn looked(&mut self, is_answered: bool) {
+        self.far.awaited -= 1;
+        self.far.allowed = match self.spell.as_ref().filter(|spell| !spell.is_told).map(|spell| spell.unlike) {
+            Some(_) if !is_answered => self.far.allowed,
+            Some(0) => MOST_UNANSWERED,
+            // The first time may have met only a part of the shift.
+            Some(1 | 2) => 1,
+            _ => 0,
+        };
+    }
+
     /// Whether the circuit must stay open for more looks.
     pub fn is_looking(&self) -> bool {
+        self.is_probing() || self.is_looking_far()
+    }
+
+    fn is_probing(&self) -> bool {
         self.from_seq.is_some()
             && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
     }
@@ -103,7 +175,7 @@ impl Lookout {
     /// A detour passes for a queue, and new circuits then use up the allowance. So a steady delay is probed without it.
     /// One that keeps changing may be an overload, and adds nothing to the probes of a circuit that `is_doubted`.
     pub fn may_probe(&self, is_doubted: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        self.spell.as_ref().filter(|spell| self.is_looking() && turn.reached(spell.probe_at)).is_some_and(|spell| {
+        self.spell.as_ref().filter(|spell| self.is_probing() && turn.reached(spell.probe_at)).is_some_and(|spell| {
             let is_steady = spell.unlike < 2 && spell.unanswered < 2 && (spell.was_alike || !is_doubted);
             is_steady || !is_doubted && allowance.take(turn)
         })
@@ -119,7 +191,7 @@ impl Lookout {
     /// Gives each shift once. The session has `sent` so many round trips.
     pub fn take_shift(&mut self, sent: u64) -> Option<Shift> {
         let spell = self.spell.as_mut().filter(|spell| spell.looks == LOOKS && !spell.is_told)?;
-        spell.is_told = true;
+        (spell.is_told, self.far.allowed) = (true, 0);
         let (usual, seqs) = (self.usual?, self.from_seq?..sent);
         let stage = (0..usual.len()).max_by_key(|&stage| spell.least[stage].saturating_sub(usual[stage]))?;
         Some(Shift { stage: stage as u8, before_us: usual[stage], during_us: spell.least[stage], seqs })

@@ -69,6 +69,8 @@ pub struct ClientCircuit {
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     stop_due: Option<Stamp>,
+    /// Whether to tell it once, although no reply is awaited any more.
+    owes_stop: bool,
     last_sent: Stamp,
     prompt: bool,
     /// The packets that have left or come beside round trips and their questions, since that was last asked.
@@ -130,6 +132,7 @@ impl ClientCircuit {
             inbound: control::Inbound::default(),
             confirm_by: None,
             stop_due: None,
+            owes_stop: false,
             last_sent: now,
             prompt: false,
             upkeep: 0,
@@ -283,9 +286,16 @@ impl ClientCircuit {
         self.stop_payload();
     }
 
+    /// Ends its payload and its probes as closing would, but stays open for [looks](Self::look).
+    pub fn give_up(&mut self, now: Stamp) {
+        (self.owes_stop, self.stop_due) = (self.flights.iter().any(Flight::awaits_reply), Some(now));
+        self.shared.payload_stopped = true;
+        self.each_flight(|flight, shared| _ = (!flight.is_look()).then(|| flight.fail(Flaw::Closed, shared)));
+    }
+
     /// When to tell the endpoint so, for as long as it may owe a reply.
     fn stop_due(&self) -> Option<Stamp> {
-        self.stop_due.filter(|_| self.flights.iter().any(Flight::awaits_reply))
+        self.stop_due.filter(|_| self.owes_stop || self.flights.iter().any(Flight::awaits_reply))
     }
 
     /// Drops a round trip of which no cell has left, with no event. Returns whether it was one.
