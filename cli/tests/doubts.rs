@@ -1,4 +1,4 @@
-//! What `alibi status` makes of a landmark whose place is in doubt. One test enters the seam, as a process can only once.
+//! What `alibi status` makes of a landmark whose place is in doubt. The test enters the seam, as a process can only once.
 
 mod common;
 #[path = "outages/switch.rs"]
@@ -32,18 +32,6 @@ fn with_a_mast_out_of_sight() -> (Network, Switch) {
     network.run(&["admin", "add", "more.toml"]).ok();
     network.start_node("relay-7301");
     (network, switch)
-}
-
-#[test]
-fn status_fails_while_a_lone_landmark_has_only_the_disc_that_another_site_proved() {
-    let (mut network, switch) = with_a_mast_out_of_sight();
-    switch.cut(&[MAST], &Vec::from_iter(VOLUNTEER_PORTS));
-    network.await_status("2 landmarks");
-    network.kill("relay-7301");
-    switch.heal();
-    network.boot("relay-7301");
-    eventually("its proved disc", || network.run(&["status"]).out.find("has a proved disc").ok_or(()));
-    network.run(&["status"]).fails(1, "its place is known only to");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use alibi_base::plural::counted;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::surveys::Surveys;
-use alibi_directory::{Headcount, View, same_site};
+use alibi_directory::{Headcount, View};
 use alibi_planner::{Alarm, GetAlarms, ReadsDirectory};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
@@ -43,7 +43,7 @@ pub struct Listing {
     #[serde(skip)]
     is_log_full: bool,
     #[serde(skip)]
-    anchor_problems: Vec<Problem>,
+    landmark_problems: Vec<Problem>,
     #[serde(skip)]
     pub notes: Vec<String>,
 }
@@ -123,7 +123,7 @@ impl Session {
             reporters: headcount.reporters,
             editors: people(|role| matches!(role, Role::Editor { .. })),
             invitations: headcount.invitations,
-            anchor_problems: landmark_problems.chain(wide_discs(view)).collect(),
+            landmark_problems: landmark_problems.collect(),
             notes,
             planners,
         })
@@ -138,19 +138,6 @@ fn too_fast(alarms: BTreeSet<Alarm>, view: &View) -> Vec<String> {
         Some(format!("a reporter says that she timed the way from {from} to {to} faster than light: check both places"))
     };
     alarms.into_iter().filter_map(note).collect()
-}
-
-/// A disc that only another site has proved is wider than the way between the two, so little is Proved by it.
-fn wide_discs(view: &View) -> impl Iterator<Item = Problem> {
-    view.anchors.entries().filter_map(|entry| {
-        let (Member { key, name, role }, disc) = view.roster.get(&entry.key).zip(entry.root().and(entry.surveyed()))?;
-        let why = format!(
-            "since its reboot its place is known only to {} km: check its place and run `alibi admin resurvey {key:?}`",
-            disc.radius_m.div_ceil(1000)
-        );
-        (!same_site(disc.centre, role.surveyed()?.centre))
-            .then(|| Cause::PlaceUnconfirmed.of(format!("{name} ({key:?})"), why))
-    })
 }
 
 fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {
@@ -239,7 +226,7 @@ impl Listing {
             let why = "not registered since the restore, and any that restarted after the copy are out until then";
             Cause::VolunteersUnheard.of(counted(self.unheard, "volunteer relay"), why)
         });
-        self.anchor_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
+        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
     }
 }
 
