@@ -26,6 +26,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Which machine a survey names](surveys-name-an-address.md)
 - [Telling an offline check of a disowning](disowning-offline.md)
 - [Faults that no node can mend](what-no-node-can-mend.md)
+- [Faults that were seen once](faults-seen-once.md)
 
 ## The directory
 

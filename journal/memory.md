@@ -32,6 +32,25 @@ The hour before the second round had seed 705, the same number of hosts, and no 
 
 The builds differ in more than these mends. Above all, that one had [quick claims](claims.md#why-it-was-taken-out), so its log took more runs.
 
+## A small hour
+
+`fenwater` at scale 0.05, seed 8141, on a development build of 12987923. It had four cores of a machine that was busy with builds, so only 23% of the offers were Proved.
+It sent 1.8 million round trips, of which 806 were detoured, and every promise held. Saving paused for 2.9 s at most. All homes together grew evenly, to 290 MiB.
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | Last against second |
+|---|---|---|---|---|---|---|---|
+| Relays | 1,049.9 | 1,052.9 | 1,053.5 | 1,054.2 | 1,054.8 | 1,054.8 | +0.2% |
+| Clients | 78.6 | 84.8 | 85.2 | 88.8 | 90.8 | 91.2 | **+7.5%** |
+| Endpoints | 49.6 | 52.4 | 52.5 | 55.0 | 55.4 | 55.0 | **+5.1%** |
+| Log | 83.6 | 112.8 | 122.8 | 151.6 | 163.8 | 165.5 | **+46.8%** |
+| Planners | 70.9 | 72.7 | 74.0 | 74.3 | 74.6 | 74.9 | **+3.1%** |
+| Directory | 52.0 | 53.9 | 54.4 | 54.9 | 55.2 | 55.2 | +2.5% |
+
+Each log replica was level between steps, of about 1.7, 3.3 and 6.5 MiB, near the 9th, 17th and 35th minutes. That is a table which doubles. By arithmetic, 5.3 MiB of the last step is the table of recent runs,
+which stops at 21 MiB. The other roles rose by under 0.5% in the last ten minutes, and their earlier rise was not traced.
+
+By its source, QUIC keeps a few dozen bytes, until the connection ends, for each call that is refused only after a wait. Such calls are rare, and that was left.
+
 ## What is left
 
 The running processes' heaps were read through `/proc`, and their chunks counted.

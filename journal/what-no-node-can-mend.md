@@ -39,11 +39,21 @@ Land that the borders lack is another matter, since maps can be compared. `tools
 
 It reports answers that came too soon, from several anchors. So does a sound anchor toward which those others have moved, and stopping only the witness [gave false proofs](bugs/two-sites-outvote-their-witness.md).
 The others' own times do not settle it, since anyone on the path can delay those. Stopping both costs only refusals.
+Having each timer stop only itself was tried. It spares the others here, but an anchor that is dead or cut off then keeps a survey that an answer has contradicted, as two tests showed.
 
 ## A paused bureau serves a revoked reporter for up to 30 s more
 
 To a bureau that is cut off from the directory, an hour's pause and no pause read alike, and it has no other clock: the reporter is the one who would lie.
 Only a confirmed read for each request would end it, which is a lease of no length, and would stop all payload at every election. Nothing false is Proved by it, since the log refuses her claims.
+
+That was built and taken out. In `fenwater` at scale 0.005, with the directory's leader killed, it raised a reply's median overhead from 4 to 85 ms, and the longest gap in replies from 0.1 to 4.0 s. That is one run each, on a busy machine.
+It would also stop all payload the moment the directory is out of reach, where a lease is meant to give 30 s.
+Only a bureau that is stated steady serves any request, and a steady machine is never paused. So this takes the same false statement as the first fault above.
+
+## Several reporters have an honest relay shunned
+
+Ten who lie send what ten victims of a spoiler would. A surveyor cannot check, since a spoiler can tell a challenge from a cell.
+Capping all blame at one circle's was tried. The slandered relays still lost too much, and true spoilers were no longer left out.
 
 ## Whoever runs a relay can recover the listed addresses
 
@@ -56,10 +66,3 @@ A relay must be able to test whether an address is listed. While a create names 
 
 Neither would hide the addresses from a relay's owner. The directory names an instance to any listed relay, so that reporters can find a moved bureau. Landmarks challenge his relay, and each
 names up to 24 volunteers, drawn anew every 30 s among 6,000. By arithmetic, 64 landmarks give him nine in ten within five minutes.
-
-## Two that did not show again
-
-In a network of one landmark and two volunteers, one volunteer was given a new address. A `send` 35 s later was Proved, in one run on real processes. A first circuit may use a relay twice, which gets her the new address.
-
-Seed 985012 of the search, on which a relay had never registered again, holds on this tree. A seed repeats only in one build, so that shows little, and the cause is still unknown.
-The search's relay makes a new `Registrar` for each try, and so never passes over a replica that gives tickets and no standing, as a real one does. That would explain it, and was not checked.
