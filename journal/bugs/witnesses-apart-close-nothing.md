@@ -8,7 +8,7 @@ It was read in the code, by the independent check of the mends to the witnesses.
 
 **Fix.** Any witness's head that the directory lacks closes it. That head was committed, so most of the directory's disks have gone back either way.
 
-**Test.** `the_fourth_witness_closes_a_directory_that_went_back_with_three_before_it_serves_anyone`, in `cli/tests/restore/closing.rs`, with witnesses on other addresses.
+**Test.** `so_does_one_of_four_witnesses_that_share_no_host_with_the_directory`, in `cli/tests/restore/closing.rs`.
 
 **Cost.** A directory that loses most of its disks, and with them only a change that nobody was told of, may now need `confirm-members`. The search's operator gives that when the directory says that it is closed, and only in a round that may lose most disks.
 

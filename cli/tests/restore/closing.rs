@@ -248,3 +248,37 @@ fn the_fourth_witness_closes_a_directory_that_went_back_with_three_before_it_ser
     network.roll_back(&old);
     network.assert_closed();
 }
+
+#[test]
+fn so_does_one_of_four_witnesses_that_share_no_host_with_the_directory() {
+    let mut network = Network::start();
+    let hosts = [(); 3].map(|()| crate::common::own_ip());
+    let [first, second, fourth] = hosts.map(|host| format!("{host}:7910"));
+    let add = |wait| ["admin", "add-witnesses", &first, &second, &fourth, "--wait-s", wait];
+    network.run(&add("0"));
+    let (names, homes) =
+        (["first", "second", "fourth"], hosts.map(|it| format!("alibi-network/hosts/{it}/witness-7910")));
+    (0..3).for_each(|it| network.spawn(names[it], &["witness", "--home", &homes[it]]));
+    network.run(&add("60")).ok();
+    network.await_status("a quorum is 3 of 4");
+    network.add_editor("eve");
+    network.join("ana");
+    ["log", "endpoint", "relay", "planner"].iter().for_each(|group| drop(network.stop(group)));
+    network.kill(WITNESS);
+    names[..2].iter().for_each(|name| network.kill(name));
+    let old = network.keep_directory_disks();
+    for (name, home) in names.iter().zip(&homes).take(2) {
+        network.copy(&network.path(home), name);
+        network.spawn(name, &["witness", "--home", home]);
+    }
+    network.await_directory();
+    network.run(&["admin", "revoke", "eve"]).ok();
+    names[..2].iter().for_each(|name| network.kill(name));
+    network.roll_back(&old);
+    names[..2].iter().for_each(|name| network.spawn(name, &["witness", "--home", name]));
+    network.start_node(WITNESS);
+    eventually("it closes", || {
+        old.iter().find(|name| network.log_of(name).contains("the group has gone back")).ok_or(())
+    });
+    network.assert_closed();
+}

@@ -310,14 +310,19 @@ async fn a_deposed_leader_does_not_take_its_successors_value_for_a_loss() {
     assert!(!std::fs::read_to_string(cluster.path(&format!("log-{deposed}"))).unwrap().contains("gone back"));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
-    let (mut cluster, history) = (Cluster::new(5).await, History::witnessed());
+async fn two_of_five_are_not_forced_out(after_a_round: bool) {
+    let (mut cluster, history) =
+        (Cluster::new(5).await, if after_a_round { History::witnessed() } else { History::default() });
     history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..5).await;
     cluster.back_up(2);
+    (0..4).filter(|_| !after_a_round).for_each(|witness| cluster.stop_witness(witness));
     (0..2).for_each(|host| cluster.kill(host));
     history.fill(&cluster.group(), 1, 1).await;
     (2..5).for_each(|host| cluster.kill(host));
+    for witness in 0..4 {
+        cluster.start_witness(witness).await;
+    }
     (0..2).for_each(|host| cluster.start(host));
     cluster.start_on(2, "copy");
     let dead = [3, 4].map(|host| cluster.peers[host].key);
@@ -329,7 +334,21 @@ async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
     };
     cluster.wait_for(0, "waiting for those two", awaits_them).await;
     let refused = cluster.admin().stop_waiting_for(&dead).await;
-    assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("has all that")), "{refused:?}");
+    assert!(
+        matches!(&refused, Err(AdminError::Refused(why)) if why.contains("has all that")),
+        "not refused: {refused:?}"
+    );
     (3..5).for_each(|host| cluster.start(host));
     history.check(&cluster, 0..5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
+    two_of_five_are_not_forced_out(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "not refused: Ok")]
+async fn known_issue_two_of_five_are_not_forced_out_while_they_alone_hold_what_no_witness_has() {
+    two_of_five_are_not_forced_out(false).await;
 }
