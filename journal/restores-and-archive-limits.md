@@ -43,14 +43,13 @@ To rule that out, the replicas would have to keep something of every unclosed se
 ## No election while no disk takes writes
 
 A vote that is not on a disk can be given twice after a restart, so a group with no writable majority cannot safely elect. A majority now [keeps its reserve](bugs/full-followers-block-pruning.md), so the log's own growth cannot bring this about.
-Another program that fills the disks, or their failure, still can. `known_issue_a_group_whose_disks_take_no_write_is_read_after_its_leader_dies` shows it.
+Another program that fills the disks, or their failure, still can. Reads then [need no leader](bugs/full-disks-stop-reads.md).
 
-Two tests of full disks repeat a round in which the leader was lost. They step around exactly this, and stay as they are. So does the manual's word that reads last while the shard keeps its leader.
 The test of a full shard allows rounds in which it grows, since a full shard is meant to save while no other can. That is no bug.
 
 ## A node that another copy of the folder added and revoked
 
-A folder knows the former nodes that it saw come and go. If another copy did both since the backup, a restore with this one lets that key be listed as a volunteer's. The manual says to give orders from one copy. It was not tried.
+[Mended.](bugs/other-folders-revocation-forgotten.md)
 
 ## Ruled out by reading
 

@@ -19,7 +19,7 @@ The product changed in three places: two calls went from `rustix` to the C libra
 | 3 of the first 40 runs never recovered | The simulated operator believed a leader that had no majority, and did not restore. |
 | 1 of 122 did not | She kept choosing empty disks to restore from. |
 | Seed 2025 did not | She had begun to replace a dead host of three without `--force`, and never added it. |
-| One seed of three has another schedule in most runs | Not found. Three of its traces agree in every line, to the millisecond. The guess was addresses, but fixing them (e3e42c44) did not help. |
+| One seed of three has another schedule in most runs | Not found. Three of its traces agree in every line, to the millisecond. The guess was addresses, but fixing them (e3e42c44) did not help. Nor does one arena for `malloc`, masking RDRAND, or a disk with other free space. |
 
 ## Rules broken by hand
 
@@ -74,3 +74,8 @@ The folder now refuses a read from before a restore's leap, and that command fai
 A lock from each read to its record would have done as well, but a command that hangs would then hold up a restore.
 
 She also used to pass over every image that the product could not read, which would have hidden a fault of that reading. She now passes over only those with no save.
+
+## After the mends to going back
+
+Seeds 0 to 29 all held, with six rounds each: 1.6 virtual hours, 63 restores and 4 forced removals. The operator passed over only disks with no save.
+The two early runs that were put down to her by their symptoms were not run again.
