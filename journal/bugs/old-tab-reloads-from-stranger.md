@@ -6,7 +6,7 @@
 
 **Cause.** The tab stayed at that address.
 
-**Fix.** When the program stops, the tab replaces itself with a page in the browser's own memory. A tab that the browser has unloaded runs no script, so that one, like her history, still leads to the port. A loopback address cannot show a browser who serves it, without a certificate that she installs.
+**Fix.** When the program stops, the tab replaces itself with a page in the browser's own memory. A tab that the browser has unloaded needs [more](restored-tab-shows-stranger.md).
 
 **Tests.** `a_locked_page_shows_nothing_and_gives_no_command_her_key`.
 

@@ -5,6 +5,10 @@ const STOPPED = "Alibi has stopped. Close this tab, and start Alibi again.";
 // Once the program has gone, any user of the machine may take its port. So while `live` is cut off, calls wait for this.
 let reached = Promise.resolve(true);
 
+const keeper = /** @type {any} */ (window).trustedTypes?.createPolicy("keeper", { createScriptURL: () => "keeper.js" });
+// A private window may allow no worker, but is never restored.
+navigator.serviceWorker?.register(keeper?.createScriptURL("") ?? "keeper.js").catch(() => {});
+
 /**
  * Makes an element. A string among its children is always text, and `false` or `null` is left out.
  * @template {keyof HTMLElementTagNameMap} K

@@ -15,7 +15,7 @@ use subtle::ConstantTimeEq;
 /// The page loads nothing from elsewhere, and no script of its own can turn a string into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'; trusted-types 'none'";
+    require-trusted-types-for 'script'; trusted-types keeper";
 
 const HEADERS: [(&str, &str); 6] = [
     ("content-security-policy", POLICY),
@@ -29,6 +29,8 @@ const HEADERS: [(&str, &str); 6] = [
 pub struct Guard {
     pub host: String,
     pub secret: String,
+    /// By this the page's worker knows this program's answers.
+    pub watchword: String,
 }
 
 impl Guard {
@@ -43,7 +45,7 @@ impl Guard {
 
 pub async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
     let mut response = if guard.admits(&request) {
-        next.run(request).await
+        ([("x-watchword", guard.watchword.clone())], next.run(request).await).into_response()
     } else {
         (StatusCode::FORBIDDEN, "Open the whole address that Alibi printed when it started.\n").into_response()
     };

@@ -3,6 +3,8 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use tempfile::NamedTempFile;
@@ -22,7 +24,8 @@ impl Server {
     pub async fn bind(port: u16) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
-        let guard = Guard { host: listener.local_addr()?.to_string(), secret: hex::encode(rand::random::<[u8; 16]>()) };
+        let [secret, watchword] = rand::random::<[[u8; 16]; 2]>().map(hex::encode);
+        let guard = Guard { host: listener.local_addr()?.to_string(), secret, watchword };
         Ok(Self { listener, guard: Arc::new(guard) })
     }
 
@@ -33,6 +36,8 @@ impl Server {
 
     /// Serves `routes` below [`Self::url`], beside the shared script and style sheet, until it is dropped.
     pub async fn serve(self, routes: Router) -> Result<()> {
+        let keeper = include_str!("../page/keeper.js").replace("$watchword", &self.guard.watchword);
+        let routes = routes.route("/keeper.js", get(([(CONTENT_TYPE, "text/javascript")], keeper)));
         let below = Router::new().nest(&format!("/{}/", self.guard.secret), routes.merge(shared()));
         // A fallback sees each request before any routing, so nothing but the guard compares a guess with the secret.
         let guarded = Router::new().fallback_service(below).layer(middleware::from_fn_with_state(self.guard, guard));

@@ -96,6 +96,15 @@ impl Browser {
         self.await_page();
     }
 
+    /// Waits until the tab has come to an address that starts so.
+    pub fn await_address(&mut self, start: &str) {
+        let began = Instant::now();
+        while !self.call("Target.getTargetInfo", json!({}))["targetInfo"]["url"].as_str().unwrap().starts_with(start) {
+            assert!(began.elapsed() < PATIENCE, "never at {start}, but in {}", self.eval("document.body.innerText"));
+            std::thread::sleep(Duration::from_millis(30));
+        }
+    }
+
     fn await_page(&mut self) {
         self.event(|event| {
             event["method"] == "Page.frameNavigated" && event["params"]["frame"]["url"] != "about:blank"

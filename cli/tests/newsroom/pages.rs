@@ -209,11 +209,11 @@ fn files_of_many_parts_are_posted_whole_or_not_at_all() {
     assert!(films.iter().all(|(name, bytes)| fs::read(item.join("files").join(name)).unwrap() == *bytes));
 }
 
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_restored_tab_shows_no_page_of_whoever_has_taken_the_port() {
-    let home = tempfile::tempdir().unwrap();
-    let url = Running::start(Command::new(THIS_BUILD).args(["app", "--no-browser", "--home"]).arg(home.path())).url();
+fn app_in(home: &tempfile::TempDir) -> Running {
+    Running::start(Command::new(THIS_BUILD).args(["app", "--no-browser", "--home"]).arg(home.path()))
+}
+
+fn take_the_port(url: &str) {
     let stranger = eventually("the port is free", || TcpListener::bind(url.split('/').nth(2).unwrap()));
     std::thread::spawn(move || {
         for mut asker in stranger.incoming().flatten() {
@@ -221,5 +221,29 @@ fn known_issue_a_restored_tab_shows_no_page_of_whoever_has_taken_the_port() {
             std::thread::spawn(move || asker.read(&mut [0; 4096]).and_then(|_| asker.write_all(answer)));
         }
     });
+}
+
+#[test]
+fn a_restored_tab_shows_no_page_of_whoever_has_taken_the_port() {
+    let home = tempfile::tempdir().unwrap();
+    let mut app = app_in(&home);
+    let url = app.url();
+    let mut tab = Browser::open(&url);
+    tab.until("navigator.serviceWorker.getRegistration().then((it) => it?.active?.state === 'activated')");
+    tab.go(&url);
+    tab.shows("#join", "");
+    tab.go("data:text/plain,unloaded");
+    drop(app);
+    take_the_port(&url);
+    tab.call("Page.navigate", serde_json::json!({ "url": url }));
+    tab.await_address("blob:");
+    tab.shows("#stopped", "Alibi has stopped");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_old_address_shows_no_strangers_page_in_a_browser_that_has_forgotten_it() {
+    let url = app_in(&tempfile::tempdir().unwrap()).url();
+    take_the_port(&url);
     assert_ne!(Browser::open(&url).text("body"), "impostor", "a known issue");
 }
