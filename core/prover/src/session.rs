@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
-use alibi_records::receipts::{self, ClaimId, FIRST_LENT_OPENING, OPENING_LASTS, Run, RunId, SessionId, Shift};
+use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId, Shift};
 
 use crate::claim::{Sealed, SignedClaim};
 use crate::course::Course;
@@ -16,7 +16,6 @@ pub struct Session {
     sent: u64,
     /// The context of the latest opening or round trip, under which the closing count is signed.
     last_context: Option<Arc<Sealed>>,
-    first_opening: u32,
     openings: u32,
     /// The opening that the log has yet to save, and when it was signed.
     opening: Option<(RunId, Moment)>,
@@ -73,18 +72,12 @@ impl Session {
             id,
             sent: 0,
             last_context: None,
-            first_opening: 0,
             openings: 0,
             opening: None,
             opened: None,
             undated: None,
             is_closed: false,
         }
-    }
-
-    /// Has its openings say whether her app lends it.
-    pub fn set_lent(&mut self, is_lent: bool) {
-        self.first_opening = if is_lent { FIRST_LENT_OPENING } else { 0 };
     }
 
     pub fn record(&self) -> &receipts::Session {
@@ -110,8 +103,7 @@ impl Session {
             return None;
         }
         let context = course.context();
-        let signed =
-            SignedClaim::new(context.clone(), Run::open(identity, context.hash(), self.first_opening + self.openings));
+        let signed = SignedClaim::new(context.clone(), Run::open(identity, context.hash(), self.openings));
         (self.openings, self.undated) = (self.openings + 1, None);
         (self.opening, self.last_context) = (Some((signed.id(), now)), Some(context.clone()));
         Some(signed)

@@ -185,7 +185,6 @@ impl Core {
         let (open, early) = (self.circuits.in_role(Role::Active).or_else(|| self.control()), self.early());
         let (session, (_, proving)) = (self.session.as_mut()?, self.circuits.chosen().next()?);
         let (identity, course) = (&self.profile.identity, &proving.course);
-        session.set_lent(self.is_lent);
         self.outbox.open_session(match open {
             Some(id) => session.open(identity, course, self.circuits[id].moment(turn.now)?)?,
             None => early.and_then(|_| session.open_early(identity, course, turn.now))?,

@@ -50,7 +50,6 @@ pub struct Core {
     pub(super) leases: Leases,
     /// It starts with the first payload circuit, since it names a log shard.
     pub(super) session: Option<Session>,
-    pub(super) is_lent: bool,
     pub(super) counts: Counts,
 
     pub(super) offers: Offers,
@@ -146,7 +145,6 @@ impl Core {
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,
-            is_lent: false,
             counts: Counts::new(
                 profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
                 profile.stop_after,
