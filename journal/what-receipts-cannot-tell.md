@@ -28,6 +28,12 @@ A third form, after a `send` by the app, is [mended](bugs/restart-fails-confirme
 If her home, the log and the witnesses have all lost an attempt, every disk is as it would be had she never made it. The same holds for an attempt by 0.6.0 that her home and the inbox have lost, since its sessions named no file.
 Exit 1 for those is exit 1 for every first upload. What can be known is said: `send-file` and `verify` name the day on which the witnesses were founded anew, and an item with an attempt by that day has content that is not known.
 
+## An attempt by 0.7.0 under another spelling
+
+Its tag is a hash of the policy as typed, and an alliance's name is free text, so the tags cannot be listed. Two ways were weighed, and neither was built.
+The inbox could say which of her home's old tags had this file, but not under which policy or story, so sound files would fail. The log knows each tag's policy, but must be searched once for every file that she ever sent.
+Both need her old home. It takes a policy with an alliance or several areas, and the same file sent before and after the upgrade.
+
 ## A file's verdict while a shard is down
 
 A lone witness may have come back blank, and witnesses that were founded anew do not fence the old ones, at which a replica may still note attempts. Either way the silent shard may hold the only record of an Unproved attempt.

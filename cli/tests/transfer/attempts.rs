@@ -279,8 +279,8 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
     assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0);
 }
 
-#[test]
-fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_release_gave_it() {
+/// The earlier attempts that are found by one under 0.7.0's tag, by one under another spelling, and by one under the first.
+fn attempts_under_two_spellings() -> [u64; 3] {
     let bureau = Bureau::start();
     let network = &bureau.network;
     write_files(network, &["note"]);
@@ -302,7 +302,18 @@ fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_relea
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let attempts = [(&typed, Some(released)), (&sorted, None), (&typed, None)];
-    assert_eq!(attempts.map(|it| runtime.block_on(earlier(it))), [0, 0, 2]);
+    attempts.map(|it| runtime.block_on(earlier(it)))
+}
+
+#[test]
+fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_release_gave_it() {
+    assert_eq!(attempts_under_two_spellings(), [0, 0, 2]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_attempt_by_a_release_counts_under_another_spelling_of_its_policy() {
+    assert_eq!(attempts_under_two_spellings()[1], 1, "a known issue");
 }
 
 #[test]
