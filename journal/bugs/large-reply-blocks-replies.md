@@ -6,10 +6,8 @@
 
 **Cause.** One lock covered all fetching.
 
-**Fix.** Each reply has its own. A command waits 10 s for one that another program is fetching, says so, and shows the rest.
+**Fix.** Each reply has its own. A command waits 10 s for one that another program is fetching, says so, and shows the rest. Every 30 s, a download gives way to any shorter reply that has come; only a script checks that.
 
 **Tests.** `a_program_that_is_fetching_one_reply_holds_up_no_other`.
 
 **Cost.** An empty file for each reply.
-
-**Left.** The app itself asks for no later reply until its download ends.

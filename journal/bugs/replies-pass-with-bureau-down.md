@@ -6,7 +6,7 @@
 
 **Cause.** A silent bureau was passed over if her home knew of no item there. No home can know that.
 
-**Fix.** Any bureau that is down fails the command, which still fetches all that it can. Only one with no inbox, or to which a planner finds no way to prove, is passed over. Asking the log where she has posted was not built: that is a search of every segment for each asking.
+**Fix.** Any bureau that is down fails the command, which still fetches all that it can, and sends what waits. The independent test of this mend found that the sending had been left out. Only one with no inbox, or to which a planner finds no way to prove, is passed over. Asking the log where she has posted was not built: that is a search of every segment for each asking.
 
 **Tests.** The end of `replies_are_found_at_a_bureau_that_her_home_does_not_know_of`, which had asserted the exit 0.
 

@@ -69,12 +69,15 @@ fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     let receipts = fs::read_to_string(room.path("asking.jsonl")).unwrap();
     assert!(receipts.contains("\"paris\"") && !receipts.contains("\"lyon\""));
 
+    room.tend_outbox();
     fs::write(list, copy).unwrap();
     room.network.kill("endpoint-7401");
     fs::remove_file(room.path("ana/found.toml")).ok();
+    let waiting = room.seal("--message later");
     room.run_until("replies --home ana --via-landmark", |ran| {
         assert_ne!(ran.code, Some(0), "her home cannot know that lyon has no reply: {ran:?}");
         ran.err.contains("cannot ask the bureau lyon: relays answer but the bureau does not")
+            && room.shows("site", format!("file-item-{waiting}").as_bytes())
     });
     room.succeed("replies --home ana --bureau paris");
     assert!(!room.path("ana/found.toml").exists(), "a landmark has seen her address");

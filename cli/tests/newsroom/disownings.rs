@@ -1,11 +1,14 @@
 //! What a sender learns when an anchor is disowned just after it has timed her, or long after.
 
+use std::cell::RefCell;
 use std::fs;
 
 use alibi_base::Home;
+use alibi_client::mail::{Fetched, Host, Item, News};
 use alibi_client::transfer::Line;
 use alibi_client::transfer::upload::Upload;
-use alibi_client::{Client, Reporter};
+use alibi_client::{Client, Profile, Reporter};
+use alibi_proof::Country;
 
 use crate::common::eventually;
 use crate::pages::Page;
@@ -19,6 +22,23 @@ fn resting_on_the_tower() -> Newsroom {
     room.network.start_node("endpoint-7400");
     room.network.await_status("has a proved disc");
     room
+}
+
+/// Notes the countries that any session avoids.
+#[derive(Default)]
+struct Watchful(RefCell<Vec<Country>>);
+
+impl Host for Watchful {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        self.0.borrow_mut().extend(&profile.policy.never);
+        Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0)
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
 }
 
 fn disown_the_tower(room: &Newsroom) {
@@ -47,7 +67,7 @@ fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
 fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_item() {
     let room = resting_on_the_tower();
     let hand_over = |message: &str| {
-        let item = room.seal(&format!("--message {message}"));
+        let item = room.seal(&format!("--never NZ --message {message}"));
         room.tend_outbox();
         room.fetch_all("edna");
         assert_eq!(room.tend_outbox(), [""; 0]);
@@ -68,6 +88,11 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
     room.run("admin disown tower --from 2140-01-01").ok();
     room.until("replies --home ana", |told| told["fallen"].as_array().is_some_and(Vec::is_empty));
     room.run("admin disown tower --from 2021-01-01").ok();
+    let (ana, host) = (Reporter::open(Home::new(room.path("ana"))).unwrap(), Watchful::default());
+    eventually("the items are asked about under their own policy", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(Fetched::of(&ana).judge(&host)).ok();
+        host.0.borrow().contains(&"NZ".parse().unwrap()).then_some(()).ok_or(())
+    });
     room.run_until("outbox --home ana", |ran| ran.err.contains(&format!("a machine that timed {timed:.8}")));
     room.run(&format!("outbox --home ana --remove {timed:.8}")).ok();
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [""; 0]);

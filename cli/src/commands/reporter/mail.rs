@@ -187,8 +187,10 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     tell_fallen(&reporter, &asked.json)?;
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
-    let Some(last) = collected.troubles.pop() else {
+    if terminal.has_connected.get() && !collected.has_stopped {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
+    }
+    let Some(last) = collected.troubles.pop() else {
         let is_all_proved = collected.tallies.iter().all(|tally| tally.unproved.trips == 0);
         anyhow::ensure!(!collected.may_be_exposed, "an Unproved round trip may have exposed some of it");
         anyhow::ensure!(

@@ -4,10 +4,11 @@
 //! bureau has left. So any bureau that is down is a failure. What her home knows only decides whether one is
 //! to which she can prove no way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_parcel::{Unopened, make_folder};
@@ -28,6 +29,7 @@ use crate::{Bureaus, Profile, Refusal, Settings};
 
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
+const LIST_EVERY: Duration = Duration::from_secs(30);
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 const INBOX_WAITS_MS: [u64; 4] = [500, 1_000, 2_000, 4_000];
 
@@ -90,7 +92,7 @@ impl Mailbox<'_> {
         let (known, mut collected) = (roster::Roster::known_to(self.reporter)?, Collected::default());
         let forbidden =
             Vec::from_iter(expected.extract_if(.., |name| asks_all && known.forbids(name, &profile.policy)));
-        self.note_damaged_covers()?;
+        collected.troubles = self.note_damaged_covers()?;
 
         let (mut due, mut failed) = (VecDeque::from(expected.clone()), Vec::new());
         let mut has_rest = asks_all;
@@ -199,9 +201,11 @@ impl Mailbox<'_> {
         let (name, stop_after) = (profile.bureaus.to_string(), profile.stop_after);
         let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
         let talk = async |counter: &mut Counter| {
-            let mut all = counter.list(Search::Mailbox(self.key())).await?;
-            all.sort_by_key(|held| held.size);
-            for held in all.iter().filter(|held| self.lacks(held.label.id)) {
+            let (mut all, mut tried) = (counter.list(Search::Mailbox(self.key())).await?, BTreeSet::new());
+            all.retain(|held| self.lacks(held.label.id));
+            while let Some(held) = &all.iter().filter(|it| !tried.contains(&it.file)).min_by_key(|it| it.size).copied()
+            {
+                tried.insert(held.file);
                 collected.expected.push(name.clone());
                 if errand == Errand::Look {
                     break;
@@ -213,6 +217,13 @@ impl Mailbox<'_> {
                 };
                 if !self.lacks(held.label.id) {
                     collected.new.push(held.label.id);
+                    continue;
+                }
+                // A shorter reply may have come meanwhile.
+                if self.fetch_spans(counter, held, LIST_EVERY).await?.metadata()?.len() < held.size {
+                    tried.remove(&held.file);
+                    all = counter.list(Search::Mailbox(self.key())).await?;
+                    all.retain(|held| self.lacks(held.label.id));
                     continue;
                 }
                 let mut opened = self.download(counter, held).await?;
@@ -263,15 +274,23 @@ impl Mailbox<'_> {
         Ok(None)
     }
 
-    /// Goes on from what an earlier command fetched, and keeps the reply only if all of it opens.
-    async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
-        let (path, id) = (self.folder.join(format!("{}.partial", held.file)), held.label.id);
+    fn partial_path(&self, held: &Held) -> PathBuf {
+        self.folder.join(format!("{}.partial", held.file))
+    }
+
+    /// Goes on from what an earlier command fetched, for about so long.
+    async fn fetch_spans(&self, counter: &mut Counter, held: &Held, time: Duration) -> anyhow::Result<File> {
+        let (path, id, began, mut asked) = (self.partial_path(held), held.label.id, Instant::now(), 0);
         let mut partial = File::options().append(true).create(true).mode(0o600).open(&path)?;
         let offsets = (partial.metadata()?.len()..held.size).step_by(SPAN_BYTES as usize);
         let mut asks = offsets.clone().map(|offset| Ask::Read { file: held.file, offset });
         for (number, offset) in offsets.enumerate() {
-            for ask in asks.by_ref().take(if number == 0 { SPANS_AHEAD } else { 1 }) {
+            for ask in asks.by_ref().take(if number == 0 { SPANS_AHEAD } else { (began.elapsed() < time).into() }) {
                 counter.ask(&ask).await?;
+                asked += 1;
+            }
+            if asked == number {
+                break;
             }
             match counter.answer(READ_PATIENCE).await? {
                 Answer::Bytes(bytes) if bytes.len() as u64 == SPAN_BYTES.min(held.size - offset) => {
@@ -282,6 +301,13 @@ impl Mailbox<'_> {
                 other => return Err(other.into_failure().into()),
             }
         }
+        Ok(partial)
+    }
+
+    /// Fetches the rest, and keeps the reply only if all of it opens.
+    async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
+        let (partial, path, id) =
+            (self.fetch_spans(counter, held, Duration::MAX).await?, self.partial_path(held), held.label.id);
         let (reporter, kept, mark, held) = (self.reporter.clone(), self.path_of(id), self.damage_mark(id), *held);
         let keep = move || {
             let (_, sha256) = alibi_protocol::upload::measure(File::open(&path)?)?;

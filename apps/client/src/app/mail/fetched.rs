@@ -1,15 +1,16 @@
 //! What her home keeps of an item that an editor has: enough to learn that its proofs have fallen.
 //!
-//! That is an empty file, whose name is a [`Note`]. So no note can be half written, and a change needs no lock or room.
+//! That is a file with its policy, whose name is a [`Note`]. So a change needs no lock or room.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::Hash;
 use alibi_parcel::make_folder;
+use alibi_proof::Policy;
 use alibi_protocol::mail::ItemId;
 use alibi_records::receipts::ItemTag;
 use anyhow::{Context, ensure};
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use super::asking::{Unjudged, disowned, is_cleared};
 use super::{Host, Item, Mailbox, roster};
+use crate::app::reporter::{read, write};
 use crate::transfer::Line;
 use crate::{Profile, Reporter};
 
@@ -69,31 +71,48 @@ impl<'a> Fetched<'a> {
         Ok(fallen.map(|note| Fallen { id: self.id_of(&note), posted_ms: note.posted_ms }).collect())
     }
 
-    /// Holds them to the operator's present disownings, under [her usual policy](Mailbox::settings).
+    /// Asks her usual bureau for the operator's disownings, and holds the items to them.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
         if self.notes()?.is_empty() {
             return Ok(());
         }
-        let usual = || Ok::<_, anyhow::Error>(self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?);
-        self.judge_under(usual().context(UNASKED)?, host).await
-    }
-
-    /// The same under this profile's policy, if any has yet to be held to these `disownings`.
-    pub(super) async fn heed(&self, disownings: Hash, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
-        if self.notes()?.iter().all(|note| note.judged_by == disownings) {
-            return Ok(());
+        let learn = async {
+            let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
+            anyhow::Ok((roster::learn_at_her_own(self.reporter, profile.clone(), host).await?.disownings, profile))
+        };
+        match learn.await.context(UNASKED)? {
+            (Some(disownings), profile) => self.heed(disownings, profile, host).await,
+            (None, _) => Ok(()),
         }
-        self.judge_under(profile, host).await
     }
 
-    async fn judge_under(&self, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
-        roster::at_any_bureau(self.reporter, profile, host, |line| self.judge_by(line)).await.context(UNASKED)
+    /// Asks about each that has yet to be held to these `disownings`. That avoids what either the profile or the item forbids.
+    pub(super) async fn heed(&self, disownings: Hash, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
+        let (mut groups, mut outcome) = (Vec::<(Policy, Vec<Note>)>::new(), Ok(()));
+        for note in self.notes()?.into_iter().filter(|note| note.judged_by != disownings) {
+            let mut policy = profile.policy.clone();
+            match read(&self.path_of(&note)) {
+                Ok(own) => super::forbid_also(&mut policy, &own),
+                Err(why) => {
+                    outcome = Err(why.into());
+                    continue;
+                }
+            }
+            match groups.iter_mut().find(|(theirs, _)| *theirs == policy) {
+                Some((_, notes)) => notes.push(note),
+                None => groups.push((policy, vec![note])),
+            }
+        }
+        for (policy, notes) in groups {
+            let (profile, ask) = (Profile { policy, ..profile.clone() }, |line| self.ask(line, notes, disownings));
+            outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.and(outcome);
+        }
+        outcome.context(UNASKED)
     }
 
-    async fn judge_by(&self, line: Line) -> anyhow::Result<()> {
-        let Some(judged_by) = roster::ask(&line).await?.disownings else { return Ok(()) };
+    async fn ask(&self, line: Line, notes: Vec<Note>, judged_by: Hash) -> anyhow::Result<()> {
         let (give_up, mut outcome) = (Instant::now() + ASKING_TIME, Ok(()));
-        for note in self.notes()?.into_iter().filter(|note| note.judged_by != judged_by) {
+        for note in notes {
             ensure!(Instant::now() < give_up, Unjudged);
             let Ok(found) = disowned(&line, note.tag).await? else {
                 outcome = Err(Unjudged.into());
@@ -115,8 +134,7 @@ impl<'a> Fetched<'a> {
         self.forget(item.id)?;
         let note = Note { tag: item.tag, posted_ms: item.posted_ms, judged_by: Hash::ZERO, has_fallen };
         make_folder(&self.folder)?;
-        File::create(self.path_of(&note))?;
-        Ok(File::open(&self.folder)?.sync_all()?)
+        write(&self.path_of(&note), &item.policy().cloned().unwrap_or_default())
     }
 
     pub(super) fn forget(&self, id: ItemId) -> anyhow::Result<()> {

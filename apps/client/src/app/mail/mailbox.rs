@@ -128,8 +128,13 @@ impl<'a> Mailbox<'a> {
         Ok(())
     }
 
-    pub(super) fn note_damaged_covers(&self) -> io::Result<()> {
-        self.ids().map(|ids| ids.into_iter().for_each(|id| _ = self.read(id, |_| Ok(()))))
+    /// Returns why each other one does not open.
+    pub(super) fn note_damaged_covers(&self) -> io::Result<Vec<anyhow::Error>> {
+        let trouble = |id| {
+            let why = self.read(id, |_| Ok(())).err().filter(|_| !self.lacks(id))?;
+            Some(anyhow::Error::from(why).context(self.path_of(id).display().to_string()))
+        };
+        Ok(self.ids()?.into_iter().filter_map(trouble).collect())
     }
 
     /// Those in her home, the oldest first. One that no longer opens is left out, and is fetched again.
@@ -161,7 +166,10 @@ impl<'a> Mailbox<'a> {
     fn read(&self, id: ItemId, read: impl FnOnce(&mut Parcel<File>) -> Result<(), Unopened>) -> Result<(), Unopened> {
         let outcome = self.parcel(id).and_then(|mut parcel| read(&mut parcel));
         // The failure may have been of where it was being written to.
-        if outcome.is_err() && self.path_of(id).exists() && self.parcel(id).and_then(|mut it| it.check()).is_err() {
+        if outcome.is_err()
+            && self.path_of(id).exists()
+            && matches!(self.parcel(id).and_then(|mut it| it.check()), Err(Unopened::Damaged | Unopened::Io(_)))
+        {
             File::create(self.damage_mark(id))?;
         }
         outcome

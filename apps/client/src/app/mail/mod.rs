@@ -12,6 +12,7 @@ mod sending;
 
 use std::time::Duration;
 
+use alibi_proof::Policy;
 use alibi_records::masthead::Masthead;
 
 pub use collecting::Collected;
@@ -75,4 +76,10 @@ async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::
 
 async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
     tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
+}
+
+fn forbid_also(policy: &mut Policy, other: &Policy) {
+    policy.never.extend(&other.never);
+    policy.areas.retain(|area| !other.areas.contains(area));
+    policy.areas.extend(&other.areas);
 }

@@ -89,11 +89,7 @@ impl<'a> Outbox<'a> {
     pub fn hidden_from(&self) -> anyhow::Result<Option<Hiding>> {
         let mut hiding = Mailbox::of(self.reporter).settings()?.hidden_from();
         if let Some(Hiding { policy, .. }) = &mut hiding {
-            for own in self.list()?.items.iter().filter_map(Item::policy) {
-                policy.never.extend(&own.never);
-                policy.areas.retain(|area| !own.areas.contains(area));
-                policy.areas.extend(&own.areas);
-            }
+            self.list()?.items.iter().filter_map(Item::policy).for_each(|own| super::forbid_also(policy, own));
             policy.check().context("your policy and those of your items are too large together")?;
         }
         Ok(hiding)

@@ -64,6 +64,16 @@ pub async fn learn(reporter: &Reporter, profile: Profile, host: &impl Host) -> a
     at_any_bureau(reporter, profile, host, async |line| ask(&line).await).await
 }
 
+/// The same, but only with a bureau that the profile names.
+pub async fn learn_at_her_own(reporter: &Reporter, profile: Profile, host: &impl Host) -> anyhow::Result<Roster> {
+    let Bureaus::Named(mut names) = profile.bureaus.clone() else { return learn(reporter, profile, host).await };
+    let known = Roster::known_to(reporter)?;
+    names.retain(|name| !known.forbids(name, &profile.policy));
+    anyhow::ensure!(!names.is_empty(), "your saved bureau is in or beside a region that you forbid");
+    in_session(reporter, Profile { bureaus: Bureaus::Named(names), ..profile }, host, async |line| ask(&line).await)
+        .await
+}
+
 /// Does some work in a session that names no story, with any bureau that her policy allows.
 pub async fn at_any_bureau<T, F: Future<Output = anyhow::Result<T>>>(
     reporter: &Reporter,
@@ -80,7 +90,16 @@ pub async fn at_any_bureau<T, F: Future<Output = anyhow::Result<T>>>(
         "every bureau that you know is in or beside a region that you forbid: {regions}"
     );
     let bureaus = if allowed == known.names() { Bureaus::Any } else { Bureaus::Named(allowed.into_iter().collect()) };
-    let profile = Profile { bureaus, story: None, item: None, ..profile };
+    in_session(reporter, Profile { bureaus, ..profile }, host, work).await
+}
+
+async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
+    reporter: &Reporter,
+    profile: Profile,
+    host: &impl Host,
+    work: impl FnOnce(Line) -> F,
+) -> anyhow::Result<T> {
+    let profile = Profile { story: None, item: None, ..profile };
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;
     let done = unless_stopped(host, work(line.clone())).await;
     line.client().hush();
