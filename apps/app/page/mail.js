@@ -124,7 +124,7 @@ function drawReply({ id, editor, story, written_ms, message, files }) {
 function showAsking({ is_under_way, has_stopped, passed_over, answered_ms, unproved_round_trips, trouble }) {
   const time = answered_ms && new Date(answered_ms).toLocaleTimeString(undefined, { timeStyle: "short" });
   byId("asked", HTMLElement).textContent = is_under_way ? "Checking…" : time ? `Checked at ${time}` : "";
-  const notes = trouble ? [[has_stopped ? "Checking has stopped at your limit of Unproved round trips. Press Check now to go on." : "The last check failed. Alibi will try again.", trouble]] : [];
+  const notes = trouble || has_stopped ? [[has_stopped ? "Checking has stopped at your limit of Unproved round trips. Press Check now to go on." : "The last check failed. Alibi will try again.", trouble ?? "an earlier check reached it"]] : [];
   notes.push(...passed_over.map((cause) => ["A bureau was passed over", cause]));
   if (unproved_round_trips) {
     const meaning = "what they carried was sealed, but may have passed through a country that you avoid. It was dropped, and fetched again";

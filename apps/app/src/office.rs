@@ -147,7 +147,9 @@ impl Office {
             let Ok(reporter) = self.reporter() else { continue };
             // Behind an upload its round trips may be late, so it then asks only as often as it must.
             let is_timely = self.view.borrow().sending.is_none() || due <= Instant::now();
-            let is_timely = is_timely && !self.view.borrow().asking.has_stopped;
+            let has_stopped = self.view.borrow().asking.has_stopped || Mailbox::of(&reporter).has_stopped();
+            has_stopped.then(|| self.show(|view| view.asking.has_stopped = true));
+            let is_timely = is_timely && !has_stopped;
             if is_asked || Mailbox::of(&reporter).expects_replies() && is_timely {
                 due = Instant::now() + LONGEST_WAIT - FIRST_WAIT;
                 self.collect(&reporter).await;

@@ -49,8 +49,10 @@ fn the_app_asks_no_more_for_replies_once_a_session_has_reached_her_limit() {
     room.run("settings --home ana --stop-after 1").ok();
     let mut ana = Page::open(lossy.attach(&mut room.network.command(&["app", "--home", "ana"])));
     ana.tab.shows("#asking", "Checking has stopped at your limit");
-    // Another asking would begin after 5 s, and now last for 10.
     lossy.cut(true);
+    drop(ana);
+    let mut ana = Page::open(lossy.attach(&mut room.network.command(&["app", "--home", "ana"])));
+    // Another asking would begin within 5 s, and now last for 10.
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert!(!ana.tab.text("#mailbox").contains("Checking…"));
     let lost = lossy.lost();

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
 use super::entry::TURN_POLL;
-use super::mailbox::open;
+use super::mailbox::{STOPPED, open};
 use super::proved::Unbrought;
 use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
 use crate::transfer::Tally;
@@ -89,6 +89,7 @@ impl Mailbox<'_> {
             expected = names.iter().cloned().collect();
         }
         make_folder(&self.folder)?;
+        fs::remove_file(self.folder.join(STOPPED)).ok();
         let (known, mut collected) = (roster::Roster::known_to(self.reporter)?, Collected::default());
         let forbidden =
             Vec::from_iter(expected.extract_if(.., |name| asks_all && known.forbids(name, &profile.policy)));
@@ -162,6 +163,8 @@ impl Mailbox<'_> {
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
         }
         if collected.has_stopped {
+            let noted = alibi_base::files::write_durably(&self.folder.join(STOPPED), &[]);
+            collected.troubles.extend(noted.context("cannot note the stop in your home").err());
             collected
                 .troubles
                 .push(anyhow!("the asking has stopped at your --stop-after, and goes on only when you ask again"));

@@ -21,6 +21,7 @@ const SEALED: &str = ".sealed";
 /// Marks a reply that is to be fetched again. What can still be read of it stays until then.
 const DAMAGED: &str = ".damaged";
 const BUREAUS: &str = "bureaus.toml";
+pub(super) const STOPPED: &str = "stopped";
 const LATEST: &str = "latest-policy.toml";
 
 pub struct Mailbox<'a> {
@@ -106,6 +107,11 @@ impl<'a> Mailbox<'a> {
     /// Whether an item of hers has ever left.
     pub fn expects_replies(&self) -> bool {
         self.folder.join(BUREAUS).exists()
+    }
+
+    /// Whether the latest asking reached her `--stop-after`, so that only she may begin another.
+    pub fn has_stopped(&self) -> bool {
+        self.folder.join(STOPPED).exists()
     }
 
     pub fn ids(&self) -> io::Result<Vec<ItemId>> {

@@ -55,6 +55,8 @@ struct Standing {
     disowned: HashMap<ItemId, Attempts>,
     /// Their disowning has been corrected.
     cleared: BTreeSet<ItemId>,
+    /// They keep their facts as last judged, and her next run asks again.
+    unjudged: BTreeSet<ItemId>,
 }
 
 impl<'a> Outbox<'a> {
@@ -285,6 +287,9 @@ impl<'a> Outbox<'a> {
             Err(why) => return Err(why),
         };
         for item in items {
+            if standing.unjudged.contains(&item.id) {
+                host.tell(item, News::Delayed(&Unjudged.into()));
+            }
             let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
                 _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
                 false => News::Lost,
@@ -352,8 +357,8 @@ impl<'a> Outbox<'a> {
                 Ok(None) if item.undisowned.is_some() => {
                     standing.cleared.extend(is_cleared(line, item.tag).await?.unwrap_or(false).then_some(item.id))
                 }
-                // The item keeps its facts as last judged, and her next run asks again.
-                Ok(None) | Err(Unjudged) => {}
+                Ok(None) => {}
+                Err(Unjudged) => _ = standing.unjudged.insert(item.id),
             }
         }
         for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
