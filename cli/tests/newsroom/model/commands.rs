@@ -124,11 +124,12 @@ impl Run {
         told["troubles"].as_array().is_some_and(Vec::is_empty)
     }
 
-    /// She first tries again with a reply that was not confirmed.
+    /// She may try again with a reply that was not confirmed.
     pub(super) fn reply(&mut self, editor: usize, dice: &mut StdRng) {
         let (name, stories) = self.ledger.editors[editor].clone();
         let is_due = |reply: &Written| reply.editor == name && reply.id.is_none() && stories.contains(&reply.story);
-        let number = self.ledger.replies.iter().position(is_due).unwrap_or(self.ledger.replies.len());
+        let number =
+            self.ledger.replies.iter().position(is_due).filter(|_| dice.random()).unwrap_or(self.ledger.replies.len());
         if number == self.ledger.replies.len() {
             let fetched = self.ledger.items.iter().filter(|item| item.readers.contains(&name));
             let Some(&Posted { ref id, sender: reader, story, .. }) = fetched.choose(dice) else { return };
@@ -187,7 +188,7 @@ impl Run {
         }
         let is_whole = told["ok"] == true && told["passed_over"][0].is_null();
         assert!(!is_whole || due.iter().all(|reply| come.contains(&reply.words)), "one has not come: {told}");
-        self.ledger.replies.iter_mut().for_each(|reply| reply.has_come |= come.contains(&reply.words));
+        self.ledger.replies.iter_mut().for_each(|reply| reply.has_come = come.contains(&reply.words));
         // It also sends what waits.
         self.ledger.outbox_of(reporter).for_each(|item| item.may_have_left = true);
         self.check_outbox(reporter);

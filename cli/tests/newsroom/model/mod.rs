@@ -19,7 +19,7 @@ use self::ledger::Ledger;
 use self::stores::{BUREAUS, Site};
 use crate::common::{eventually, own_ip};
 use crate::losses::add_endpoint;
-use crate::{Newsroom, STORY};
+use crate::{Newsroom, STORY, files_under};
 
 const REPORTERS: [&str; 2] = ["ana", "bo"];
 const STORIES: [&str; 2] = [STORY, "quay"];
@@ -142,7 +142,8 @@ impl Run {
             let paths = fs::read_dir(self.room.path(&folder)).into_iter().flatten().map(|entry| entry.unwrap().path());
             for path in paths.filter(|path| path.extension().is_some_and(|it| it == ending) && dice.random()) {
                 eprintln!("  {} rots", path.display());
-                File::options().write(true).open(path).unwrap().write_all_at(&[0; 8], 100).unwrap();
+                let middle = path.metadata().unwrap().len() / 2;
+                File::options().write(true).open(path).unwrap().write_all_at(&[0; 8], middle).unwrap();
             }
         }
     }
@@ -167,6 +168,9 @@ impl Run {
 
     fn settle(&mut self) {
         (0..2).for_each(|editor| self.give_stories(editor, &STORIES));
+        // She gives up the replies that are damaged in her home. Those that anybody still has must come all the same.
+        let mail = REPORTERS.iter().flat_map(|reporter| files_under(&self.room.path(reporter).join("mailbox")));
+        mail.filter(|path| path.extension().is_some_and(|it| it == "damaged")).try_for_each(fs::remove_file).unwrap();
         eventually("editors have every item, and reporters every reply", || {
             let mut are_well = Vec::from(REPORTERS.map(|reporter| self.tend(reporter, "")));
             are_well.extend([0, 1].map(|editor| self.fetch(editor)));
