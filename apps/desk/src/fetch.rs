@@ -21,7 +21,7 @@ use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
-use crate::take::{Copies, Taken, Taker};
+use crate::take::{Copies, Taken, Taker, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
 const ITEMS_AT_ONCE: usize = 8;
@@ -93,7 +93,16 @@ impl Desk {
     ///
     /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
     /// Fetches may run side by side, and wait for each other only over the same item in the same folder.
-    pub async fn fetch(&self, out: &Path, mut tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
+    pub async fn fetch(&self, out: &Path, tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
+        self.fetch_beside(None, out, tell).await
+    }
+
+    pub(crate) async fn fetch_beside(
+        &self,
+        under_way: Option<UnderWay>,
+        out: &Path,
+        mut tell: impl FnMut(&Fetched),
+    ) -> anyhow::Result<Report> {
         alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
         let mut report = Report::default();
         let connection = self.connect(Vec::new()).await?;
@@ -122,7 +131,7 @@ impl Desk {
             );
         }
 
-        let (taker, stock) = (&Taker { desk: self.clone(), out: out.into() }, &stock);
+        let (taker, stock) = (&Taker { desk: self.clone(), out: out.into(), under_way }, &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
@@ -131,22 +140,23 @@ impl Desk {
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
         let certifier = &Certifier::new(shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
-            let (turn, folder) = (taker.turn(id).await, Folder::new(self, out, id));
-            let turn = match turn {
-                Err(why) if !taker.has(id) => return (id, Ok(()), None, Ok(None), Err(why), folder),
-                turn => turn,
-            };
-            let (taken, before) = (taker.take(id, &copies).await, folder.certificate());
+            let (taken, folder) = (taker.take(id, &copies).await.ok_or(id)?, Folder::new(self, out, id));
+            let before = folder.certificate();
             let confirmed = stock.confirm(&taken, &copies).await;
-            let word = match turn {
+            if !taker.has(id) {
+                return Ok((id, confirmed, before, Ok(None), taken, folder));
+            }
+            let word = match taker.turn(id).await {
                 Ok(_turn) => certifier.certify(&folder).await,
                 Err(why) => Err(why),
             };
-            (id, confirmed, before, word, taken, folder)
+            Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
         let mut others = Vec::new();
-        while let Some((id, confirmed, before, word, taken, folder)) = takes.next().await {
+        while let Some(outcome) = takes.next().await {
+            let outcome = outcome.map_err(|id| report.troubles.push(anyhow!("the item {id} is still on its way")));
+            let Ok((id, confirmed, before, word, taken, folder)) = outcome else { continue };
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
             );

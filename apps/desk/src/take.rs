@@ -1,8 +1,10 @@
 //! Fetching one item into its folder.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alibi_base::Hash;
 use alibi_parcel::{Draft, Parcel, Unopened};
@@ -10,12 +12,17 @@ use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
 use anyhow::Context;
-use tokio::task::spawn_blocking;
+use tokio::sync::Mutex;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::bureau::Bureau;
 use crate::desk::{ABOUT, Record, write_json};
 use crate::remote::Remote;
 use crate::{Desk, Item};
+
+const LONG: Duration = Duration::from_secs(10);
+const MOST_LEFT: usize = 8;
 
 pub type Copies = Vec<(Arc<Bureau>, Held)>;
 
@@ -34,7 +41,12 @@ pub enum Taken {
 pub struct Taker {
     pub desk: Desk,
     pub out: PathBuf,
+    /// With none, a fetch waits for every item.
+    pub under_way: Option<UnderWay>,
 }
+
+/// Long downloads, which each of the page's fetches leaves to the next, so that they hold up no later item.
+pub type UnderWay = Arc<Mutex<BTreeMap<ItemId, JoinHandle<anyhow::Result<Taken>>>>>;
 
 impl Taker {
     /// The right to write in this item's folder.
@@ -43,8 +55,27 @@ impl Taker {
         self.desk.turn(&format!("{id}-{folder:.16}.lock")).await.context("another fetch may be writing it")
     }
 
+    /// `None` if it is left under way.
+    pub async fn take(&self, id: ItemId, copies: &Copies) -> Option<anyhow::Result<Taken>> {
+        let (taker, copies) = (self.clone(), copies.clone());
+        let take = async move { taker.take_any(id, &copies).await };
+        let Some(under_way) = &self.under_way else { return Some(take.await) };
+        let mut task = under_way.lock().await.remove(&id).unwrap_or_else(|| tokio::spawn(take));
+        loop {
+            if let Ok(ended) = timeout(LONG, &mut task).await {
+                return Some(ended.unwrap_or_else(|why| Err(why.into())));
+            }
+            let mut left = under_way.lock().await;
+            if left.values().filter(|other| !other.is_finished()).count() < MOST_LEFT {
+                left.insert(id, task);
+                return None;
+            }
+        }
+    }
+
     /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
-    pub async fn take(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
+    async fn take_any(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
+        let _turn = if self.has(id) { None } else { Some(self.turn(id).await?) };
         if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {
             return Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new: false });
         }

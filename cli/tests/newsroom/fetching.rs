@@ -50,7 +50,7 @@ fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_stays_listed_and
 }
 
 #[test]
-fn a_fetch_that_is_long_over_one_item_holds_up_no_other_command() {
+fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     let mut room = Newsroom::start();
     let ([missing], first) = (lose(&mut room), room.seal("--message first"));
     room.tend_outbox();
@@ -59,14 +59,21 @@ fn a_fetch_that_is_long_over_one_item_holds_up_no_other_command() {
     slow.lock().unwrap();
     room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
     let pid = format!(" {} ", room.network.pid("page"));
-    let waits = || fs::read_to_string("/proc/locks").unwrap().lines().any(|it| it.contains("->") && it.contains(&pid));
-    eventually("the page has come to the item", || waits().then_some(()).ok_or(()));
+    let await_begun = |count| {
+        eventually("the page has come to each item", || {
+            let locks = fs::read_to_string("/proc/locks").unwrap();
+            let begun = locks.lines().filter(|line| line.contains("->") && line.contains(&pid)).count();
+            (begun == count).then_some(()).ok_or(begun)
+        })
+    };
+    await_begun(1);
 
     let second = room.seal("--message second");
     room.tend_outbox();
     room.run(&format!("desk dismiss --home edna {missing}")).ok();
     assert_eq!(room.fetch_all("edna"), [&*first, &second]);
+    await_begun(2);
     drop(slow);
-    eventually("the page goes on", || room.path(&format!("slow/{second}")).metadata());
+    eventually("the page goes on", || room.path(&format!("slow/{first}/certificate.json")).metadata());
     assert_eq!(ids(&room.succeed("desk fetch --home edna --out slow")["items"]), [first, second]);
 }

@@ -12,6 +12,7 @@ use tokio::sync::watch::Sender;
 use tokio::time::timeout;
 
 use crate::folder::Folder;
+use crate::take::UnderWay;
 use crate::watch::unix_ms;
 use crate::{Absent, Desk, Fetched, Report, Stranded};
 
@@ -56,10 +57,12 @@ impl Inbox {
     }
 
     pub async fn keep_fetching(&self, wanted: &Notify) {
+        let under_way = UnderWay::default();
         loop {
             self.list.send_modify(|list| list.is_fetching = true);
             let tell = |new: &Fetched| self.list.send_modify(|list| list.add(new));
-            let report = async { self.desk.reopened()?.fetch(&self.out, tell).await }.await;
+            let report =
+                async { self.desk.reopened()?.fetch_beside(Some(under_way.clone()), &self.out, tell).await }.await;
             let is_answered = report.as_ref().is_ok_and(|report| report.troubles.is_empty());
             self.list.send_modify(|list| list.take(report));
             timeout(if is_answered { FETCH_EVERY } else { RETRY_AFTER }, wanted.notified()).await.ok();
