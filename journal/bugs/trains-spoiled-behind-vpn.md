@@ -7,8 +7,9 @@
 **Cause.** Packets for one peer went to the kernel as one train. With a plain socket on Linux 7.3, all three packets of a train had wrong checksums after NAT into a TUN device.
 Single packets were right, and so were trains without NAT. The sender gets no error.
 
-**Fix.** A reporter's socket sends each packet alone. So does a relay that offers at most 10,000 packets a second, which is about 100 Mbit/s. The manual tells a larger one not to run so.
+**Fix.** Any socket that is only for calling others sends each packet alone, QUIC's too. The first fix had left out `--via-landmark` and editors, as its independent test found.
+So does a relay that offers at most 10,000 packets a second, which is about 100 Mbit/s. The manual tells a larger one not to run so.
 
-**Tests.** `a_socket_without_trains_hands_over_each_packet_alone_even_on_a_new_port`.
+**Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`.
 
-**Cost.** One system call for each packet. That was not measured.
+**Cost.** One system call for each packet, in an endpoint's calls to the log too. That was not measured.

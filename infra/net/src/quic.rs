@@ -21,8 +21,42 @@ pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
     let socket = TokioRuntime.wrap_udp_socket(udp::open(address, false)?)?;
     Ok(match Seam::current() {
         Some(seam) => Arc::new(BehindSeam { seam: seam.attach(socket.local_addr()?), socket }),
+        None if udp::is_callers(address) => Arc::new(WithoutTrains(socket)),
         None => socket,
     })
+}
+
+#[derive(Debug)]
+struct WithoutTrains(Arc<dyn AsyncUdpSocket>);
+
+impl AsyncUdpSocket for WithoutTrains {
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.0.clone().create_io_poller()
+    }
+
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        self.0.try_send(transmit)
+    }
+
+    fn poll_recv(&self, cx: &mut Context, slots: &mut [IoSliceMut], metas: &mut [RecvMeta]) -> Poll<io::Result<usize>> {
+        self.0.poll_recv(cx, slots, metas)
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        1
+    }
+
+    fn max_receive_segments(&self) -> usize {
+        self.0.max_receive_segments()
+    }
+
+    fn may_fragment(&self) -> bool {
+        self.0.may_fragment()
+    }
 }
 
 #[derive(Debug)]

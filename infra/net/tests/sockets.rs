@@ -31,8 +31,8 @@ fn a_batch_arrives_as_the_packets_that_were_sent() {
 
 /// On loopback a train arrives whole, and a doze takes one.
 #[test]
-fn a_socket_without_trains_hands_over_each_packet_alone_even_on_a_new_port() {
-    let (mut sender, receiver) = (loopback().without_trains(), loopback());
+fn a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port() {
+    let (mut sender, receiver) = (Socket::bind("0.0.0.0:0".parse().unwrap()).unwrap(), loopback());
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
     for _ in 0..2 {
         (0..3).for_each(|_| outbox.push(receiver.local_addr(), None, 0, &[7; 1200]));

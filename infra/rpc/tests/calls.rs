@@ -225,3 +225,9 @@ async fn a_key_is_still_connected_once_a_later_connection_of_its_own_has_ended()
     }
     assert_eq!(server.connected(last.key), Some(original.peer()));
 }
+
+#[tokio::test]
+async fn a_port_that_is_only_for_calling_sends_no_trains() {
+    let segments = |address: &str| alibi_net::quic::bind(address.parse().unwrap()).unwrap().max_transmit_segments();
+    assert!(segments("0.0.0.0:0") == 1 && segments("127.0.0.1:0") > 1);
+}

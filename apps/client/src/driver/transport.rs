@@ -32,7 +32,7 @@ pub enum Came<'a> {
 
 impl Transport {
     pub fn new(socket: Socket) -> io::Result<Self> {
-        let (socket, (inbox, outbox, nat64, radio)) = (socket.without_trains(), Default::default());
+        let (inbox, outbox, nat64, radio) = Default::default();
         Ok(Self { socket, inbox, arrivals: Arrivals::new()?, outbox, connections: Connections::new()?, nat64, radio })
     }
 

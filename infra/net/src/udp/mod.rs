@@ -73,7 +73,7 @@ impl Socket {
 
     /// Binds behind the given seam, whatever the environment says.
     pub fn bind_behind(address: SocketAddr, seam: Option<Seam>) -> io::Result<Self> {
-        Self::new(open(address, false)?, seam)
+        Ok(Self { sends_trains: !is_callers(address), ..Self::new(open(address, false)?, seam)? })
     }
 
     /// Binds `count` sockets to one address, one for each thread. A peer's packets always reach the same one,
@@ -234,6 +234,11 @@ pub fn short_lived(like: SocketAddr, hops: u8) -> io::Result<UdpSocket> {
 /// The address that stands for all of this machine's, in one family.
 pub fn every_address(like: SocketAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// Whether a socket that is bound so is only for calling others, and so may be a laptop's. It sends [no trains](Socket::without_trains).
+pub(crate) fn is_callers(address: SocketAddr) -> bool {
+    address.ip().is_unspecified() && address.port() == 0
 }
 
 /// What a node must say if its address is on none of the host's interfaces. It cannot refuse, since NAT looks the same.
