@@ -2,7 +2,7 @@
 
 | Limit | Verdict |
 |---|---|
-| `status` exits 0 after a lone landmark has rebooted and come back with a wide disc | [Mended](bugs/status-passes-with-wide-disc.md). The disc is true, but of little use. |
+| `status` exits 0 after a lone landmark has rebooted and come back with a wide disc | No bug. The disc is true, receipts that rest on it hold, and `status` prints it with the command that narrows it. Failing `status` was built and taken out: a rolling reboot waits for exit 0 between sites, and must need no operator. |
 | Open connections and uploads stay at an instance that loses packets | No bug. A connection lives at its instance, so moving would end it. `status` names the instance. |
 | `items_unknown` for a sound inbox, once the directory is restored and the roll is lost | Open beyond [two odd items](bugs/unconfirmed-item-leaves-gap.md). All that is left of the confirmed items is their sum, which cannot pick out another instance's many. It errs towards an alarm. |
 | The proxy cannot reach a service that only another instance has, while it has a connection | Open, and not tried. A client has one circuit for payload, so the proxy would need a client for each instance. |
