@@ -1,11 +1,10 @@
-# An upload stayed at an instance that loses packets
+# An upload stays at an instance that loses packets
 
 **Found by** a reading of 0.7.0's journal and code for limits that break a promise.
 
-**Cause.** Any stream kept her there, although only a program's connection cannot begin again elsewhere.
+**Cause.** Any stream keeps her there, although only a program's connection cannot begin again elsewhere.
 
-**Fix.** An upload leaves too, within about 10 s of the instance's word. It goes to none that has said it was ailing, lest it go back and forth while all are.
+**Open.** Uploads were made to leave too, and that was taken back. The independent test of the mends paused the log, so that every instance ailed. With `own_inbox`, an upload then began again twice, and sent 35 MB for a file of 16.
+A mend needs the instance to say why it ails, and whether another shares its inbox. A proxied connection must stay in any case.
 
-**Test.** `an_upload_leaves_an_instance_that_says_it_is_ailing_but_does_not_come_back_to_it`.
-
-**Cost.** The upload resumes once. A proxied connection still stays, since moving would end it.
+**Test.** `known_issue_an_upload_leaves_an_instance_that_says_it_is_ailing`.

@@ -35,7 +35,6 @@ macro_rules! errand {
             current: $core.progress.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
             request: $core.offers.waiting.front().map(|Attempt { offer, .. }| &offer.request),
             has_streams: $core.streams.at($now).is_some(),
-            has_connections: $core.streams.instances().next().is_some(),
             awaits_reply: $core.circuits.have_flights()
                 || $core.offers.waiting.iter().any(|attempt| attempt.earlier.is_some()),
         }
@@ -91,9 +90,6 @@ impl Core {
         let is_listed = |key: &_| !matches!(self.leases.listing(key), Listing::Absent);
         let errand = Errand { current: Some(ailing), ..errand!(self, turn.now) };
         let Some(refuge) = self.prospects.refuge(errand, is_listed) else { return false };
-        if errand.has_streams {
-            self.leave_all_gently(turn);
-        }
         self.turn_to(refuge, turn);
         // Her requests for plans and her receipts would go on taking these.
         self.circuits.iter_mut().filter(|it| it.endpoint == ailing && !it.has_flights()).for_each(Circuit::close);

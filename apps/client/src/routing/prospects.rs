@@ -75,8 +75,6 @@ pub struct Errand<'a> {
     pub request: Option<&'a Request>,
     /// Streams are open, and they live at the current instance.
     pub has_streams: bool,
-    /// Some of them are programs' connections. Any other can begin again elsewhere.
-    pub has_connections: bool,
     /// A message has left for the current instance and has no reply yet. No other may be asked for that.
     pub awaits_reply: bool,
 }
@@ -233,20 +231,14 @@ impl Prospects {
     pub fn refuge(&self, errand: Errand, is_listed: impl Fn(&PublicKey) -> bool) -> Option<PublicKey> {
         let is_ailing = |it: &&Prospect| it.ailing.contains(&errand.now);
         let current = self.get(errand.current?).filter(is_ailing)?;
-        let is_held = errand.has_connections || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
+        let is_held = errand.has_streams || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
         if is_held || self.all.iter().filter(is_ailing).count() >= MOST_AILING {
             return None;
         }
         let may_be_well = |it: &&Prospect| {
             !is_ailing(it) && it.passed_until <= errand.now && it.silences == 0 && it.refusal.is_none()
         };
-        // An upload must not go back and forth while all are ailing.
-        let is_worth_a_stream = |it: &&Prospect| !errand.has_streams || it.ailing.is_empty();
-        let well = self
-            .eligible(errand)
-            .filter(may_be_well)
-            .filter(is_worth_a_stream)
-            .filter(|it| is_listed(&it.bureau.peer.key));
+        let well = self.eligible(errand).filter(may_be_well).filter(|it| is_listed(&it.bureau.peer.key));
         well.max_by(|one, other| one.score_us().total_cmp(&other.score_us())).map(|it| it.bureau.peer.key)
     }
 
@@ -417,14 +409,7 @@ mod tests {
 
     fn errand(current: PublicKey, request: &Request) -> Errand<'_> {
         let (current, request) = (Some(current), Some(request));
-        Errand {
-            now: Stamp::default(),
-            current,
-            request,
-            has_streams: false,
-            has_connections: false,
-            awaits_reply: false,
-        }
+        Errand { now: Stamp::default(), current, request, has_streams: false, awaits_reply: false }
     }
 
     #[test]
@@ -508,7 +493,7 @@ mod tests {
         assert_eq!(prospects.refuge(here, |_| true), Some(keys[1]));
         assert_eq!(prospects.ranked(there)[0].peer.key, keys[1], "she would go back");
         assert_eq!(prospects.refuge(here, |_| false), None);
-        assert_eq!(prospects.refuge(Errand { has_streams: true, has_connections: true, ..here }, |_| true), None);
+        assert_eq!(prospects.refuge(Errand { has_streams: true, ..here }, |_| true), None);
         let awaiting = Errand { awaits_reply: true, ..here };
         assert_eq!(prospects.refuge(awaiting, |_| true), None);
         assert_eq!(prospects.refuge(Errand { now: here.now + PATIENCE, ..awaiting }, |_| true), Some(keys[1]));
@@ -546,14 +531,8 @@ mod tests {
         let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
         let known =
             Vec::from_iter((0..INSTANCES).map(|number| Bureau { name: "paris".into(), peer: peer(number), place }));
-        let errand = Errand {
-            now: Stamp::default(),
-            current: None,
-            request: None,
-            has_streams: false,
-            has_connections: false,
-            awaits_reply: false,
-        };
+        let errand =
+            Errand { now: Stamp::default(), current: None, request: None, has_streams: false, awaits_reply: false };
         let mut clients = BTreeMap::<PublicKey, Vec<(u16, PublicKey)>>::new();
         for number in 0..2000u32 {
             let (client, mut prospects) = (PublicKey(Hash::of_parts(&[&number.to_le_bytes()]).0), Prospects::default());
