@@ -7,6 +7,7 @@
 **Cause.** A disowning changed only the outcome of a Proved receipt. But the size of a miss rests on the same place and clock.
 
 **Fix.** An Unproved receipt through a disowned anchor is doubtful, and the report names the anchor.
+The first mend made a bundle that was sealed during a mistaken disowning fail for good, which the independent test of it found. A later list now lifts that fault too.
 
 **Test.** `a_disowned_anchors_times_make_no_miss_narrow`.
 

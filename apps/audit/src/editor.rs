@@ -188,7 +188,7 @@ impl Editor {
             }
         }
         let mut report = Report { unheard_bureaus, ..tally.report() };
-        report.disowned_by = (report.disowned() > 0).then(|| self.disowned.clone());
+        report.disowned_by = (report.disowned() + report.doubtful() > 0).then(|| self.disowned.clone());
         Ok(report)
     }
 

@@ -405,10 +405,14 @@ impl Opened {
             // Release 0.7.0 did not name its list.
             None => permit.as_ref().is_some_and(|permit| list.supersedes_those_of(permit.day)),
         };
+        let is_beyond_lists = |fault: &Fault, _: &mut _| !matches!(fault, Fault::Disowned | Fault::Unproved);
         if disowned.is_some_and(is_later) {
-            stated.faults.remove(&Fault::Disowned);
-        } else if stated.disowned() > report.disowned() {
-            report.faults.remove(&Fault::Disowned);
+            stated.faults.retain(is_beyond_lists);
+        } else if stated.disowned() > report.disowned()
+            || stated.disowned_by.is_some() && stated.doubtful() > report.doubtful()
+        {
+            report.faults.retain(|fault, found| is_beyond_lists(fault, found) || !stated.faults.contains_key(fault));
+            report.misses = stated.misses;
             (report.all_avoided, report.items_with_content_proved) = Default::default();
         }
         if stated.faults.keys().any(|fault| fault.may_hide_receipts()) {

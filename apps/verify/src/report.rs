@@ -126,7 +126,7 @@ pub struct Report {
     /// The bureaus of which an instance could not be asked whether the log has all that it saved there.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unheard_bureaus: BTreeSet<String>,
-    /// The list by which any receipt is disowned, so that a later one can be told from an earlier.
+    /// The list by which any receipt may be disowned, so that a later one can be told from an earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disowned_by: Option<Disowned>,
     /// For a round trip with several receipts, how many of those that were shown gave way to a later, worse one.
@@ -141,6 +141,11 @@ impl Report {
 
     pub fn receipts(&self) -> u64 {
         self.proved + self.unproved.values().sum::<u64>()
+    }
+
+    /// The Unproved that rest on a disowned anchor are among these.
+    pub fn doubtful(&self) -> u64 {
+        self.misses.get(&Miss::Doubtful).map_or(0, |finding| finding.count)
     }
 
     /// How many of the Proved prove nothing, since they rest on a disowned anchor.

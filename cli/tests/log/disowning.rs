@@ -49,10 +49,18 @@ async fn a_disowned_anchors_times_make_no_miss_narrow() {
     let audit = "audit --home editor --tolerate narrow=1,long=1,lost=1";
     room.alibi(&format!("{audit} --bundle bundle"), 0);
 
+    std::fs::copy(room.rig.path().join("editor/disowned.toml"), room.rig.path().join("earlier.toml")).unwrap();
+
     disown(&room, Day(1)).await;
-    for told in [room.alibi(audit, 1), room.alibi("verify bundle --network editor/network.toml", 1)] {
-        assert!(told.contains("disowned") && !told.contains("Narrow misses (1)"), "{told}");
+    let verify = |options: &str, code| room.alibi(&format!("verify {options} --network editor/network.toml"), code);
+    let audited = room.alibi(&format!("{audit} --bundle meanwhile"), 1);
+    for told in [audited, verify("bundle", 1), verify("meanwhile", 1), verify("meanwhile --disowned earlier.toml", 1)] {
+        assert!(told.contains("has disowned") && !told.contains("Narrow misses (1)"), "{told}");
     }
+
+    disown(&room, Day(u16::MAX)).await;
+    room.alibi(audit, 0);
+    verify("meanwhile", 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
