@@ -188,7 +188,11 @@ impl Run {
         }
         let is_whole = told["ok"] == true && told["passed_over"][0].is_null();
         assert!(!is_whole || due.iter().all(|reply| come.contains(&reply.words)), "one has not come: {told}");
-        self.ledger.replies.iter_mut().for_each(|reply| reply.has_come = come.contains(&reply.words));
+        self.ledger
+            .replies
+            .iter_mut()
+            .filter(|reply| reply.reader == reporter)
+            .for_each(|reply| reply.has_come = come.contains(&reply.words));
         // It also sends what waits.
         self.ledger.outbox_of(reporter).for_each(|item| item.may_have_left = true);
         self.check_outbox(reporter);
