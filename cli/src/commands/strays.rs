@@ -52,7 +52,9 @@ pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInpu
         let area = ending(policy.area_in(&word.to_string_lossy())?);
         let mut run =
             arguments[place + 1..].iter().map_while(|word| paths.iter().find(|path| path.as_os_str() == word));
-        run.find(|path| !path.is_dir() && ending(path).is_some_and(|its| its == "geojson" || Some(its) == area))
+        run.find(|path| {
+            !path.is_dir() && ending(path).is_some_and(|its| its == "geojson" || its == "json" || Some(its) == area)
+        })
     };
     let later_area = arguments.iter().enumerate().find_map(later_area);
     let doubt = doubt.or(later_area.map(|path| format!("{path:?} may be another area's file")));

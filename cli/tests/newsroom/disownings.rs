@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs;
+use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_client::mail::{Fetched, Host, Item, News};
@@ -9,19 +10,20 @@ use alibi_client::transfer::Line;
 use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter};
 use alibi_proof::Country;
+use alibi_protocol::service::Request;
+use alibi_stream::Carrier;
+use rustix::process::Signal;
 
-use crate::common::eventually;
+use crate::common::{LOG_PORTS, eventually};
 use crate::pages::Page;
 use crate::{Newsroom, STORY, ids};
 
 /// After a reboot, the bureau's disc rests on the landmark.
-fn resting_on_the_tower() -> Newsroom {
-    let mut room = Newsroom::start();
+fn rest_on_the_tower(room: &mut Newsroom) {
     room.network.kill("endpoint-7400");
     room.network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
     room.network.start_node("endpoint-7400");
     room.network.await_status("has a proved disc");
-    room
 }
 
 /// Notes the countries that any session avoids.
@@ -48,7 +50,7 @@ fn disown_the_tower(room: &Newsroom) {
 
 #[test]
 fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
-    let room = resting_on_the_tower();
+    let mut room = Newsroom::start();
     fs::write(room.path("note"), "news").unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
@@ -56,16 +58,34 @@ fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
     let upload = Upload::prepare(&[room.path("note")], &ana, &mut profile, "inbox".into()).unwrap();
     let line = Line::new(Client::start(&ana, profile).unwrap());
     runtime.block_on(upload.send(&line, |_| {})).unwrap();
+    runtime.block_on(line.tally().wait_for(|tally| tally.pending.trips == 0)).unwrap();
+
+    // The tower times only round trips that the log has yet to save when it is asked.
+    rest_on_the_tower(&mut room);
+    let signal_log = |signal| LOG_PORTS.map(|port| room.network.signal(&format!("log-{port}"), signal));
+    signal_log(Signal::STOP);
+    let prove = async || line.call_to_prove(Request::Bureaus).await.ok()?.1?.await.ok();
+    eventually("a round trip is Proved", || runtime.block_on(prove()).ok_or(()));
     disown_the_tower(&room);
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        signal_log(Signal::CONT);
+    };
+    let (mut first, ()) = runtime.block_on(async { tokio::join!(upload.other_attempts(&line), resume) });
     let told = eventually("the log's count", || {
-        runtime.block_on(upload.other_attempts(&line)).filter(|told| !told.is_unanswered).ok_or(())
+        first
+            .take()
+            .or_else(|| runtime.block_on(upload.other_attempts(&line)))
+            .filter(|told| !told.is_unanswered)
+            .ok_or(())
     });
     assert!(told.is_exposed && told.unproved > 0, "{told:?}");
 }
 
 #[test]
 fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_item() {
-    let room = resting_on_the_tower();
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
     let hand_over = |message: &str| {
         let item = room.seal(&format!("--never NZ --message {message}"));
         room.tend_outbox();
@@ -96,4 +116,16 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
     room.run_until("outbox --home ana", |ran| ran.err.contains(&format!("a machine that timed {timed:.8}")));
     room.run(&format!("outbox --home ana --remove {timed:.8}")).ok();
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [""; 0]);
+}
+
+#[test]
+fn a_sender_learns_that_her_own_bureau_is_disowned() {
+    let room = crate::bureaus::with_lyon();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    room.succeed("send note --home ana");
+    room.run("admin disown paris --from 2020-01-01").ok();
+    room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
 }

@@ -194,5 +194,6 @@ fn nothing_is_posted_without_a_message_that_was_to_come_or_with_an_area_that_was
     let post = |words| room.run(&format!("post --home ana --story {STORY} --later {words}"));
     post("-m - a.qmd").fails(2, "nothing came from it");
     post("--never-area a.geojson a.qmd b.geojson").fails(2, "may be another area's file");
+    post("--never-area a.geojson a.qmd b.json").fails(2, "may be another area's file");
     post("--never-area a.geojson a.qmd -- b.geojson").ok();
 }

@@ -78,7 +78,18 @@ impl<'a> Fetched<'a> {
         }
         let learn = async {
             let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
-            anyhow::Ok((roster::learn_at_her_own(self.reporter, profile.clone(), host).await?.disownings, profile))
+            let roster = match roster::learn_at_her_own(self.reporter, profile.clone(), host).await {
+                // It may be the very one that was disowned.
+                Err(why) if roster::may_have_left(&why) => {
+                    let mut careful = profile.clone();
+                    for own in self.notes()?.iter().flat_map(|note| read(&self.path_of(note))) {
+                        super::forbid_also(&mut careful.policy, &own);
+                    }
+                    roster::learn(self.reporter, careful, host).await?
+                }
+                learned => learned?,
+            };
+            anyhow::Ok((roster.disownings, profile))
         };
         match learn.await.context(UNASKED)? {
             (Some(disownings), profile) => self.heed(disownings, profile, host).await,
