@@ -13,6 +13,14 @@ These came from reading 0.7.0, or were seen once.
 | `send-file` was still running 15 s after Ctrl-C | No bug, by the code. It sends no more, and waits up to 15 s for the log to save its last receipts and its count. Any command is ended after 25 s. |
 | With the log down, a resumed item shows no certificate | Mended with the certificates. |
 
+## Read in the code, and not yet run
+
+- A large reply at one bureau should hold back a later one at another.
+- **Try now** on an item, or a browser that comes back online, also asks for replies, and so lifts a stop at her `--stop-after`.
+- The outbox goes on asking after its items once such a session has reached that limit.
+- When the log gives no answer about a disowning, `outbox` says so only on standard error.
+- Once she has removed her last country on the page, replies go under her latest item's policy, which the page does not show.
+
 ## What a passphrase does not cover
 
 It leaves her town, her policy, her relays and each item's story readable, and an unlocked app gives her key to any program that runs as her.
