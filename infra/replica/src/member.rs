@@ -60,8 +60,6 @@ pub(crate) struct Member {
     pub recalled: watch::Sender<()>,
     /// Whether this disk says that the group has had a register.
     pub was_registered: Arc<AtomicBool>,
-    /// Whether its disk is nearly full, and the group can commit nothing without it.
-    pub must_use_reserve: AtomicBool,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
     /// Unset until the recovery rule has been followed.
@@ -124,7 +122,6 @@ impl Member {
             backing: Arc::default(),
             heard: Instant::now().into(),
             recalled: watch::Sender::default(),
-            must_use_reserve: false.into(),
             changing: ().into(),
             raft: None.into(),
             floor: None.into(),

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use alibi_base::PublicKey;
 use alibi_rpc::{Call, Error};
+use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest};
-use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::epoch::Within;
 use crate::leaderless::LastSynced;
@@ -78,9 +78,6 @@ impl Member {
             self.abandon_fork();
             return Err(Unavailable::CatchingUp);
         }
-        if request.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))) {
-            self.may_take_more()?;
-        }
         let result = raft.append_entries(request).await.map_err(stopping)?;
         *self.heard.lock() = Instant::now();
         Ok(result.map_err(Into::into))
@@ -127,7 +124,6 @@ impl Member {
 
     /// A save holds only committed state, so its files are right even if the sender has been deposed.
     async fn install(self: Arc<Self>, caller: PublicKey, Install(vote, save): Install) -> <Install as Call>::Reply {
-        self.may_take_more()?;
         let (receiving, raft) = (self.state.receiving().await, self.raft()?);
         let from = self.roll.member(&caller).filter(|_| self.roll.epoch() == save.epoch());
         let from = from.ok_or(Unavailable::CatchingUp)?;

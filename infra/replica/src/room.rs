@@ -1,6 +1,4 @@
-//! Keeping each disk's reserve for elections, and for the commands that free room.
-//!
-//! A follower that has only its reserve left falls behind, unless the group needs it. The leader then holds back.
+//! Keeping the reserve of a majority's disks. A follower takes whatever it is sent, so the leader must hold back.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -10,9 +8,9 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use crate::Unavailable;
 use crate::member::Member;
 use crate::state::Raft;
+use crate::store::manifest::Manifest;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A follower that misses a question or two still counts.
@@ -23,38 +21,40 @@ impl Member {
     pub async fn watch_room(&self, raft: &Raft) {
         let mut answers = BTreeMap::new();
         loop {
-            let (leads, is_nearly_full) = (self.leads(raft), self.disk.is_nearly_full());
-            let (voters, reports) = if leads || is_nearly_full { self.ask_voters().await } else { (0, Vec::new()) };
-            answers.extend(reports.into_iter().map(|(report, peer)| (peer.key, (report, Instant::now()))));
+            let (voters, reports) = if self.leads(raft) { self.ask_voters().await } else { (0, Vec::new()) };
+            answers.extend(reports.iter().map(|(report, peer)| (peer.key, (report.takes_commands, Instant::now()))));
             answers.retain(|_, (_, at)| at.elapsed() < ANSWER_LASTS);
-            let with_room = answers.values().filter(|(report, _)| report.takes_commands).count();
+            let with_room = answers.values().filter(|(has_room, _)| *has_room).count();
             let is_short = with_room < answers.len() && 2 * (1 + with_room) <= voters;
-            self.fitness.followers_lack_room.store(leads && is_short, Relaxed);
-            let fit = answers.values().filter(|(report, _)| report.is_fit).count();
-            self.must_use_reserve.store(is_nearly_full && 2 * fit <= voters, Relaxed);
+            self.fitness.followers_lack_room.store(is_short, Relaxed);
             sleep(ASK_EVERY).await;
         }
     }
 
-    /// As follower.
-    pub fn may_take_more(&self) -> Result<(), Unavailable> {
-        (!self.disk.is_nearly_full() || self.must_use_reserve.load(Relaxed)).then_some(()).ok_or(Unavailable::DiskFull)
-    }
-
-    /// While the disk is nearly full, deletes the files that the group has removed, without waiting for that command.
+    /// While writes fail for lack of room, deletes the files that the group has removed, since that command cannot come.
     ///
     /// If an earlier command needs one, this replica [skips](crate::skipping) it, as for damage.
     pub async fn free_room(&self) {
         loop {
             sleep(FREE_EVERY).await;
-            let Some(epoch) = self.roll.epoch().filter(|_| self.disk.is_nearly_full()) else { continue };
+            let is_full = self.disk.is_nearly_full() && !self.disk.is_writing();
+            let Some(epoch) = self.roll.epoch().filter(|_| is_full) else { continue };
             let (saves, own) = (self.saves_of_others(epoch).await, self.state.saved());
             let later = saves.iter().filter(|(_, save)| save.epoch() == own.epoch() && save.applied > own.applied);
-            let is_removed = |name: &&String| {
-                later.clone().any(|(_, save)| save.removed.contains_key(*name) && !save.files.contains_key(*name))
-            };
-            let paths = Vec::from_iter(own.files.keys().filter(is_removed).map(|name| self.disk.files().join(name)));
+            let Some((_, latest)) = later.max_by_key(|(_, save)| save.applied) else { continue };
+            let names = worth_deleting(&own, latest, self.disk.free_bytes());
+            let paths = Vec::from_iter(names.into_iter().map(|name| self.disk.files().join(name)));
             let _ = spawn_blocking(move || paths.iter().for_each(|path| _ = fs::remove_file(path))).await;
         }
     }
+}
+
+/// No restore can use the disk from then until it has caught up. So nothing goes unless that leaves room for all that it
+/// lacks, both in the files and in the write-ahead log.
+fn worth_deleting<'a>(own: &'a Manifest, later: &Manifest, free_bytes: u64) -> Vec<&'a String> {
+    let is_removed = |name: &&String| later.removed.contains_key(*name) && !later.files.contains_key(*name);
+    let held = |name: &String| own.files.get(name).map_or(0, |extent| extent.len);
+    let removed = Vec::from_iter(own.files.keys().filter(is_removed));
+    let lacking: u64 = later.files.iter().map(|(name, extent)| extent.len.saturating_sub(held(name))).sum();
+    if free_bytes + removed.iter().copied().map(held).sum::<u64>() > 2 * lacking { removed } else { Vec::new() }
 }
