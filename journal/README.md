@@ -91,6 +91,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Counts that outlive a kill](counts-that-outlive-a-kill.md)
 - [Telling a diversion from a stall](shifts.md)
 - [Leads on items and replies](leads-on-items-and-replies.md)
+- [Seeded runs of items and replies](seeded-items-and-replies.md)
 
 ## Planning, and the share that proves
 
