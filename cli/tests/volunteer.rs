@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::net::UdpSocket;
+use std::net::{TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use alibi_onion::survey::Challenge;
@@ -130,6 +130,17 @@ fn caps_hold_across_restarts() {
     await_words(&network, "capped", 0, "of 1 GB");
     restart(&mut network, "capped", &["--no-monthly-cap"]);
     await_words(&network, "capped", 0, "no cap");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_relay_that_has_spent_its_cap_answers_no_tcp_caller() {
+    let mut network = Network::start();
+    first_start(&mut network, "capped", 7600, &["--place", PLACE, "--monthly-gb", "0.0001"]);
+    flood(&network, 7600, &status(&network, "capped")["key"], 2000);
+    await_words(&network, "capped", 1, "spent its monthly cap");
+    let call = TcpStream::connect_timeout(&network.address(7600).parse().unwrap(), Duration::from_secs(10));
+    assert!(call.is_err_and(|why| why.kind() == std::io::ErrorKind::TimedOut), "a known issue");
 }
 
 #[test]
