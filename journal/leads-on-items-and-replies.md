@@ -13,13 +13,16 @@ These came from reading 0.7.0, or were seen once.
 | `send-file` was still running 15 s after Ctrl-C | No bug, by the code. It sends no more, and waits up to 15 s for the log to save its last receipts and its count. Any command is ended after 25 s. |
 | With the log down, a resumed item shows no certificate | Mended with the certificates. |
 
-## Read in the code, and not yet run
+## Open
 
-- A large reply at one bureau should hold back a later one at another.
+The independent test of the mended outbox read these in the code. Each is now a known issue, with a test that shows it. No mend was tried.
+
+- A large reply at one bureau holds back a later one at another.
 - **Try now** on an item, or a browser that comes back online, also asks for replies, and so lifts a stop at her `--stop-after`.
 - The outbox goes on asking after its items once such a session has reached that limit.
 - When the log gives no answer about a disowning, `outbox` says so only on standard error.
 - Once she has removed her last country on the page, replies go under her latest item's policy, which the page does not show.
+- Release 0.7.0 kept no note of an item that an editor had fetched, so its sender is never told of its disowning.
 
 ## What a passphrase does not cover
 

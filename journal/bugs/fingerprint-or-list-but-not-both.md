@@ -8,7 +8,7 @@
 
 **Fix.** The two options go together: the fingerprint names the bundle, and `network.toml` gives the keys.
 
-**Left.** A fingerprint alone still refuses such a list, which it could not tell from a forger's. Keys do not sign their successors, and that was not built.
+**No bug.** A fingerprint alone still refuses such a list, which it could not tell from a forger's. Keys do not sign their successors. Taking the list would let a forged one hide a disowning, and ignoring it would pass a bundle that a true one fails. The refusal names the option that gets her an answer.
 
 **Test.** `a_bundle_is_held_to_its_fingerprint_and_to_a_list_that_newer_keys_signed`.
 

@@ -9,7 +9,6 @@ use alibi_base::{Hash, Home, Identity};
 use alibi_client::transfer::Line;
 use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Reporter};
-use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
@@ -232,11 +231,7 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     verify(&one, &key).fails(1, "to have the item");
 
     // All that the cosigner has seen is pruned, and no replica remembers anything but by its disk.
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let folder = alibi_operator::Folder::open(&room.path("alibi-network")).unwrap();
-        let (operator, today) = (alibi_operator::Session::open(folder).unwrap(), Day::of(std::time::SystemTime::now()));
-        operator.retention().await.unwrap().prune(Day(today.0 + 1), None, |_| {}).await.unwrap();
-    });
+    room.prune_the_whole_log();
     for name in room.network.names().into_iter().filter(|name| name.starts_with("log-")) {
         room.network.kill(&name);
         room.network.start_node(&name);

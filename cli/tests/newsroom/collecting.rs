@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use alibi_base::Home;
+use alibi_client::Reporter;
+use alibi_client::mail::Mailbox;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::browser::Running;
@@ -58,4 +61,64 @@ fn the_app_asks_no_more_for_replies_once_a_session_has_reached_her_limit() {
     let lost = lossy.lost();
     ana.tab.click("#ask");
     eventually("it asks when she says so", || (lossy.lost() > lost).then_some(()).ok_or(()));
+}
+
+/// The app asks as the command does: one bureau after another, here `lyon` first.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_large_reply_holds_back_no_short_one_at_another_bureau() {
+    let room = crate::bureaus::with_lyon();
+    fs::write(room.path("film"), noise(1, 4_000_000)).unwrap();
+    let [far, near] = ["lyon", "paris"].map(|bureau| room.seal(&format!("--message news --bureau {bureau}")));
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&far, "large film");
+    room.reply(&near, "urgent");
+    let [short, large] = eventually("one asking brings both", || {
+        let (ran, mut came) = (room.run("replies --home ana"), Vec::new());
+        for path in files_under(&room.path("ana/mailbox")).iter().filter(|it| it.extension() == Some("sealed".as_ref()))
+        {
+            came.push(path.metadata().unwrap());
+            fs::remove_file(path).unwrap();
+        }
+        came.sort_by_key(fs::Metadata::len);
+        <[_; 2]>::try_from(came).or(Err(ran))
+    });
+    assert!(short.modified().unwrap() < large.modified().unwrap(), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_trying_an_item_now_lifts_no_stop_of_replies() {
+    let (room, link) = (Newsroom::start(), Link::start());
+    room.seal("--message sent");
+    room.tend_outbox();
+    room.seal("--message waiting");
+    let stop = room.path("ana/mailbox/stopped");
+    fs::write(&stop, "").unwrap();
+    link.cut(true);
+    let mut ana = Page::open(link.attach(&mut room.network.command(&["app", "--home", "ana"])));
+    ana.tab.shows("#asking", "Checking has stopped at your limit");
+    assert!(stop.exists());
+    ana.tab.click("#items .hurry");
+    for _ in 0..600 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert!(stop.exists(), "a known issue");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_page_shows_what_replies_avoid_once_she_has_removed_her_last_country() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news --never NZ");
+    room.tend_outbox();
+    room.run(&format!("outbox --home ana --remove {item}")).ok();
+    let mut page = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    page.tab.click("#chosen [aria-label='Remove Samoa']");
+    let ana = eventually("she has no policy", || {
+        Reporter::open(Home::new(room.path("ana"))).ok().filter(|ana| ana.settings.policy.is_none()).ok_or(())
+    });
+    let is_shown = page.tab.eval("document.body.innerText.includes('New Zealand')") == true;
+    assert!(is_shown || Mailbox::of(&ana).settings().unwrap().policy.is_none(), "a known issue");
 }

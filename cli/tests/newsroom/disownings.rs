@@ -13,8 +13,9 @@ use alibi_proof::Country;
 use alibi_protocol::service::Request;
 use alibi_stream::Carrier;
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::common::{LOG_PORTS, eventually};
+use crate::common::{LOG_PORTS, Ran, eventually};
 use crate::pages::Page;
 use crate::{Newsroom, STORY, ids};
 
@@ -128,4 +129,45 @@ fn a_sender_learns_that_her_own_bureau_is_disowned() {
     room.succeed("send note --home ana");
     room.run("admin disown paris --from 2020-01-01").ok();
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
+}
+
+/// Only standard error says that the log gave no answer.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
+    let is_proved = |told: &Value| told["items"][0]["state"]["facts"]["content"] == "proved";
+    eventually("an item is stored and Proved", || {
+        let (item, told) = (room.seal("--message news"), room.succeed("outbox --home ana"));
+        is_proved(&told).then_some(()).ok_or_else(|| (told, room.run(&format!("outbox --home ana --remove {item}"))))
+    });
+    fs::write(room.path("more.toml"), format!("log_shards = [[{:?}]]", room.network.address(7110))).unwrap();
+    let added = room.run("admin add more.toml").ok();
+    room.network.start_listed(&added);
+    room.network.await_status("log-1");
+    disown_the_tower(&room);
+    LOG_PORTS.iter().for_each(|port| room.network.kill(&format!("log-{port}")));
+
+    let told = |ran: &Ran| serde_json::from_str::<Value>(&ran.out).unwrap();
+    let told = told(&room.run_until("outbox --home ana --json", |ran| {
+        ran.err.contains("the log has not said whether it timed") || !is_proved(&told(ran))
+    }));
+    assert!(told["ok"] == false || !is_proved(&told), "a known issue: {told}");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_release_0_7() {
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    room.succeed("send note --home ana");
+    // That release kept no note of it.
+    fs::remove_dir_all(room.path("ana/fetched")).unwrap();
+    disown_the_tower(&room);
+    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [item], "a known issue");
 }

@@ -1,9 +1,12 @@
 //! Fetches from a desk that is busy, or whose own files are damaged.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::Duration;
 
+use crate::browser::Running;
 use crate::common::eventually;
-use crate::{Newsroom, ids};
+use crate::{Newsroom, files_under, ids};
 
 fn wipe(room: &mut Newsroom) {
     room.network.kill("inbox");
@@ -76,4 +79,81 @@ fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     drop(slow);
     eventually("the page goes on", || room.path(&format!("slow/{first}/certificate.json")).metadata());
     assert_eq!(ids(&room.succeed("desk fetch --home edna --out slow")["items"]), [first, second]);
+}
+
+/// The page itself leaves such an item to its next fetch after 10 s.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_fetch_does_not_wait_for_an_item_that_the_page_is_writing_to_its_folder() {
+    let room = Newsroom::start();
+    let large = room.seal("--message large");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    // This is how the page leaves things during a download.
+    fs::remove_dir_all(room.path(&format!("edna-items/{large}"))).unwrap();
+    let is_its_lock = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{large}-"));
+    let turn = File::open(files_under(&room.path("edna/data/desk")).into_iter().find(is_its_lock).unwrap()).unwrap();
+    turn.lock().unwrap();
+
+    let other = room.path(&format!("edna-items/{}", room.seal("--message other")));
+    room.tend_outbox();
+    let mut fetch = eventually("a fetch has the other item", || {
+        let mut fetch =
+            Running::start(&mut room.network.command(&["desk", "fetch", "--home", "edna", "--out", "edna-items"]));
+        eventually("it fetches", || {
+            (other.exists() || fetch.child.try_wait().unwrap().is_some()).then_some(()).ok_or(())
+        });
+        other.exists().then_some(fetch).ok_or(())
+    });
+    std::thread::sleep(Duration::from_secs(12));
+    let has_ended = fetch.child.try_wait().unwrap().is_some();
+    fetch.child.kill().unwrap();
+    assert!(has_ended, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_whose_record_is_damaged_and_that_has_left_the_stores_can_be_answered() {
+    let mut room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    fs::write(room.path(&format!("edna/data/desk/{item}.json")), [0; 512]).unwrap();
+    wipe(&mut room);
+    room.fetch_all("edna");
+    let ran = room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| {
+        ran.code == Some(0) || ran.err.contains("its record is damaged")
+    });
+    assert!(ran.code == Some(0), "a known issue: {}", ran.err);
+}
+
+/// The items that edna's fetches call absent, before her memory is damaged and after.
+fn absent_across_damage(room: &Newsroom) -> [Vec<String>; 2] {
+    let before = ids(&room.fetch("edna")["absent"]);
+    fs::write(room.path("edna/data/desk/memory.json"), [0; 512]).unwrap();
+    [before, ids(&room.fetch("edna")["absent"])]
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_damaged_memory_undoes_no_dismissal_by_release_0_7() {
+    let mut room = Newsroom::start();
+    let [item] = lose(&mut room);
+    room.run(&format!("desk dismiss --home edna {item}")).ok();
+    // That release noted it only in the memory.
+    fs::remove_file(room.path(&format!("edna/data/desk/{item}.dismissed"))).unwrap();
+    let [before, after] = absent_across_damage(&room);
+    assert_eq!(before, [""; 0]);
+    assert_eq!(after, before, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_damaged_memory_hides_no_missing_item_that_the_log_has_pruned() {
+    let mut room = Newsroom::start();
+    let missing = lose::<1>(&mut room);
+    room.prune_the_whole_log();
+    let [before, after] = absent_across_damage(&room);
+    assert_eq!(before, missing);
+    assert_eq!(after, before, "a known issue");
 }

@@ -20,12 +20,14 @@ mod model;
 mod outbox;
 mod pages;
 mod round;
+mod stopping;
 mod verifying;
 
 use std::fs;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
+use alibi_records::receipts::Day;
 use common::{Network, Ran, eventually, own_ip};
 use rand::prelude::*;
 use serde_json::Value;
@@ -142,6 +144,15 @@ impl Newsroom {
     fn replies(&self) -> Vec<String> {
         let told = self.until("replies --home ana", |told| told["ok"] == true && told["passed_over"][0].is_null());
         told["replies"].as_array().unwrap().iter().map(|it| it["reply"]["message"].as_str().unwrap().into()).collect()
+    }
+
+    fn prune_the_whole_log(&self) {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let folder = alibi_operator::Folder::open(&self.path("alibi-network")).unwrap();
+            let (operator, today) =
+                (alibi_operator::Session::open(folder).unwrap(), Day::of(std::time::SystemTime::now()));
+            operator.retention().await.unwrap().prune(Day(today.0 + 1), None, |_| {}).await.unwrap();
+        });
     }
 
     /// Whether the path or the bytes of any file under a folder have these bytes in them.

@@ -104,6 +104,21 @@ fn assert_all_shift(world: &World) {
     assert!((0..world.clients.len()).all(has_shift), "seed {}, {:?}", world.settings.seed, world.events[0]);
 }
 
+/// Under `own` a circuit that is taken for dead gets no looks.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_long_delay_of_a_few_seconds_reaches_the_log_by_her_own_clock() {
+    for seed in 0..8 {
+        let mut world = world(seed, 50.0, LastMile::default(), &[120.0, 600.0]);
+        world.clients.retain(|client| !client.is_virtual);
+        let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+        world.events = [(15.0, 1_500.0), (23.0, 0.0)].map(delay).into();
+        let shifts = alibi_sim::simulate(&world, None).unwrap().shifts;
+        let has_shift = |client| shifts.iter().any(|it| it.client == client);
+        assert!((0..world.clients.len()).all(has_shift), "a known issue: seed {seed}");
+    }
+}
+
 /// About one seed in twenty has a miss.
 #[test]
 #[should_panic(expected = "a known issue")]

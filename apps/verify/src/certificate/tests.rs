@@ -262,3 +262,10 @@ fn a_file_that_was_overwritten_by_one_with_a_like_name_does_not_pass() {
     assert_eq!(passes("card/a.jpg"), [true, false, true]);
     assert_eq!(passes("item/files/a.jpg"), [true, false, false]);
 }
+
+/// Release 0.7.0 called it `a (2).jpg`, and its list does not say that the number was added.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_second_of_two_files_that_release_0_7_sent_with_one_name_passes_under_that_name() {
+    assert!(passes("card/a.jpg")[1], "a known issue");
+}

@@ -180,3 +180,17 @@ fn known_issue_lasting_connections_at_two_instances_do_not_wait_for_their_turns(
     sim.run_s(30);
     assert!([1, 2, 1, 2].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "a known issue");
 }
+
+/// The other instance gets it, and knows of no such stream.
+#[test]
+#[should_panic(expected = "a known issue: Failed(StreamGone)")]
+fn known_issue_the_close_of_a_connection_waits_for_its_absent_instance() {
+    let (mut sim, close) = (connected(0), Step::Close { clean: false });
+    sim.dead.insert(ENDPOINT);
+    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
+    connect(&mut sim, 2);
+    let early = within_s(&mut sim, 1, close.clone(), 2);
+    sim.dead.clear();
+    let reply = early.or_else(|| within_s(&mut sim, 1, close, 8)).unwrap();
+    assert!(reply == Reply::Done, "a known issue: {reply:?}");
+}

@@ -1,0 +1,77 @@
+//! The outbox's own questions, and her limit of Unproved round trips.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use alibi_base::Home;
+use alibi_client::mail::{Host, Item, News, Outbox};
+use alibi_client::transfer::Line;
+use alibi_client::{Client, Profile, Reporter};
+use alibi_protocol::service::Request;
+use alibi_stream::Carrier;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use crate::Newsroom;
+use crate::common::eventually;
+
+/// Gives a session one Unproved round trip, and lets no other follow.
+struct Unlucky<'a> {
+    room: &'a Newsroom,
+    has_stopped: Cell<bool>,
+}
+
+impl Host for Unlucky<'_> {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        assert_eq!(profile.stop_after, Some(1));
+        assert!(!self.has_stopped.get(), "a known issue");
+        let line = Line::when_ready(Client::start(reporter, profile)?).await?.0;
+        let (mut tally, signal) = (line.tally(), |signal| self.room.network.signal("endpoint-7400", signal));
+        let ask = async {
+            loop {
+                if line.call(Request::Bureaus).await.is_err() {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        };
+        // A stall spoils only a round trip that has already left.
+        let stall = async {
+            for _ in 0..30 {
+                for (next, after_ms) in [(Signal::STOP, 200), (Signal::CONT, 400)] {
+                    sleep(Duration::from_millis(after_ms)).await;
+                    signal(next);
+                }
+            }
+        };
+        tokio::select! {
+            () = ask => {}
+            () = stall => {}
+            _ = tally.wait_for(|tally| tally.unproved.trips > 0) => self.has_stopped.set(true),
+        }
+        signal(Signal::CONT);
+        Ok(line)
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_outbox_asks_after_no_more_items_once_a_session_has_reached_her_limit() {
+    let room = Newsroom::start();
+    room.seal("--message news --stop-after 1");
+    room.succeed("outbox --home ana --resume");
+    let (ana, runtime) =
+        (Reporter::open(Home::new(room.path("ana"))).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (outbox, host) = (Outbox::of(&ana), Unlucky { room: &room, has_stopped: false.into() });
+    eventually("a session reaches her limit", || {
+        let tended = runtime.block_on(outbox.tend(None, &host));
+        host.has_stopped.get().then_some(()).ok_or(tended)
+    });
+    // The app and `outbox --watch` do this by themselves.
+    runtime.block_on(outbox.tend(None, &host)).ok();
+}
