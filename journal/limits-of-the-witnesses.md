@@ -27,7 +27,7 @@ The tests that went with c107d497 and 8779bedb were compared with those that too
 ## Two replicas of five are forced out, and a third has an old disk
 
 The removal is [refused](bugs/force-bars-the-last-copy.md) if the witnesses hold more than the three. For receipts that are not yet witnessed, the three and the witnesses are just as they would be had nothing been saved.
-Only having every receipt wait for the witnesses would change that, and their outage would then lose the claims of payload that still flows. Such a receipt is saved on three disks, and all three are then gone: no running node holds its bytes. That is the loss of a majority, of which the promise is only that audits fail.
+Only having every receipt wait for the witnesses would change that, and their outage would then lose the claims of payload that still flows. Such a receipt is saved on three disks, and no running node then holds its bytes, although two of those disks may be intact and only silent. That is the loss of a majority, of which the promise is only that audits fail.
 They do. An opening is witnessed, so the group stops if it lacks one. A lost claim leaves a gap or an unclosed session, and its endpoint's bookmark shows it too if that is 3 s old.
 Saving on four disks would not help, since the group must save with two replicas down.
 

@@ -48,7 +48,7 @@ Only a confirmed read for each request would end it, which is a lease of no leng
 
 That was built and taken out. In `fenwater` at scale 0.005, with the directory's leader killed, it raised a reply's median overhead from 4 to 85 ms, and the longest gap in replies from 0.1 to 4.0 s. That is one run each, on a busy machine.
 It would also stop all payload the moment the directory is out of reach, where a lease is meant to give 30 s.
-Only a bureau that is stated steady serves any request, and a steady machine is never paused. So this takes the same false statement as the first fault above.
+Only a bureau that is stated steady carries any payload, and a steady machine is never paused. So this takes the same false statement as the first fault above.
 
 ## Several reporters have an honest relay shunned
 
