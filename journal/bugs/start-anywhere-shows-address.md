@@ -1,6 +1,6 @@
 # `--start-anywhere` used forbidden relays needlessly
 
-**Found by** the independent tests of the client's mends, three times over. No release had this.
+**Found by** the independent tests of the client's mends, four times over. No release had this.
 
 | How it showed | Cause |
 |---|---|
@@ -10,10 +10,12 @@
 
 **Fix.** The filter yields only if it leaves no relay that she knows. Silence cannot be the sign, since only a call to a forbidden relay would tell dead relays from a dead link.
 So that dead relays do not shut her out for good, `--via-landmark` calls them once more. She forgets them if they stay silent between two answers from a landmark.
+That needs UDP, and at first it was the only way: `join` refused a new invitation that named only forbidden relays, and advised a new invitation.
+Now `--start-anywhere` on that very `join` lets it call them once hers are silent. It then tries hers again, and forgets them if they stay silent. A saved consent gets a refusal that names the option.
 
 A single, rare call to the forbidden relays was dropped on paper. It would still show her address whenever her link came back just before it.
 
 **Tests.** `her_consent_does_not_count_while_she_knows_a_relay_elsewhere_whatever_is_silent`, and `her_old_volunteers_are_tried_before_any_that_need_her_consent_until_she_has_forgotten_them`.
-The first replaces a test that wanted the filter to yield to silence.
+The first replaces a test that wanted the filter to yield to silence. The way back has `a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_anew`.
 
-**Cost.** If all her allowed relays have left, she is refused despite her consent, until she gives `--via-landmark`. That then takes 12 s longer.
+**Cost.** If all her allowed relays have left, she is refused despite her consent, until she gives `--via-landmark`, which then takes 12 s longer, or joins anew, which may take 24 s. If her own link is down for the first 12 s of a `join --start-anywhere`, forbidden relays may see her address although hers are up.

@@ -3,12 +3,17 @@
 use std::net::TcpListener;
 use std::process::Command;
 
+use alibi_base::{Identity, files};
+use alibi_protocol::{Contacts, Invitation};
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Running;
 use crate::common::{LOG_PORTS, Ran, eventually, own_ip};
 use crate::{Newsroom, STORY};
+
+/// A place that ana forbids.
+const SAMOA: &str = "-13.83,-171.76";
 
 #[test]
 fn commands_beside_the_app_go_on_their_own_terms_and_each_gets_its_count() {
@@ -45,10 +50,10 @@ fn commands_beside_the_app_go_on_their_own_terms_and_each_gets_its_count() {
 fn an_item_goes_once_she_agrees_to_start_anywhere() {
     let room = Newsroom::start();
     let path = room.path("ana/contacts.toml");
-    let mut contacts: toml::Table = alibi_base::files::read_toml(&path).unwrap();
-    let samoa = toml::Value::try_from("-13.83,-171.76".parse::<alibi_proof::Point>().unwrap()).unwrap();
+    let mut contacts: toml::Table = files::read_toml(&path).unwrap();
+    let samoa = toml::Value::try_from(SAMOA.parse::<alibi_proof::Point>().unwrap()).unwrap();
     contacts["volunteers"].as_array_mut().unwrap().iter_mut().for_each(|relay| relay[1] = samoa.clone());
-    alibi_base::files::write_toml(&path, &contacts).unwrap();
+    files::write_toml(&path, &contacts).unwrap();
     room.seal("-m one");
     room.run("doctor --home ana").fails(1, "--start-anywhere");
     room.run("settings --home ana --start-anywhere").ok();
@@ -56,14 +61,37 @@ fn an_item_goes_once_she_agrees_to_start_anywhere() {
 }
 
 #[test]
+fn a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_anew() {
+    let room = Newsroom::start();
+    room.run("settings --home ana --start-anywhere").ok();
+    let path = room.path("ana/contacts.toml");
+    let mut stored: toml::Table = files::read_toml(&path).unwrap();
+    let mut forbidden: Contacts = files::read_toml(&path).unwrap();
+    let mut gone = forbidden.volunteers.clone();
+    gone.iter_mut().for_each(|(relay, _)| {
+        relay.key = Identity::generate().public();
+        relay.address.set_port(9);
+    });
+    stored["volunteers"] = toml::Value::try_from(gone).unwrap();
+    files::write_toml(&path, &stored).unwrap();
+    forbidden.volunteers.iter_mut().for_each(|relay| relay.1 = SAMOA.parse().unwrap());
+    let network = files::read_toml(&room.path("ana/network.toml")).unwrap();
+    let join = format!("join {} --home ana", Invitation::new(&Identity::generate(), network, forbidden));
+
+    room.run(&join).fails(1, "--start-anywhere");
+    room.run(&format!("{join} --start-anywhere")).ok();
+    room.succeed("send note --home ana");
+}
+
+#[test]
 fn the_app_lends_by_her_home_as_it_is_now() {
     let room = Newsroom::start();
-    let (path, stranger) = (room.path("ana/network.toml"), alibi_base::Identity::generate().public());
-    let present: alibi_records::Network = alibi_base::files::read_toml(&path).unwrap();
+    let (path, stranger) = (room.path("ana/network.toml"), Identity::generate().public());
+    let present: alibi_records::Network = files::read_toml(&path).unwrap();
     let outdated = alibi_records::Network { snapshot_keys: vec![stranger], ..present.clone() };
-    alibi_base::files::write_toml(&path, &outdated).unwrap();
+    files::write_toml(&path, &outdated).unwrap();
     let _app = start_app(&room);
-    alibi_base::files::write_toml(&path, &present).unwrap();
+    files::write_toml(&path, &present).unwrap();
     room.succeed("send note --home ana");
 }
 

@@ -44,7 +44,8 @@ pub fn join_with(
     let hiding = change(&saved)?.hidden_from();
     let hidden_from = hiding.as_ref();
     let mut reporter = if home.config_path().exists() {
-        join_again(home, key, invitation, hidden_from)?
+        let consents_anew = change(&Settings { start_anywhere: None, ..saved })?.start_anywhere == Some(true);
+        join_again(home, key, invitation, hidden_from, consents_anew)?
     } else {
         make_home(home, invitation, hidden_from)?
     };
@@ -92,6 +93,7 @@ fn join_again(
     key: Option<Identity>,
     invitation: &Invitation,
     hidden_from: Option<&Hiding>,
+    consents_anew: bool,
 ) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
@@ -110,17 +112,31 @@ fn join_again(
         contacts.operators.extend(known.operators);
         contacts = Contacts { landmarks: known.landmarks, bureaus: known.bureaus, ..contacts };
     }
-    if let Some(doors) = reporter.doors_beside(&contacts, hidden_from)? {
-        contacts = contacts.before(&doors);
+    let doors = reporter.doors_beside(&contacts, hidden_from)?;
+    if let Some(doors) = &doors {
+        contacts = contacts.before(doors);
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
-    match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
+    let knock_by = |contacts| knock(contacts, hidden_from, &[], reporter.identity.clone(), None);
+    match knock_by(&contacts)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts, false)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
             redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
+        Err(silence @ Refusal::NoRelayAnswers) if doors.is_some() && !is_hers => {
+            // Her own link may be what is silent, so a consent that she saved long ago is not enough.
+            if !consents_anew {
+                return Err(anyhow::Error::new(silence).context(
+                    "this invitation names only relays in regions that you forbid. If your connection works, give \
+                     `alibi join` the option --start-anywhere, which lets them see your address",
+                ));
+            }
+            knock_by(&invitation.contacts)??;
+            let have_left = knock_by(&contacts)? == Err(silence);
+            reporter.start_from(if have_left { &invitation.contacts } else { &contacts }, have_left)?
+        }
         Err(cause) => return Err(cause.into()),
     }
     Ok(reporter)
