@@ -89,8 +89,8 @@ impl<'a> Round<'a> {
         Self { operator, bearable, is_busy, lost: BTreeSet::new() }
     }
 
-    /// `users` are the hosts that have no node.
-    pub async fn strike(mut self, users: &[Ipv4Addr]) {
+    /// `users` are the hosts that have no node. Returns how many of the directory's disks were lost or went back.
+    pub async fn strike(mut self, users: &[Ipv4Addr]) -> usize {
         let hosts = &self.operator.hosts;
         for _ in 0..random_range(1..=MOST_FAULTS) {
             hosts.all().iter().for_each(|host| host.take_image());
@@ -106,6 +106,7 @@ impl<'a> Round<'a> {
         gap().await;
         tracing::info!("the faults end");
         mend(&hosts.all());
+        self.lost.iter().filter(|(role, _)| *role == Role::Directory).count()
     }
 
     /// One host, a leader, some or all of a group, or a group and the witness that may be old, or some or all of all.
@@ -129,8 +130,11 @@ impl<'a> Round<'a> {
 
     /// If so, it counts the disk that the fault loses.
     fn allows(&mut self, fault: Fault, host: &Host) -> bool {
-        if ![Fault::OldDisk, Fault::EmptyDisk, Fault::Destruction, Fault::Blackout].contains(&fault) {
-            return fault != Fault::Rewind || self.bearable.is_none();
+        if fault == Fault::Rewind && self.bearable.is_some() {
+            return false;
+        }
+        if ![Fault::OldDisk, Fault::Rewind, Fault::EmptyDisk, Fault::Destruction, Fault::Blackout].contains(&fault) {
+            return true;
         }
         let Some(group) = Role::GROUPS.iter().position(|role| *role == host.role) else {
             return fault == Fault::OldDisk && is_old_witness(host);

@@ -48,7 +48,7 @@ async fn play(rounds: u32) -> anyhow::Result<()> {
     let operator = Operator::found()?;
     session().add_editor(EDITOR, None, Path::new(EDITOR)).await?;
     let users = users::start().await?;
-    recover(&operator, None, false).await;
+    recover(&operator, None, false, false).await;
     for _ in 0..rounds {
         round(&operator, &users).await;
     }
@@ -77,8 +77,9 @@ async fn round(operator: &Operator, users: &[Ipv4Addr]) {
         attempt(operator, change).await
     };
     let faults = Round::new(operator, (!loses_any).then(|| Role::GROUPS.map(minority)), change.is_some());
-    let ((), unfinished) = tokio::join!(faults.strike(users), command);
-    recover(operator, unfinished, loses_any).await;
+    let bearable = minority(Role::Directory);
+    let (lost, unfinished) = tokio::join!(faults.strike(users), command);
+    recover(operator, unfinished, loses_any, lost > bearable).await;
     let record = &mut *RECORD.lock();
     for excused in [&mut record.before_loss, &mut record.before_restore] {
         *excused = record.saved.len().min(*excused);
@@ -123,7 +124,7 @@ async fn restore(operator: &Operator, role: Role) {
 }
 
 /// Does what the manual asks of the operator, until every replica has caught up and every user has been served since.
-async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: bool) {
+async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: bool, may_be_closed: bool) {
     let began = kernel::now();
     let (mut whole_since, mut hoped_at) = (began, [began; 2]);
     loop {
@@ -145,7 +146,7 @@ async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: b
             }
             if role == Role::Directory
                 && is_led
-                && let Err(why) = operator.reopen(may_restore).await
+                && let Err(why) = operator.reopen(may_be_closed).await
             {
                 ailing.push(format!("the directory may be closed: {why:#}"));
             }
