@@ -122,6 +122,8 @@ impl News {
 
 #[cfg(test)]
 mod tests {
+    use alibi_protocol::service::Exchange;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -135,6 +137,19 @@ mod tests {
         assert!(line.call(close.clone()).await.is_err() && began.elapsed().is_zero());
         sleep(PATIENCE).await;
         assert_eq!([(); 2].map(|()| left.try_recv().ok()), [Some(close), None]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_whose_instance_stays_dead_fails_once_its_patience_is_over() {
+        for why in [Refusal::BureauSilent, Refusal::BureauChanged].map(NoReply::Refused) {
+            let (began, answer) = (Instant::now(), why.clone());
+            let line = Line::new(crate::Client::answering(move |_| Err(answer.clone())));
+            let (token, bytes) = Default::default();
+            let asking = Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 100 };
+            let exchange = line.call(Request::Stream { id: 1, step: Step::Exchange(asking) });
+            assert_eq!(tokio::time::timeout(PATIENCE + 2 * RETRY_WAIT, exchange).await, Ok(Err(why)));
+            assert!(began.elapsed() >= PATIENCE);
+        }
     }
 
     #[tokio::test(start_paused = true)]
