@@ -97,11 +97,25 @@ fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
     }
 }
 
+/// Looks that differ by more than the circuit's known jitter pass for an overload.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_that_varies_a_little() {
+    for seed in 0..3 {
+        let mut world = world(seed, 50.0, LastMile::default(), &[120.0, 600.0]);
+        world.clients.retain(|client| client.is_virtual);
+        let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+        let uneven = (0..75).map(|step| (15.0 + f64::from(step) / 5.0, 400.0 + f64::from(step * step * 7 % 53)));
+        world.events = uneven.chain([(30.0, 0.0)]).map(delay).collect();
+        assert_all_shift(&world);
+    }
+}
+
 fn assert_all_shift(world: &World) {
     let findings = alibi_sim::simulate(world, None).unwrap();
     assert_eq!(findings.summary.broken_promises(), [""; 0]);
     let has_shift = |client| findings.shifts.iter().any(|it| it.client == client);
-    assert!((0..world.clients.len()).all(has_shift), "seed {}, {:?}", world.settings.seed, world.events[0]);
+    assert!((0..world.clients.len()).all(has_shift), "no shift: seed {}, {:?}", world.settings.seed, world.events[0]);
 }
 
 /// Under `own` a circuit that is taken for dead gets no looks.

@@ -168,6 +168,25 @@ fn a_connection_outlasts_two_minutes_without_her_own_link_by_udp_and_by_tcp() {
     }
 }
 
+/// New ones go to the first instance, which so never runs out of them.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_new_connections_go_to_the_instance_that_has_the_only_lasting_one() {
+    let mut sim = connected(0);
+    sim.dead.insert(ENDPOINT);
+    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
+    connect(&mut sim, 2);
+    sim.dead.clear();
+    for id in 3..50 {
+        assert!(within_s(&mut sim, id, open("wiki"), 5).is_some(), "stream {id}");
+        if id > 6 {
+            within_s(&mut sim, if id == 7 { 1 } else { id - 5 }, Step::Close { clean: true }, 1);
+        }
+        sim.run(Duration::from_millis(1_500));
+    }
+    assert!([2, 49, 2, 49].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "a known issue");
+}
+
 /// She has one lease and one circuit for payload at a time.
 #[test]
 #[should_panic(expected = "a known issue")]
