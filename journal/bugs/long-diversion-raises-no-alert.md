@@ -14,3 +14,5 @@ One that is taken for dead ends its payload as before, and stays open for its lo
 
 **Cost.** Looks feed an overload. On a nearly full simulated machine with every client under `echo`, the share Proved fell from 0.34 of its usual value to 0.25, as a mean of six seeds. That was measured while looks still moved the circuit's timers.
 Looks under `own` too were tried, and failed the tests of overload, so there a delay of 1.5 s that lasts only 8 s is mostly missed.
+
+**Still open.** An independent test added jitter of 25 ms each way to the diversion, and 5 of 18 raised no alert under `echo`, against 1 of 18 under `own`. By reading, looks end after three that differ by more than the circuit's known jitter. Scaling that with the size of the miss is untried, and must pass the tests of overload. `known_issue_so_does_one_that_varies_a_little` shows it.
