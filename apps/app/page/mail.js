@@ -133,5 +133,5 @@ function showAsking({ is_under_way, has_stopped, passed_over, answered_ms, unpro
   redraw(byId("asking", HTMLElement), notes, ([summary, cause]) => why(summary, cause));
 }
 
-byId("ask", HTMLElement).onclick = () => attempt(byId("mailbox", HTMLElement), () => settled().then(() => call("hurry", null)));
+byId("ask", HTMLElement).onclick = () => attempt(byId("mailbox", HTMLElement), () => settled().then(() => call("ask", null)));
 onSubmit(byId("stranded", HTMLFormElement), () => call("find-hosts", null));

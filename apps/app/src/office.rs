@@ -95,8 +95,14 @@ impl Office {
         });
     }
 
-    /// Ends the outbox's wait and the mailbox's.
+    /// Ends the outbox's wait, and shortens the mailbox's.
     pub fn hurry(&self) {
+        self.tend_now.notify_one();
+        self.expect_replies.notify_one();
+    }
+
+    /// Ends both waits. It is her own word to ask for replies, so it lifts a stop at her limit.
+    pub fn ask(&self) {
         self.tend_now.notify_one();
         self.ask_now.notify_one();
     }
@@ -181,7 +187,7 @@ impl Office {
         };
         self.look();
         let is_outdated = host.is_outdated(&self.view.borrow());
-        is_outdated.then(|| self.ask_now.notify_one());
+        (is_outdated && !Mailbox::of(reporter).has_stopped()).then(|| self.ask_now.notify_one());
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.show(|View { asking, .. }| {
             asking.is_under_way = false;

@@ -88,8 +88,7 @@ fn known_issue_a_large_reply_holds_back_no_short_one_at_another_bureau() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_trying_an_item_now_lifts_no_stop_of_replies() {
+fn trying_an_item_now_lifts_no_stop_of_replies() {
     let (room, link) = (Newsroom::start(), Link::start());
     room.seal("--message sent");
     room.tend_outbox();
@@ -103,7 +102,7 @@ fn known_issue_trying_an_item_now_lifts_no_stop_of_replies() {
     ana.tab.click("#items .hurry");
     for _ in 0..600 {
         std::thread::sleep(std::time::Duration::from_millis(100));
-        assert!(stop.exists(), "a known issue");
+        assert!(stop.exists(), "the stop is lifted");
     }
 }
 
