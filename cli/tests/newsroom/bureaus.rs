@@ -96,6 +96,16 @@ fn a_reply_from_a_bureau_that_she_never_posted_to_is_in_her_storys_audit() {
     room.run_until("audit --home nina --story asking --export asking.jsonl", |_| names_lyon());
 }
 
+fn tell_her_of_apia(room: &Newsroom) {
+    let path = room.path("ana/contacts.toml");
+    let mut contacts: toml::Table = alibi_base::files::read_toml(&path).unwrap();
+    let mut apia: alibi_protocol::Bureau = contacts["bureaus"][0].clone().try_into().unwrap();
+    (apia.name, apia.place.centre) = ("apia".into(), "-13.83,-171.76".parse().unwrap());
+    apia.peer.key = alibi_base::Identity::generate().public();
+    contacts["bureaus"].as_array_mut().unwrap().push(toml::Value::try_from(apia).unwrap());
+    alibi_base::files::write_toml(&path, &contacts).unwrap();
+}
+
 fn add_apia(room: &Newsroom) {
     let site =
         format!("steady = true\nname = 'apia'\naddress = {:?}\nplace = '-13.83,-171.76'", room.network.address(7401));
@@ -130,15 +140,26 @@ fn a_bureau_that_she_has_posted_to_and_now_forbids_is_named_and_not_called() {
     let room = Newsroom::start();
     room.seal("--message news");
     room.tend_outbox();
-    let (list, path) = (room.path("ana/mailbox/bureaus.toml"), room.path("ana/contacts.toml"));
+    let list = room.path("ana/mailbox/bureaus.toml");
     fs::write(&list, fs::read_to_string(&list).unwrap().replace("paris", "apia")).unwrap();
-    let mut contacts: toml::Table = alibi_base::files::read_toml(&path).unwrap();
-    let mut apia: alibi_protocol::Bureau = contacts["bureaus"][0].clone().try_into().unwrap();
-    (apia.name, apia.place.centre) = ("apia".into(), "-13.83,-171.76".parse().unwrap());
-    apia.peer.key = alibi_base::Identity::generate().public();
-    contacts["bureaus"].as_array_mut().unwrap().push(toml::Value::try_from(apia).unwrap());
-    alibi_base::files::write_toml(&path, &contacts).unwrap();
+    tell_her_of_apia(&room);
     add_apia(&room);
     let told = room.succeed("replies --home ana");
     assert!(told["passed_over"][0].to_string().contains("apia is in a region that you forbid"), "{told}");
+}
+
+#[test]
+fn a_sender_who_forbids_her_saved_bureau_learns_of_a_disowning_at_another() {
+    let room = with_lyon();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    room.succeed("send note --home ana");
+    tell_her_of_apia(&room);
+    for change in ["--never NZ", "--bureau apia", "--never WS"] {
+        room.run(&format!("settings --home ana {change}")).ok();
+    }
+    room.run("admin disown paris --from 2020-01-01").ok();
+    room.until("outbox --home ana", |told| crate::ids(&told["fallen"]) == [&*item]);
 }

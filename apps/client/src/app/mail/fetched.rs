@@ -79,8 +79,8 @@ impl<'a> Fetched<'a> {
         let learn = async {
             let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
             let roster = match roster::learn_at_her_own(self.reporter, profile.clone(), host).await {
-                // It may be the very one that was disowned.
-                Err(why) if roster::may_have_left(&why) => {
+                // It may be the very one that was disowned, or one that her items never used.
+                Err(why) if roster::may_have_left(&why) || why.is::<roster::OwnForbidden>() => {
                     let mut careful = profile.clone();
                     for own in self.notes()?.iter().flat_map(|note| read(&self.path_of(note))) {
                         super::forbid_also(&mut careful.policy, &own);

@@ -23,6 +23,10 @@ pub struct Roster {
     pub(super) disownings: Option<Hash>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("your saved bureau is in or beside a region that you forbid")]
+pub struct OwnForbidden;
+
 impl Roster {
     /// What her home remembers, which may be only a part.
     pub(super) fn known_to(reporter: &Reporter) -> std::io::Result<Self> {
@@ -69,7 +73,7 @@ pub async fn learn_at_her_own(reporter: &Reporter, profile: Profile, host: &impl
     let Bureaus::Named(mut names) = profile.bureaus.clone() else { return learn(reporter, profile, host).await };
     let known = Roster::known_to(reporter)?;
     names.retain(|name| !known.forbids(name, &profile.policy));
-    anyhow::ensure!(!names.is_empty(), "your saved bureau is in or beside a region that you forbid");
+    anyhow::ensure!(!names.is_empty(), OwnForbidden);
     in_session(reporter, Profile { bureaus: Bureaus::Named(names), ..profile }, host, async |line| ask(&line).await)
         .await
 }
