@@ -1,6 +1,7 @@
 //! What a desk remembers between fetches, so that it reads each part of the log once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use alibi_log::deliveries::{Delivery, ReadDeliveries};
 use alibi_log::{Filter, Shards};
@@ -8,7 +9,7 @@ use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
 use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId, story_key};
 use alibi_records::word::Word;
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,17 @@ const FILE: &str = "memory.json";
 pub const LOCK: &str = "lock";
 /// After an item's id, it names a file that outlasts the memory.
 const DISMISSED: &str = ".dismissed";
+
+/// Only the fetch that meets the damage has this trouble.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{why:#}. It is set aside as {aside}, and the log is read again. A missing item that the log has since pruned or lost \
+     is no longer named"
+)]
+pub struct SetAside {
+    why: anyhow::Error,
+    aside: PathBuf,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Memory {
@@ -57,11 +69,7 @@ impl Memory {
         Self::of(desk).or_else(|why| {
             let aside = desk.data.join(format!("damaged-{FILE}"));
             std::fs::rename(desk.data.join(FILE), &aside).with_context(|| format!("{why:#}"))?;
-            troubles.push(anyhow!(
-                "{why:#}. It is set aside as {}, and the log is read again. A missing item that the log has since pruned \
-                 or lost is no longer named",
-                aside.display()
-            ));
+            troubles.push(SetAside { why, aside }.into());
             Self::of(desk)
         })
     }

@@ -183,3 +183,14 @@ fn a_running_desk_takes_a_new_network_file_and_lists_two_spellings_of_a_story_as
     nina.tab.until("document.querySelectorAll('#items button').length === 2");
     assert_eq!(nina.tab.eval("document.getElementById('story').length"), 2);
 }
+
+#[test]
+fn the_notice_of_a_damaged_memory_outlasts_later_fetches() {
+    let room = Newsroom::start();
+    room.fetch_all("edna");
+    fs::write(room.path("edna/data/desk/memory.json"), [0; 300]).unwrap();
+    let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    // Only a fetch with no trouble of its own says this.
+    edna.tab.shows("#checked", "Checked at");
+    assert_eq!(edna.tab.eval("document.getElementById('troubles').textContent.includes('damaged-memory.json')"), true);
+}

@@ -12,6 +12,7 @@ use tokio::sync::watch::Sender;
 use tokio::time::timeout;
 
 use crate::folder::Folder;
+use crate::memory::SetAside;
 use crate::take::UnderWay;
 use crate::watch::unix_ms;
 use crate::{Absent, Desk, Fetched, Report, Stranded};
@@ -38,6 +39,9 @@ pub struct List {
     /// Each has the page look at her replies again.
     pub replies_ended: u64,
     troubles: Vec<String>,
+    /// A trouble that no later fetch repeats, so it stays first among them.
+    #[serde(skip)]
+    set_aside: Option<String>,
     is_fetching: bool,
     /// When every bureau and the log last answered.
     checked_ms: Option<u64>,
@@ -91,12 +95,17 @@ impl List {
         self.is_fetching = false;
         let Report { items, unfetched, absent, for_others, stranded, troubles } = match report {
             Ok(report) => report,
-            Err(why) => return self.troubles = vec![format!("{why:#}")],
+            Err(why) => return self.troubles = self.set_aside.iter().cloned().chain([format!("{why:#}")]).collect(),
         };
         (self.items, self.absent, self.for_others, self.stranded) = (items, absent, for_others, stranded);
         self.note_stories();
         self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
-        self.troubles = troubles.iter().map(|why| format!("{why:#}")).collect();
+        if let Some(why) = troubles.iter().find(|why| why.is::<SetAside>()) {
+            tracing::warn!("{why}");
+            self.set_aside = Some(why.to_string());
+        }
+        let passing = troubles.iter().filter(|why| !why.is::<SetAside>()).map(|why| format!("{why:#}"));
+        self.troubles = self.set_aside.iter().cloned().chain(passing).collect();
         self.checked_ms = troubles.is_empty().then(|| unix_ms(SystemTime::now())).or(self.checked_ms);
     }
 }
