@@ -181,10 +181,15 @@ impl Certified<'_> {
         let Certificate { statement, files, .. } = self.certificate;
         let files = files.clone().map_or_else(|| Listing::read(folder).map(|listing| listing.files), Ok)?;
         let given = Path::new(name);
-        let is_in_place = files.iter().any(|listed| listed.path.contains('/') && given.ends_with(&listed.path));
-        let is_namesake = |Listed { path, .. }: &Listed| match is_in_place {
-            true => given.ends_with(path),
-            false => Path::new(path).file_name() == given.file_name(),
+        let places = files.iter().map(|listed| &listed.path).filter(|path| path.contains('/') && given.ends_with(path));
+        let place = places.max_by_key(|path| path.len()).map(Path::new);
+        let root = place.and_then(|place| given.ancestors().nth(place.iter().count())).map(|root| folder.join(root));
+        let is_namesake = |listed: &Listed| {
+            let path = Path::new(&listed.path);
+            let Some((place, root)) = place.zip(root.as_ref()) else { return path.file_name() == given.file_name() };
+            // A folder that she sent may be called `files` too, and her originals there lie in no item.
+            let is_in_item = || root.join(Certificate::FILE).exists() || root.join(path).exists();
+            path == place || path.ends_with(place) && !is_in_item()
         };
         let may_be_renamed = file.0 > 0 && !files.iter().any(is_namesake);
         let mut candidates = files.iter().filter(|listed| may_be_renamed || is_namesake(listed));

@@ -47,3 +47,19 @@ fn a_bundle_is_held_to_its_fingerprint_and_to_a_list_that_newer_keys_signed() {
     let other = verify(&format!("{} --network present.toml", "0".repeat(64)));
     assert!(other.code == Some(1) && other.out.contains("not the bundle that has that fingerprint"), "{other:?}");
 }
+
+#[test]
+fn a_posted_folder_called_files_is_not_taken_for_the_items_own() {
+    let room = Newsroom::start();
+    fs::create_dir(room.path("files")).unwrap();
+    fs::write(room.path("a.pdf"), "outer").and_then(|()| fs::write(room.path("files/a.pdf"), "inner")).unwrap();
+    let item = format!("edna-items/{}", room.seal("a.pdf files"));
+    room.tend_outbox();
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
+    let verify =
+        |path| room.run(&format!("verify {item}/certificate.json --network edna/network.toml --file {path}")).code;
+    let (outer, inner) = (format!("{item}/files/a.pdf"), format!("{item}/files/files/a.pdf"));
+    assert_eq!(["a.pdf", "files/a.pdf", &outer, &inner].map(verify), [Some(0); 4]);
+    fs::write(room.path(&outer), "inner").and_then(|()| fs::write(room.path(&inner), "outer")).unwrap();
+    assert_eq!([&*outer, &inner].map(verify), [Some(1); 2]);
+}

@@ -1,0 +1,14 @@
+# A folder called `files` made `verify` fail an original, and pass an overwritten file
+
+**Found by** the independent test of the mended desk and pages.
+
+**It showed** after `post a.pdf files/`, where the folder had another `a.pdf`.
+
+**Cause.** Any path that ended as a listed one did was taken to lie in the item, and every such ending counted.
+
+**Fix.** Only the longest ending counts. A file may also be a listed one that lies deeper under the same ending, unless a certificate or that deeper file shows that it is in an item's folder.
+
+**Test.** `a_posted_folder_called_files_is_not_taken_for_the_items_own`.
+
+**Still open.** After `post c1/files/b.jpg c2/files/b.jpg`, the second original fails. Its path looks like that of an overwritten file in a copy of the item, which must fail. So does that of an original whose folder `files` lies beside a certificate.
+`known_issue_the_second_original_of_one_name_passes_in_a_folder_called_files` shows the first.
