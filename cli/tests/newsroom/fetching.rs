@@ -52,6 +52,35 @@ fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_stays_listed_and
     assert_eq!(room.replies(), ["thanks"]);
 }
 
+/// How many of the page's items wait for a lock.
+fn begun(room: &Newsroom) -> usize {
+    let (locks, pid) = (fs::read_to_string("/proc/locks").unwrap(), format!(" {} ", room.network.pid("page")));
+    locks.lines().filter(|line| line.contains("->") && line.contains(&pid)).count()
+}
+
+fn await_begun(room: &Newsroom, count: usize) {
+    eventually("the page has come to each item", || (begun(room) == count).then_some(()).ok_or_else(|| begun(room)));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_nine_long_downloads_hold_up_no_later_item_on_the_page() {
+    let mut room = Newsroom::start();
+    for number in 0..9 {
+        room.seal(&format!("--message {number}"));
+    }
+    room.tend_outbox();
+    let slow = fs::create_dir(room.path("slow")).and_then(|()| File::open(room.path("slow"))).unwrap();
+    slow.lock().unwrap();
+    room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
+    await_begun(&room, 9);
+    let later = room.seal("--message later");
+    room.tend_outbox();
+    std::thread::sleep(Duration::from_secs(35));
+    let is_its_lock = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{later}-"));
+    assert!(files_under(&room.path("edna/data/desk")).iter().any(is_its_lock), "a known issue");
+}
+
 #[test]
 fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     let mut room = Newsroom::start();
@@ -61,21 +90,13 @@ fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     let slow = fs::create_dir(room.path("slow")).and_then(|()| File::open(room.path("slow"))).unwrap();
     slow.lock().unwrap();
     room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
-    let pid = format!(" {} ", room.network.pid("page"));
-    let await_begun = |count| {
-        eventually("the page has come to each item", || {
-            let locks = fs::read_to_string("/proc/locks").unwrap();
-            let begun = locks.lines().filter(|line| line.contains("->") && line.contains(&pid)).count();
-            (begun == count).then_some(()).ok_or(begun)
-        })
-    };
-    await_begun(1);
+    await_begun(&room, 1);
 
     let second = room.seal("--message second");
     room.tend_outbox();
     room.run(&format!("desk dismiss --home edna {missing}")).ok();
     assert_eq!(room.fetch_all("edna"), [&*first, &second]);
-    await_begun(2);
+    await_begun(&room, 2);
     drop(slow);
     eventually("the page goes on", || room.path(&format!("slow/{first}/certificate.json")).metadata());
     assert_eq!(ids(&room.succeed("desk fetch --home edna --out slow")["items"]), [first, second]);
