@@ -46,7 +46,6 @@ impl Member {
             self.watch_register(),
             self.make_rounds(),
             self.bar_the_silent(),
-            self.free_room(),
             self.publish_metrics()
         );
     }
