@@ -172,7 +172,12 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
 
     network.kill(&format!("endpoint-{}", ENDPOINT + 1));
     network.kill("log-7110");
-    let status = await_problem(&network, &["bureau_down", "group_down", "replica_down"], "annex");
+    // A stall can silence a sound replica too, and its group is listed first.
+    let status = eventually("only the dead replica is down", || {
+        let status = await_problem(&network, &["bureau_down", "group_down", "replica_down"], "annex");
+        let down = status["problems"].as_array().unwrap().iter().filter(|it| it["cause"] == "replica_down").count();
+        if down > 1 { Err(status) } else { Ok(status) }
+    });
     assert_eq!(status["problems"][0]["message"], "it is down: none of its replicas answers");
     assert_eq!(status["bureaus"][1]["saves_to"], serde_json::json!([0]));
 

@@ -340,7 +340,7 @@ async fn a_backup_keeps_what_old_disks_lost_though_the_file_outgrew_it_and_was_r
     for is_restored in [false, true] {
         let (mut cluster, history) = (Cluster::new(3).await, History::default());
         let [image, nightly, forked] = ["image", "nightly", "forked"].map(|name| cluster.path(name));
-        let witnesses = cluster.witness_images();
+        let witnesses = images_that_know_the_group(&cluster).await;
         for folder in [&image, &nightly] {
             history.fill(&cluster.group(), 1, 1).await;
             cluster.admin().backup(folder).await.unwrap();
@@ -374,7 +374,7 @@ async fn keeps_its_first_file(cluster: &Cluster, folder: &Path) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_caller_finds_the_leader_of_a_group_whose_terms_went_back() {
     let mut cluster = Cluster::new(3).await;
-    let witnesses = cluster.witness_images();
+    let witnesses = images_that_know_the_group(&cluster).await;
     let (group, backup) = (cluster.group(), cluster.path("backup"));
     cluster.admin().backup(&backup).await.unwrap();
     (0..3).for_each(|host| cluster.back_up(host));
@@ -423,4 +423,14 @@ async fn a_wiped_replica_with_old_settings_waits_for_none_that_was_removed() {
     cluster.wipe(0);
     cluster.settle(0..2).await;
     history.check(&cluster, 0..2).await;
+}
+
+/// On images from before its first round, the group would rightly find itself forgotten.
+async fn images_that_know_the_group(cluster: &Cluster) -> [Vec<u8>; 4] {
+    let start = std::time::Instant::now();
+    while cluster.register().await.committed().is_none() {
+        assert!(start.elapsed() < PATIENCE, "the group never has a round");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.witness_images()
 }
