@@ -20,13 +20,16 @@ pub(crate) fn sweep<'a>(
     inventory: &Inventory,
     files: &Files,
 ) -> io::Result<()> {
-    let last_pruned = inventory.segments.iter().filter(|it| it.pruned.is_some()).map(|it| it.day).max();
+    // A segment that never had files here came with a restore. Its prune may have spared any stray, so it names only itself.
+    let pruned_here = inventory.segments.iter().filter(|it| it.pruned.is_some() && it.runs_bytes > 0);
+    let last_pruned = pruned_here.map(|it| it.day).max();
     for path in paths {
         let Some(object) = Object::of_path(path) else { continue };
         let Contents::Segment(named) = &object.contents else { continue };
         let is_pruned = match inventory.segment(named.leaves.start).filter(|own| own.day == named.day) {
             Some(own) if own.pruned.is_none() => false,
             _ if inventory.catalogue.pruned.contains(&object.hash) => true,
+            Some(own) if own.end() == named.end() => !is_kept(archive, &object, inventory, files),
             _ => Some(named.day) <= last_pruned && !is_kept(archive, &object, inventory, files),
         };
         if is_pruned {

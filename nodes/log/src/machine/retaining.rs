@@ -99,7 +99,7 @@ impl Log {
         self.state.segments.get(number).is_none_or(|next| gone.leaves.end <= next.leaves.start).then_some(number)
     }
 
-    /// No later receipt then takes the leaves that the pruning names, and the stores are swept of its day.
+    /// No later receipt then takes the leaves that the pruning names, and the stores are swept of that segment.
     pub(super) fn prune_absent(&mut self, gone: Pruned) {
         let Some(number) = self.room_for(&gone) else { return };
         let Pruned { leaves, day, receipts, ordered_by, ordered_on, .. } = gone;

@@ -248,6 +248,23 @@ async fn what_a_restore_lost_stays_in_the_stores_until_its_day_is_pruned_and_no_
     .await;
 }
 
+#[tokio::test]
+async fn a_restore_that_sees_no_store_has_them_swept_of_what_was_pruned_and_of_nothing_that_a_released_hold_kept() {
+    let days = [(4, 1), (1, 2), (2, 3), (2, 6), (9, 9)];
+    let mut copy = log_of_days(&days[..1]).await;
+    with_archived_days(&days, move |mut log, stores, _| {
+        hold(&mut log, "case", 1, Some(story(1)));
+        stores.prune(&mut log, Day(5));
+        hold(&mut log, "case", 2, None);
+        let mut orders = Orders::default();
+        orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
+        copy.apply(begin()).unwrap();
+        carry_out(&mut copy, None, &orders, 0, log.spans()).unwrap();
+        assert_eq!(stores.swept(&copy), [2, 6]);
+    })
+    .await;
+}
+
 /// As a restore does, with the orders that this log has had and the witnesses' `spans`. Returns the days that are left.
 ///
 /// The replicas have room for about one segment.
