@@ -51,3 +51,18 @@ fn a_backup_shows_no_story_to_whoever_lacks_the_keys_and_opens_with_a_replicas()
     alibi_replica::Source::open(&network.path("backup/log-0"), &[key]).unwrap().verify().unwrap();
     assert!(alibi_replica::Source::read(&network.path("backup/log-0")).is_err());
 }
+
+#[test]
+fn a_first_backup_that_broke_off_goes_on_with_the_files_that_it_has() {
+    let network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    let [earlier, blocked] = ["0.parts", "0.runs"].map(|name| network.path("backup/log-0/files").join(name));
+    fs::create_dir_all(&blocked).unwrap();
+    network.run(&["admin", "backup", "backup"]).fails(1, "cannot back up log-0");
+    let had = fs::read(&earlier).unwrap();
+    fs::remove_dir(blocked).unwrap();
+    network.run(&["admin", "backup", "backup"]).ok();
+    assert_eq!(fs::read(earlier).unwrap()[..32], had[..32], "it was fetched again, under another key");
+    network.open_backup("backup/log-0").verify().unwrap();
+}

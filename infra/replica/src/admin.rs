@@ -190,7 +190,11 @@ impl Admin {
         }
         let (mut held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
         let is_new = held.applied.is_none() && !holders.is_empty();
-        disk.cipher = Cipher::unseal(&mut held, holders)?.or(is_new.then(Cipher::random));
+        let first_key = folder.join("first-key");
+        disk.cipher = Cipher::unseal(&mut held, holders)?;
+        if is_new && disk.cipher.is_none() {
+            disk.cipher = Some(Cipher::kept_in(&first_key, holders)?);
+        }
         let disk = Arc::new(disk);
         let mut save = loop {
             let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
@@ -224,6 +228,11 @@ impl Admin {
         let entries = save.applied.next_index();
         disk.cipher.iter().for_each(|cipher| cipher.seal(&mut save, holders));
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
+        // The manifest has the key now, for today's holders.
+        if first_key.try_exists()? {
+            std::fs::remove_file(first_key)?;
+            crate::store::disk::sync(folder)?;
+        }
         Ok(entries)
     }
 

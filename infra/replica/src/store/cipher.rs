@@ -29,8 +29,21 @@ struct Sealed {
 }
 
 impl Cipher {
-    pub fn random() -> Self {
+    fn random() -> Self {
         Self(Hash(rand::random()))
+    }
+
+    /// The key of a backup that has no manifest yet. It waits in a file, sealed in an empty save, so that a run which broke
+    /// off can go on. If that cannot be opened, a new key costs only the copying.
+    pub fn kept_in(path: &Path, holders: &[Identity]) -> io::Result<Self> {
+        if let Ok(Some(mut kept)) = Manifest::read(path)
+            && let Ok(Some(cipher)) = Self::unseal(&mut kept, holders)
+        {
+            return Ok(cipher);
+        }
+        let (cipher, mut empty) = (Self::random(), Manifest::default());
+        cipher.seal(&mut empty, holders);
+        alibi_base::files::write_durably(path, &empty.encode()).map(|()| cipher)
     }
 
     /// Encrypts or decrypts the bytes at an offset of a file.

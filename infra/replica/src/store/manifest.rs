@@ -74,9 +74,14 @@ impl Manifest {
         self.applied.is_some() && self.rules != RULES
     }
 
+    /// As [`Self::read`] finds it in a file.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        checksummed::encode(VERSION, self)
+    }
+
     /// Replaces the last save. The files' bytes must be durable already.
     pub fn write(&self, disk: &Disk) -> io::Result<()> {
-        let bytes = checksummed::encode(VERSION, self);
+        let bytes = self.encode();
         disk.persist(|| alibi_base::files::write_durably(&disk.manifest(), &bytes))
     }
 
