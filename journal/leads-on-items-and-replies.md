@@ -18,7 +18,6 @@ These came from reading 0.7.0, or were seen once.
 The independent test of the mended outbox read these in the code. Each is now a known issue, with a test that shows it. No mend was tried.
 
 - A large reply at one bureau holds back a later one at another.
-- **Try now** on an item, or a browser that comes back online, also asks for replies, and so lifts a stop at her `--stop-after`.
 - The outbox goes on asking after its items once such a session has reached that limit.
 - When the log gives no answer about a disowning, `outbox` says so only on standard error.
 - Once she has removed her last country on the page, replies go under her latest item's policy, which the page does not show.
