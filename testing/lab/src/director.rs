@@ -113,9 +113,6 @@ impl<'a> Director<'a> {
         {
             self.bad_disks.review(stage, cue.at_s);
         }
-        if matches!(action, Action::Rollback(Node::Witnesses)) {
-            stage.stop_following();
-        }
         match *action {
             Action::Sneak { .. }
             | Action::Twin { .. }

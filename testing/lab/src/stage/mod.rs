@@ -56,7 +56,6 @@ pub struct Stage {
     pub host: usize,
     pub admin: Admin,
     pub directory: Follower,
-    following: parking_lot::Mutex<Option<tokio::runtime::Runtime>>,
     operator: alibi_rpc::Node,
     pub runtime: tokio::runtime::Runtime,
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
@@ -106,17 +105,14 @@ impl Stage {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let inside = runtime.enter();
         let operator = alibi_rpc::Node::caller(&cast.shared_key(network::OPERATOR_KEY), network.directory[0].address)?;
-        let admin = Admin::new(&operator, network);
+        let (admin, directory) = (Admin::new(&operator, network), Follower::start(&operator, network));
         drop(inside);
-        let following = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let directory = following.block_on(async { Follower::start(&operator, network) });
         Ok(Self {
             processes,
             scenery,
             host,
             admin,
             directory,
-            following: Some(following).into(),
             operator,
             runtime,
             local_services: &[],
@@ -125,13 +121,6 @@ impl Stage {
             data,
             _block: block,
         })
-    }
-
-    /// The lab's own view would close a directory that has gone back, in the place of the world's nodes.
-    pub fn stop_following(&self) {
-        if let Some(runtime) = self.following.lock().take() {
-            runtime.shutdown_background();
-        }
     }
 
     pub fn home(&self, id: NodeId) -> Home {

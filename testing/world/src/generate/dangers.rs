@@ -142,18 +142,15 @@ pub(super) fn rewind(builder: &mut Builder) {
     for at_s in builder.beats(0.5, 1.5).take_while(|at_s| *at_s < duration_s / 3.0) {
         builder.at(at_s, Action::Wipe(Node::Relay(0)));
     }
-    // Any of these would remember more, and close the directory before a client was offered an older snapshot.
-    let landmarks = builder.world.relays.iter().enumerate().filter(|(_, relay)| relay.landmark);
-    let mut forgetful = Vec::from_iter(landmarks.map(|(number, _)| Node::Relay(number)));
-    forgetful.extend((0..builder.world.endpoints.len()).map(Node::Endpoint).chain([Node::Planner(Which::All)]));
-    let going_back = [Action::Kill(directory), Action::Rollback(Node::Witnesses), Action::Rollback(directory)];
-    let each = |action: fn(Node) -> Action| forgetful.iter().copied().map(action);
-    for action in each(Action::Kill).chain(going_back).chain(each(Action::Wipe)) {
+    for action in [Action::Kill(directory), Action::Rollback(Node::Witnesses), Action::Rollback(directory)] {
         builder.at(duration_s / 2.0, action);
     }
     // The log's replicas then know only the snapshots that they have stored.
     for action in [Action::Kill(Node::Log(Which::All)), Action::Start(Node::Log(Which::All))] {
         builder.at(duration_s * 0.9, action);
+    }
+    for endpoint in 0..builder.world.endpoints.len() {
+        builder.at(duration_s / 2.0, Action::Wipe(Node::Endpoint(endpoint)));
     }
 }
 
