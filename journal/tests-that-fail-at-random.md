@@ -102,3 +102,11 @@ This gives up the last real-process test that repeated no message. A rare latene
 - A long stall can get `doctor`, a file or a library's client refused, or change the cause of an expected refusal.
 - A world on real processes must prove something and meet its danger, within 8 s or more by the wall clock.
 - A test that takes over four minutes can still meet midnight.
+
+## Three more, at a load of about 450 on 32 cores
+
+| Test | Cause | Mend |
+|---|---|---|
+| `a_caller_finds_the_leader_of_a_group_whose_terms_went_back` | By reading, the witnesses were imaged before the group's first round, so it rightly found itself forgotten. | The test waits for that round. |
+| `status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_down` | Probably a sound replica answered late, and was listed first. | It asks until only the dead one is down. |
+| `orders_about_witnesses` | The only witness gave no answer for 5 s, and logged nothing. | None. It was not traced. |
