@@ -33,4 +33,17 @@ The same, with `--scale 0.4 --seed 10531 --duration-s 20`, and `12987923` as the
 The medians are 9,953 and 9,925, and the CPU's are 816 and 834 µs. So below overload the mends cost nothing that these runs can tell from noise, except under `echo`.
 There, over the whole runs, 99.5 to 99.6% of the round trips sent were Proved before, and 99.2 to 99.5% after. The cost in overload is still not known.
 
+The same again, with `daac84eb` as the mended program, whose clients send UDP unbatched. No run broke a promise.
+
+| Run | Proved and saved a second | Of offers, in % | Of those sent, in % | CPU a round trip, in µs | Reply overhead at p99, in ms | CPU-seconds waited for the host |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 9,761 | 73.4 | 99.4 | 912 | 99 | 76 |
+| Mended | 9,917 | 74.7 | 99.5 | 891 | 92 | 29 |
+| 0.7.0 | 9,955 | 74.9 | 99.5 | 779 | 88 | 3 |
+| Mended | 9,989 | 75.2 | 99.5 | 864 | 95 | 1 |
+| 0.7.0 | 9,924 | 74.7 | 99.5 | 793 | 87 | 0 |
+| Mended | 9,933 | 74.7 | 99.5 | 792 | 91 | 0 |
+
+The medians are 9,924 and 9,933, and the CPU's are 793 and 864 µs, which is inside 0.7.0's range. The mended program sent 20 to 45 requests again in a run, and 0.7.0 sent 5 to 8.
+
 [Stopping at the count](bugs/tcp-sends-past-the-count.md) has its own cost, from the simulator.
