@@ -57,11 +57,12 @@ function drawItem({ item, isFetched, isLeaving, isBehind }) {
     item.opening && el("p", { className: "text" }, item.opening),
     el("p", { className: "quiet" }, [when(item.posted_ms), files, inWords(item.policy)].filter(Boolean).join(" · ")),
     ...more,
+    item.is_unasked && el("p", { className: "notice unasked" }, "Asking whether the bureau still has it has stopped at your limit of Unproved round trips."),
     isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Items go one at a time, and another is being sent."),
     el("div", { className: "row actions" },
       item.state.is === "waiting" && !isLeaving && action("hurry", "Try now", () => call("hurry", null)),
       item.state.is === "waiting" && !isLeaving && item.opening && action("again", "Write it again", () => writeAgain(item)),
-      item.state.is === "stopped" && action("resume", "Go on", () => call("resume", null)),
+      (item.state.is === "stopped" || item.is_unasked) && action("resume", "Go on", () => call("resume", null)),
       !isFetched && action("remove", "Remove", remove)));
 }
 

@@ -101,10 +101,15 @@ impl Office {
         self.expect_replies.notify_one();
     }
 
-    /// Ends both waits. It is her own word to ask for replies, so it lifts a stop at her limit.
-    pub fn ask(&self) {
+    /// Ends both waits. It is her own word to ask for replies, so it lifts a stop that the page shows, and no later one.
+    pub fn ask(&self) -> anyhow::Result<()> {
+        if self.view.borrow().asking.has_stopped {
+            Mailbox::of(&self.reporter()?).resume()?;
+            self.show(|view| (view.asking.has_stopped, view.asking.trouble) = (false, None));
+        }
         self.tend_now.notify_one();
         self.ask_now.notify_one();
+        Ok(())
     }
 
     pub fn posted(&self) {
@@ -153,10 +158,11 @@ impl Office {
             let Ok(reporter) = self.reporter() else { continue };
             // Behind an upload its round trips may be late, so it then asks only as often as it must.
             let is_timely = self.view.borrow().sending.is_none() || due <= Instant::now();
-            let has_stopped = self.view.borrow().asking.has_stopped || Mailbox::of(&reporter).has_stopped();
-            has_stopped.then(|| self.show(|view| view.asking.has_stopped = true));
-            let is_timely = is_timely && !has_stopped;
-            if is_asked || Mailbox::of(&reporter).expects_replies() && is_timely {
+            let mailbox = Mailbox::of(&reporter);
+            // It looks again under the view's lock, since she may be lifting the stop.
+            mailbox.has_stopped().then(|| self.show(|view| view.asking.has_stopped |= mailbox.has_stopped()));
+            let has_stopped = self.view.borrow().asking.has_stopped || self.closing.is_cancelled();
+            if !has_stopped && (is_asked || mailbox.expects_replies() && is_timely) {
                 due = Instant::now() + LONGEST_WAIT - FIRST_WAIT;
                 self.collect(&reporter).await;
             } else {
@@ -187,7 +193,7 @@ impl Office {
         };
         self.look();
         let is_outdated = host.is_outdated(&self.view.borrow());
-        (is_outdated && !Mailbox::of(reporter).has_stopped()).then(|| self.ask_now.notify_one());
+        is_outdated.then(|| self.ask_now.notify_one());
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.show(|View { asking, .. }| {
             asking.is_under_way = false;

@@ -59,7 +59,7 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/remove", post(remove))
         .route("/resume", post(resume))
         .route("/hurry", post(async |door: State| Answer::Ok(door.office().map(|office| office.hurry())?)))
-        .route("/ask", post(async |door: State| Answer::Ok(door.office().map(|office| office.ask())?)))
+        .route("/ask", post(async |door: State| Answer::Ok(door.office()?.ask()?)))
         .route("/find-hosts", post(find_hosts))
         .route("/replies/{id}/{number}", get(reply_file))
         .route("/quit", post(async |door: State| door.quit.cancel()))

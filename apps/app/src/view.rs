@@ -73,6 +73,7 @@ pub struct Posted {
     /// Whether it waits because nothing answered.
     is_offline: bool,
     has_left: bool,
+    is_unasked: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -121,6 +122,7 @@ impl Posted {
             state,
             is_offline,
             has_left: item.has_left(),
+            is_unasked: item.is_unasked,
         }
     }
 }

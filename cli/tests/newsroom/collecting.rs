@@ -1,6 +1,7 @@
 //! Fetching replies beside another program, and up to her limit of Unproved round trips.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use alibi_base::Home;
 use alibi_client::Reporter;
@@ -61,6 +62,25 @@ fn the_app_asks_no_more_for_replies_once_a_session_has_reached_her_limit() {
     let lost = lossy.lost();
     ana.tab.click("#ask");
     eventually("it asks when she says so", || (lossy.lost() > lost).then_some(()).ok_or(()));
+}
+
+#[test]
+fn checking_now_while_replies_are_being_fetched_lifts_no_later_stop() {
+    let (room, lossy) = (Newsroom::start(), Link::start());
+    leave_a_large_reply(&room);
+    room.tend_outbox();
+    room.run("settings --home ana --stop-after 1").ok();
+    lossy.cut(true);
+    let mut ana = Page::open(lossy.attach(&mut room.network.command(&["app", "--home", "ana"])));
+    ana.tab.shows("#asked", "Checking…");
+    ana.tab.click("#ask");
+    ana.tab.shows("#ask:enabled", "Check now");
+    lossy.cut(false);
+    // A lifted stop that came again would be another file.
+    let stop = eventually("it stops", || fs::File::open(room.path("ana/mailbox/stopped")));
+    ana.tab.shows("#asking", "Checking has stopped at your limit");
+    eventually("the asking ends", || (!ana.tab.text("#mailbox").contains("Checking…")).then_some(()).ok_or(()));
+    assert_eq!(stop.metadata().unwrap().nlink(), 1, "the stop was lifted");
 }
 
 /// The app asks as the command does: one bureau after another, here `lyon` first.

@@ -12,8 +12,9 @@ use alibi_stream::Carrier;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use crate::Newsroom;
 use crate::common::eventually;
+use crate::pages::Page;
+use crate::{Newsroom, ids};
 
 /// Gives a session one Unproved round trip, and lets no other follow.
 struct Unlucky<'a> {
@@ -24,7 +25,7 @@ struct Unlucky<'a> {
 impl Host for Unlucky<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
         assert_eq!(profile.stop_after, Some(1));
-        assert!(!self.has_stopped.get(), "a known issue");
+        assert!(!self.has_stopped.get(), "another session begins");
         let line = Line::when_ready(Client::start(reporter, profile)?).await?.0;
         let (mut tally, signal) = (line.tally(), |signal| self.room.network.signal("endpoint-7400", signal));
         let ask = async {
@@ -60,8 +61,7 @@ impl Host for Unlucky<'_> {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_outbox_asks_after_no_more_items_once_a_session_has_reached_her_limit() {
+fn the_outbox_asks_after_no_more_items_once_a_session_has_reached_her_limit() {
     let room = Newsroom::start();
     room.seal("--message news --stop-after 1");
     room.succeed("outbox --home ana --resume");
@@ -74,4 +74,14 @@ fn known_issue_the_outbox_asks_after_no_more_items_once_a_session_has_reached_he
     });
     // The app and `outbox --watch` do this by themselves.
     runtime.block_on(outbox.tend(None, &host)).ok();
+    runtime.block_on(outbox.watch(&host)).unwrap();
+    let ran = room.run("outbox --home ana");
+    assert!(ran.code == Some(1) && ran.err.contains("--resume"), "{ran:?}");
+
+    let mut page = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    page.tab.shows("#items .unasked", "has stopped at your limit");
+    page.tab.shows("#items .resume", "Go on");
+    drop(page);
+    room.fetch_all("edna");
+    assert_eq!(ids(&room.succeed("outbox --home ana --resume")["items"]), [""; 0]);
 }

@@ -18,6 +18,9 @@ use super::way_in::WayIn;
 use super::{HomeArgs, SessionArgs, running};
 use crate::commands::letters::{self, files_in_words, plain, time_in_words};
 
+const UNASKED: &str =
+    "asking after stored items has stopped at your --stop-after; `alibi outbox --resume` lets it go on";
+
 #[derive(clap::Args)]
 #[command(mut_arg("story", |story| story.required(true).help("The story, whose editors get the item")))]
 pub struct Post {
@@ -52,7 +55,7 @@ pub struct Tend {
     /// Have every item go to this bureau instead; or several between commas, or `any`
     #[arg(long, value_name = "NAME")]
     bureau: Option<String>,
-    /// Let items go on that stopped at your --stop-after
+    /// Let items, and the asking after them, go on after a stop at your --stop-after
     #[arg(long)]
     resume: bool,
     #[command(flatten)]
@@ -133,7 +136,8 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         true => outbox.tend(None, &Terminal::new(&asked.way_in)?).await,
         false => Ok(true),
     };
-    if sends && tended.is_ok() {
+    let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
+    if sends && tended.is_ok() && !has_stopped {
         let judged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await;
         judged.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
     }
@@ -153,6 +157,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     let waiting = listing.items.iter().filter(|item| !matches!(item.state, State::Stored { .. })).count();
     let is_well = tended?;
     anyhow::ensure!(waiting == 0 || !sends, "not every item is delivered yet");
+    anyhow::ensure!(!has_stopped, UNASKED);
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
     Ok(ExitCode::SUCCESS)
 }
@@ -231,8 +236,11 @@ fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
 }
 
 fn in_json(item: &Item) -> serde_json::Value {
-    let Item { id, story, posted_ms, files, files_bytes, state, .. } = item;
-    json!({ "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state })
+    let Item { id, story, posted_ms, files, files_bytes, state, is_unasked, .. } = item;
+    json!({
+        "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state,
+        "is_unasked": is_unasked,
+    })
 }
 
 fn in_words(item: &Item) -> String {
@@ -241,7 +249,8 @@ fn in_words(item: &Item) -> String {
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
         State::Stored { bureau, facts } => {
-            format!("stored at {bureau}, for an editor to fetch; as last judged, {}", facts_in_words(facts))
+            let stop = if item.is_unasked { format!("; {UNASKED}") } else { String::new() };
+            format!("stored at {bureau}, for an editor to fetch; as last judged, {}{stop}", facts_in_words(facts))
         }
     };
     let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));

@@ -16,8 +16,9 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::proved::ProvedOnly;
-use crate::Reporter;
+use super::{Host, unless_stopped};
 use crate::transfer::{Line, News};
+use crate::{Profile, Reporter};
 
 /// How long to wait for a session's last receipts.
 pub const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
@@ -25,6 +26,37 @@ const LIST_PATIENCE: Duration = Duration::from_secs(45);
 /// For a span over the slowest link, or for the inbox to read a parcel through.
 pub const READ_PATIENCE: Duration = Duration::from_secs(600);
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
+
+/// No other session may follow by itself.
+#[derive(Debug, thiserror::Error)]
+#[error("the asking has stopped at your --stop-after")]
+pub struct Spent;
+
+/// Whether the session has had all the Unproved round trips that she allows it.
+pub fn is_spent(line: &Line, stop_after: Option<u32>) -> bool {
+    stop_after.is_some_and(|most| line.tally().borrow().unproved.trips >= most.into())
+}
+
+/// Does some work in a session that names no story. It fails as [`Spent`] if it is, whatever became of the work.
+pub async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
+    reporter: &Reporter,
+    profile: Profile,
+    host: &impl Host,
+    work: impl FnOnce(Line) -> F,
+) -> anyhow::Result<T> {
+    let (stop_after, profile) = (profile.stop_after, Profile { story: None, item: None, ..profile });
+    let line = unless_stopped(host, host.connect(reporter, profile)).await?;
+    let done = unless_stopped(host, work(line.clone())).await;
+    hang_up(&line, stop_after).await.and(done)
+}
+
+/// Ends a session that has only asked, and fails only as [`Spent`].
+pub async fn hang_up(line: &Line, stop_after: Option<u32>) -> anyhow::Result<()> {
+    line.client().hush();
+    line.close(CLOSE_PATIENCE).await.1.ok();
+    anyhow::ensure!(!is_spent(line, stop_after), Spent);
+    Ok(())
+}
 
 /// As of a moment after this call began.
 pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {

@@ -19,9 +19,9 @@ use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE};
+use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, is_spent};
 use super::entry::TURN_POLL;
-use super::mailbox::{STOPPED, open};
+use super::mailbox::open;
 use super::proved::Unbrought;
 use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
 use crate::transfer::Tally;
@@ -89,7 +89,7 @@ impl Mailbox<'_> {
             expected = names.iter().cloned().collect();
         }
         make_folder(&self.folder)?;
-        fs::remove_file(self.folder.join(STOPPED)).ok();
+        self.resume().ok();
         let (known, mut collected) = (roster::Roster::known_to(self.reporter)?, Collected::default());
         let forbidden =
             Vec::from_iter(expected.extract_if(.., |name| asks_all && known.forbids(name, &profile.policy)));
@@ -128,6 +128,7 @@ impl Mailbox<'_> {
             }
             if collected.roster.is_none() {
                 let learned = roster::learn(self.reporter, profile.clone(), host).await;
+                collected.has_stopped = learned.as_ref().is_err_and(|why| why.is::<Spent>());
                 collected.roster = learned.map_err(|why| collected.troubles.push(why)).ok();
             }
             let allowed = collected.roster.iter().flat_map(|roster| roster.outside(&profile.policy));
@@ -162,14 +163,17 @@ impl Mailbox<'_> {
             let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
         }
+        if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings)
+            && !collected.has_stopped
+        {
+            collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
+            collected.has_stopped = collected.unjudged.as_ref().is_some_and(|why| why.is::<Spent>());
+        }
         if collected.has_stopped {
-            let noted = alibi_base::files::write_durably(&self.folder.join(STOPPED), &[]);
-            collected.troubles.extend(noted.context("cannot note the stop in your home").err());
+            collected.troubles.extend(self.note_stop().err());
             collected
                 .troubles
                 .push(anyhow!("the asking has stopped at your --stop-after, and goes on only when you ask again"));
-        } else if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings) {
-            collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
         }
         Ok(collected)
     }
@@ -252,8 +256,12 @@ impl Mailbox<'_> {
         };
         let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(&line, talk)) }).await;
         line.client().hush();
+        // She may end the program while it waits for the log.
+        if is_spent(&line, stop_after) {
+            self.note_stop().ok();
+        }
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-        collected.has_stopped |= stop_after.is_some_and(|most| tally.unproved.trips >= most.into());
+        collected.has_stopped |= is_spent(&line, stop_after);
         if !collected.expected.contains(&name) && !collected.expected.is_empty() {
             collected.idle_tallies.push(tally);
             return outcome.map(drop);

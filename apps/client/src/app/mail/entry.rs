@@ -34,6 +34,8 @@ const OWN_COVER: &str = "own.sealed";
 const CHECKED: &str = "checked";
 /// It has a byte for each attempt.
 const ATTEMPTS: &str = "attempts";
+/// The mark of [`Item::is_unasked`].
+pub const UNASKED: &str = "unasked";
 /// A lock on this file asks whoever is sending the item to let go of it.
 const WANTED: &str = "wanted";
 /// How often a program looks whether another wants an item, or has let go of it.
@@ -54,6 +56,9 @@ pub struct Item {
     /// The editors to whom it is sealed. There are none until it first leaves.
     pub sealed_to: Vec<PublicKey>,
     pub state: State,
+    /// It is stored, and asking after it has stopped at her `--stop-after`.
+    #[serde(skip)]
+    pub is_unasked: bool,
     pub(super) tag: ItemTag,
     pub(super) body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
@@ -120,7 +125,9 @@ impl From<StoredFacts> for Facts {
 
 impl Item {
     pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
-        read(&folder.join(ENTRY))
+        let item: Self = read(&folder.join(ENTRY))?;
+        let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
+        Ok(Self { is_unasked: has(UNASKED), ..item })
     }
 
     pub fn policy(&self) -> Option<&Policy> {
@@ -179,6 +186,7 @@ impl Entry {
             files_bytes: contents.files_bytes(),
             sealed_to: Vec::new(),
             state: State::Waiting { trouble: None },
+            is_unasked: false,
             tag: contents.statement.item,
             body_bytes: body.metadata()?.len(),
             begun_at: None,

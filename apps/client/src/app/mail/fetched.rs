@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::asking::{Unjudged, disowned, is_cleared};
-use super::{Host, Item, Mailbox, roster};
+use super::asking::{Spent, Unjudged, disowned, is_cleared};
+use super::{Host, Item, Mailbox, roster, unless_gone};
 use crate::app::reporter::{read, write};
 use crate::transfer::Line;
 use crate::{Profile, Reporter};
@@ -117,6 +117,9 @@ impl<'a> Fetched<'a> {
         for (policy, notes) in groups {
             let (profile, ask) = (Profile { policy, ..profile.clone() }, |line| self.ask(line, notes, disownings));
             outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.and(outcome);
+            if outcome.as_ref().is_err_and(|why| why.is::<Spent>()) {
+                break;
+            }
         }
         outcome.context(UNASKED)
     }
@@ -172,8 +175,4 @@ impl<'a> Fetched<'a> {
     fn path_of(&self, Note { tag, posted_ms, judged_by, has_fallen }: &Note) -> PathBuf {
         self.folder.join(format!("{tag}-{posted_ms}-{judged_by}-{has_fallen}"))
     }
-}
-
-fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
-    outcome.or_else(|why| if why.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(why) })
 }

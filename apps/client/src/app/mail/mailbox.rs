@@ -13,7 +13,7 @@ use alibi_records::item::Listed;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::Outbox;
+use super::{Outbox, set_mark};
 use crate::app::reporter::{read, write};
 use crate::{Reporter, Settings};
 
@@ -21,7 +21,7 @@ const SEALED: &str = ".sealed";
 /// Marks a reply that is to be fetched again. What can still be read of it stays until then.
 const DAMAGED: &str = ".damaged";
 const BUREAUS: &str = "bureaus.toml";
-pub(super) const STOPPED: &str = "stopped";
+const STOPPED: &str = "stopped";
 const LATEST: &str = "latest-policy.toml";
 
 pub struct Mailbox<'a> {
@@ -112,6 +112,15 @@ impl<'a> Mailbox<'a> {
     /// Whether the latest asking reached her `--stop-after`, so that only she may begin another.
     pub fn has_stopped(&self) -> bool {
         self.folder.join(STOPPED).exists()
+    }
+
+    pub(super) fn note_stop(&self) -> anyhow::Result<()> {
+        set_mark(&self.folder.join(STOPPED), true).context("cannot note the stop in your home")
+    }
+
+    /// Lifts that stop.
+    pub fn resume(&self) -> anyhow::Result<()> {
+        set_mark(&self.folder.join(STOPPED), false)
     }
 
     pub fn ids(&self) -> io::Result<Vec<ItemId>> {

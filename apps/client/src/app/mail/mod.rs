@@ -10,10 +10,13 @@ mod proved;
 mod roster;
 mod sending;
 
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use alibi_proof::Policy;
 use alibi_records::masthead::Masthead;
+use anyhow::Context;
 
 pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
@@ -82,4 +85,18 @@ fn forbid_also(policy: &mut Policy, other: &Policy) {
     policy.never.extend(&other.never);
     policy.areas.retain(|area| !other.areas.contains(area));
     policy.areas.extend(&other.areas);
+}
+
+/// A mark is an empty file, so it needs no lock. One whose folder is gone is not needed.
+fn set_mark(path: &Path, is_set: bool) -> anyhow::Result<()> {
+    let changed = match is_set {
+        _ if path.exists() == is_set => Ok(()),
+        true => alibi_base::files::write_durably(path, &[]),
+        false => fs::remove_file(path),
+    };
+    unless_gone(changed).with_context(|| path.display().to_string())
+}
+
+fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|why| if why.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(why) })
 }

@@ -13,10 +13,12 @@ use anyhow::Context;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
-use super::asking::{CLOSE_PATIENCE, Counter, Unjudged, disowned, is_cleared, masthead};
-use super::entry::{self, Entry, TURN_POLL};
+use super::asking::{Counter, Spent, Unjudged, disowned, in_session, is_cleared, is_spent, masthead};
+use super::entry::{self, Entry, TURN_POLL, UNASKED};
 use super::sending::{Attempt, Wanted};
-use super::{Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, unless_stopped};
+use super::{
+    Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
+};
 use crate::transfer::Line;
 use crate::{Bureaus, Hiding, Profile, Refusal, Reporter, Settings};
 
@@ -115,8 +117,9 @@ impl<'a> Outbox<'a> {
         fetched.forget(id).map(|()| id)
     }
 
-    /// Lets the items go on that stopped at her `--stop-after`.
+    /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
     pub fn resume(&self) -> anyhow::Result<()> {
+        self.ids()?.into_iter().try_for_each(|id| self.mark(id, UNASKED, false))?;
         self.change_all(|item| {
             if item.state == State::Stopped {
                 item.state = State::Waiting { trouble: None };
@@ -180,15 +183,22 @@ impl<'a> Outbox<'a> {
     /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
+        let limits = |item: &Item| Settings { bureau: None, ..item.terms.clone() };
         for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
             let State::Stored { bureau, .. } = &item.state else { continue };
-            match groups.iter_mut().find(|(at, items)| at == bureau && items[0].terms.policy == item.terms.policy) {
+            match groups.iter_mut().find(|(at, items)| at == bureau && limits(&items[0]) == limits(&item)) {
                 Some((_, items)) => items.push(item),
                 None => groups.push((bureau.clone(), vec![item])),
             }
         }
-        for (bureau, items) in &groups {
-            if let Err(why) = self.ask_after(bureau, items, host).await {
+        for (bureau, mut items) in groups {
+            items.retain(|item| !self.folder.join(item.id.to_string()).join(UNASKED).exists());
+            if !items.is_empty()
+                && let Err(why) = self.ask_after(&bureau, &items, host).await
+            {
+                if why.is::<Spent>() {
+                    self.stop_asking()?;
+                }
                 delayed(host, &items[0], why.context(format!("cannot ask whether the bureau {bureau} still has it")))?;
                 is_well = false;
             }
@@ -202,7 +212,7 @@ impl<'a> Outbox<'a> {
         loop {
             let known = self.ids()?;
             let (is_well, items) = (self.tend(None, host).await?, self.list()?.items);
-            if items.iter().all(|item| item.state == State::Stopped) {
+            if items.iter().all(|item| item.state == State::Stopped || item.is_unasked) {
                 return Ok(());
             }
             let longest = if is_well { LONGEST_IDLE_WAIT } else { LONGEST_WAIT };
@@ -263,25 +273,31 @@ impl<'a> Outbox<'a> {
                     Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
                 },
                 Err(why) if why.is::<Wanted>() => is_well = false,
+                Err(why) if matches!(why.downcast_ref(), Some(Stuck::Stopped)) => _ = delayed(host, item, why)?,
                 Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
             }
         }
         Ok(is_well && refused.iter().all(|(_, why)| why.is::<Stuck>()))
     }
 
-    /// The items must have been stored before this call, under one policy.
+    /// The items must have been stored before this call, under one policy and the same limits.
     async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
         let reporter = &self.reporter_now();
         let profile = items[0].profile(reporter, Some(bureau))?;
-        let standing = match unless_stopped(host, host.connect(reporter, profile.clone())).await {
-            Ok(line) => {
-                let standing = unless_stopped(host, self.standing(&line, items)).await;
-                line.client().hush();
-                line.close(CLOSE_PATIENCE).await.1.ok();
-                standing?
+        let stop_after = profile.stop_after;
+        let ask = |line: Line| async move {
+            let standing = self.standing(&line, items).await;
+            // She may end the program while it waits for the log.
+            if is_spent(&line, stop_after) {
+                self.stop_asking()?;
             }
+            standing
+        };
+        let standing = match in_session(reporter, profile.clone(), host, ask).await {
+            Ok(standing) => standing,
             Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
                 Ok(known) if !known.contains(bureau) => Standing::default(),
+                Err(stop) if stop.is::<Spent>() => return Err(stop),
                 _ => return Err(why),
             },
             Err(why) => return Err(why),
@@ -329,6 +345,16 @@ impl<'a> Outbox<'a> {
             host.tell(item, news);
         }
         Ok(())
+    }
+
+    /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
+    fn stop_asking(&self) -> anyhow::Result<()> {
+        let is_limited = |item: &Item| matches!(item.state, State::Stored { .. }) && item.terms.stop_after.is_some();
+        self.list()?.items.into_iter().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
+    }
+
+    fn mark(&self, id: ItemId, mark: &str, is_set: bool) -> anyhow::Result<()> {
+        set_mark(&self.folder.join(id.to_string()).join(mark), is_set)
     }
 
     /// Release 0.7.0 sent an item without reading it through. That is made up for once.

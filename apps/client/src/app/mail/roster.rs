@@ -9,8 +9,8 @@ use alibi_stream::Carrier;
 use anyhow::Context;
 use serde::Deserialize;
 
-use super::asking::CLOSE_PATIENCE;
-use super::{Host, unless_stopped};
+use super::Host;
+use super::asking::in_session;
 use crate::platform::store::{self, Slot};
 use crate::transfer::Line;
 use crate::{Bureaus, Profile, Refusal, Reporter, bureau_names};
@@ -95,20 +95,6 @@ pub async fn at_any_bureau<T, F: Future<Output = anyhow::Result<T>>>(
     );
     let bureaus = if allowed == known.names() { Bureaus::Any } else { Bureaus::Named(allowed.into_iter().collect()) };
     in_session(reporter, Profile { bureaus, ..profile }, host, work).await
-}
-
-async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
-    reporter: &Reporter,
-    profile: Profile,
-    host: &impl Host,
-    work: impl FnOnce(Line) -> F,
-) -> anyhow::Result<T> {
-    let profile = Profile { story: None, item: None, ..profile };
-    let line = unless_stopped(host, host.connect(reporter, profile)).await?;
-    let done = unless_stopped(host, work(line.clone())).await;
-    line.client().hush();
-    line.close(CLOSE_PATIENCE).await.1.ok();
-    done
 }
 
 /// Whether a bureau that has left could be `why` she cannot connect.

@@ -8,7 +8,7 @@ use alibi_stream::Carrier;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 
-use super::asking::{CLOSE_PATIENCE, Counter, masthead};
+use super::asking::{CLOSE_PATIENCE, Counter, Spent, hang_up, is_spent, masthead};
 use super::entry::Entry;
 use super::{Facts, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Upload};
@@ -73,6 +73,10 @@ impl<H: Host> Attempt<'_, H> {
             Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
             connected => connected,
         };
+        if connected.as_ref().is_err_and(|why| why.is::<Spent>()) {
+            self.entry.change(|item| item.state = State::Stopped)?;
+            return Err(Stuck::Stopped.into());
+        }
         connected.inspect_err(|why| self.note(why))
     }
 
@@ -92,11 +96,9 @@ impl<H: Host> Attempt<'_, H> {
                 _ => Ok(()),
             }
         };
-        let (line, _) = self.connect_as_chosen(false).await?;
+        let (line, profile) = self.connect_as_chosen(false).await?;
         let found = unless_stopped(self.host, unless_wanted(self.entry.wanted(), look(line.clone()))).await;
-        line.client().hush();
-        line.close(CLOSE_PATIENCE).await.1.ok();
-        found?;
+        hang_up(&line, profile.stop_after).await.and(found)?;
         self.connect_as_chosen(true).await
     }
 
@@ -105,7 +107,7 @@ impl<H: Host> Attempt<'_, H> {
         let Bureaus::Named(chosen) = profile.bureaus.clone() else { return Err(why) };
         let known = match unless_wanted(self.entry.wanted(), roster::learn(self.reporter, profile, self.host)).await {
             Ok(known) if !chosen.iter().any(|name| known.contains(name)) => known.names(),
-            Err(stop) if stop.is::<Interrupted>() || stop.is::<Wanted>() => return Err(stop),
+            Err(stop) if stop.is::<Interrupted>() || stop.is::<Wanted>() || stop.is::<Spent>() => return Err(stop),
             _ => return Err(why),
         };
         let saved = Bureaus::parse(self.reporter.settings.bureau.as_deref().unwrap_or("any"), &known)?;
@@ -150,15 +152,13 @@ impl<H: Host> Attempt<'_, H> {
             earlier = unless_stopped(host, async { Ok(upload.other_attempts(&line).await) }).await.ok().flatten();
         }
         line.client().hush();
-        let has_stopped =
-            |tally: Tally| stored.is_err() && stop_after.is_some_and(|most| tally.unproved.trips >= most.into());
-        let so_far = *line.tally().borrow();
+        let has_stopped = || stored.is_err() && is_spent(&line, stop_after);
         // She may end the program while it waits for the log.
-        if has_stopped(so_far) {
+        if has_stopped() {
             self.entry.change(|item| item.state = State::Stopped).ok();
         }
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-        if has_stopped(tally) {
+        if has_stopped() {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
