@@ -36,7 +36,7 @@ const action = (kind, words, work) => el("button", { className: `plain ${kind}`,
 
 /** @param {Fallen} fallen */
 function drawFallen({ id, posted_ms }) {
-  const words = `The proofs of the item that you posted on ${when(posted_ms)} have fallen: the operator has disowned a machine that timed it. An editor has the item, but it may have passed through a country that you avoid.`;
+  const words = `The proofs of what you sent on ${when(posted_ms)} have fallen: the operator has disowned a machine that timed it. It may have passed through a country that you avoid.`;
   return el("li", {}, el("p", { className: "notice bad" }, words), el("div", { className: "row actions" }, action("remove", "Dismiss", () => call("remove", id))));
 }
 

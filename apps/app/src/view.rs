@@ -109,7 +109,8 @@ impl Avoided {
 
 impl Posted {
     pub fn of(item: &Item, opening: String) -> Self {
-        let Item { id, story, posted_ms, files, files_bytes, state, .. } = item.clone();
+        let Item { id, story, posted_ms, files, files_bytes, .. } = item.clone();
+        let state = item.state_to_show();
         let is_offline = state == State::Waiting { trouble: Some(Refusal::NoRelayAnswers.to_string()) };
         Self {
             id,

@@ -131,10 +131,8 @@ fn a_sender_learns_that_her_own_bureau_is_disowned() {
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
 }
 
-/// Only standard error says that the log gave no answer.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
+fn the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
     let mut room = Newsroom::start();
     rest_on_the_tower(&mut room);
     let is_proved = |told: &Value| told["items"][0]["state"]["facts"]["content"] == "proved";
@@ -153,12 +151,16 @@ fn known_issue_the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_dow
     let told = told(&room.run_until("outbox --home ana --json", |ran| {
         ran.err.contains("the log has not said whether it timed") || !is_proved(&told(ran))
     }));
-    assert!(told["ok"] == false || !is_proved(&told), "a known issue: {told}");
+    assert!(told["ok"] == false && !is_proved(&told), "{told}");
+    assert!(!is_proved(&room.succeed("outbox --home ana --list")));
+
+    LOG_PORTS.iter().for_each(|port| room.network.start_node(&format!("log-{port}")));
+    room.run("admin disown tower --from 2140-01-01").ok();
+    room.until("outbox --home ana", |told| told["ok"] == true && is_proved(told));
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_release_0_7() {
+fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_release_0_7() {
     let mut room = Newsroom::start();
     rest_on_the_tower(&mut room);
     let item = room.seal("--message news");
@@ -169,5 +171,7 @@ fn known_issue_a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_
     // That release kept no note of it.
     fs::remove_dir_all(room.path("ana/fetched")).unwrap();
     disown_the_tower(&room);
-    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [item], "a known issue");
+    room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
+    room.run(&format!("outbox --home ana --remove {item}")).ok();
+    assert_eq!(ids(&room.until("outbox --home ana", |told| told["is_fallen_whole"] == true)["fallen"]), [""; 0]);
 }

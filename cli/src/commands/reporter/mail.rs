@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_client::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State};
+use alibi_client::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
 use alibi_client::transfer::Line;
 use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
 use alibi_records::receipts::Content;
@@ -137,16 +137,17 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         false => Ok(true),
     };
     let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
+    let mut is_judged = false;
     if sends && tended.is_ok() && !has_stopped {
         let judged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await;
-        judged.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
+        is_judged = judged.inspect_err(|why| eprintln!("alibi: {why:#}")).is_ok();
     }
     let listing = outbox.list()?;
     asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
     if !asked.json.wanted {
         listing.items.iter().for_each(|item| println!("{}", in_words(item)));
     }
-    tell_fallen(&reporter, &asked.json)?;
+    tell_fallen(&reporter, is_judged, &asked.json)?;
     for why in &listing.damaged {
         eprintln!("alibi: {why}; `alibi outbox --remove {:.8}` gives it up", why.id);
     }
@@ -159,6 +160,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(waiting == 0 || !sends, "not every item is delivered yet");
     anyhow::ensure!(!has_stopped, UNASKED);
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
+    anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged), Unjudged);
     Ok(ExitCode::SUCCESS)
 }
 
@@ -189,7 +191,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
     passed_over.iter().for_each(|why| eprintln!("Passed over: {why}"));
     collected.unjudged.iter().for_each(|why| eprintln!("alibi: {why:#}"));
-    tell_fallen(&reporter, &asked.json)?;
+    tell_fallen(&reporter, collected.is_judged, &asked.json)?;
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
     if terminal.has_connected.get() && !collected.has_stopped {
@@ -208,12 +210,12 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     Err(last)
 }
 
-fn tell_fallen(reporter: &Reporter, json: &Json) -> anyhow::Result<()> {
+fn tell_fallen(reporter: &Reporter, is_judged: bool, json: &Json) -> anyhow::Result<()> {
     let fallen = Fetched::of(reporter).fallen()?;
-    json.note(json!({ "fallen": fallen }));
+    json.note(json!({ "fallen": fallen, "is_fallen_whole": is_judged }));
     for Fallen { id, posted_ms } in fallen {
         eprintln!(
-            "The operator has disowned a machine that timed {id:.8}, which you posted at {} and an editor has, so its \
+            "The operator has disowned a machine that timed {id:.8}, which you sent at {}, so its \
              proofs have fallen. `alibi outbox --remove {id:.8}` ends this notice.",
             time_in_words(posted_ms)
         );
@@ -236,7 +238,8 @@ fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
 }
 
 fn in_json(item: &Item) -> serde_json::Value {
-    let Item { id, story, posted_ms, files, files_bytes, state, is_unasked, .. } = item;
+    let Item { id, story, posted_ms, files, files_bytes, is_unasked, .. } = item;
+    let state = item.state_to_show();
     json!({
         "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state,
         "is_unasked": is_unasked,
@@ -244,7 +247,7 @@ fn in_json(item: &Item) -> serde_json::Value {
 }
 
 fn in_words(item: &Item) -> String {
-    let state = match &item.state {
+    let state = match &item.state_to_show() {
         State::Waiting { trouble: None } => "waiting".to_owned(),
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),

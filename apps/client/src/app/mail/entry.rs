@@ -36,6 +36,8 @@ const CHECKED: &str = "checked";
 const ATTEMPTS: &str = "attempts";
 /// The mark of [`Item::is_unasked`].
 pub const UNASKED: &str = "unasked";
+/// The mark of [`Item::is_unjudged`].
+pub const UNJUDGED: &str = "unjudged";
 /// A lock on this file asks whoever is sending the item to let go of it.
 const WANTED: &str = "wanted";
 /// How often a program looks whether another wants an item, or has let go of it.
@@ -59,6 +61,9 @@ pub struct Item {
     /// It is stored, and asking after it has stopped at her `--stop-after`.
     #[serde(skip)]
     pub is_unasked: bool,
+    /// It is stored, an anchor has been disowned, and the log has not said whether that one timed it.
+    #[serde(skip)]
+    pub is_unjudged: bool,
     pub(super) tag: ItemTag,
     pub(super) body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
@@ -127,7 +132,17 @@ impl Item {
     pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
         let item: Self = read(&folder.join(ENTRY))?;
         let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
-        Ok(Self { is_unasked: has(UNASKED), ..item })
+        Ok(Self { is_unasked: has(UNASKED), is_unjudged: has(UNJUDGED), ..item })
+    }
+
+    /// Its state, with no more called Proved than is still known to be.
+    pub fn state_to_show(&self) -> State {
+        let mut state = self.state.clone();
+        if let (State::Stored { facts, .. }, true) = (&mut state, self.is_unjudged) {
+            let content = facts.content.given(false);
+            *facts = Facts { all_proved: false, content, content_proved: false, is_count_whole: false, ..*facts };
+        }
+        state
     }
 
     pub fn policy(&self) -> Option<&Policy> {
@@ -187,6 +202,7 @@ impl Entry {
             sealed_to: Vec::new(),
             state: State::Waiting { trouble: None },
             is_unasked: false,
+            is_unjudged: false,
             tag: contents.statement.item,
             body_bytes: body.metadata()?.len(),
             begun_at: None,

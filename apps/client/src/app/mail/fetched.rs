@@ -3,6 +3,7 @@
 //! That is a file with its policy, whose name is a [`Note`]. So a change needs no lock or room.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::PathBuf;
@@ -18,7 +19,8 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::asking::{Spent, Unjudged, disowned, is_cleared};
-use super::{Host, Item, Mailbox, roster, unless_gone};
+use super::released::{self, Uploaded};
+use super::{Host, Item, Mailbox, Outbox, roster, set_mark, unless_gone};
 use crate::app::reporter::{read, write};
 use crate::transfer::Line;
 use crate::{Profile, Reporter};
@@ -26,6 +28,8 @@ use crate::{Profile, Reporter};
 /// Each item takes a round trip. Her next command goes on with the rest.
 const ASKING_TIME: Duration = Duration::from_secs(30);
 const UNASKED: &str = "cannot ask whether the proofs of your earlier items still hold";
+/// Marks that the items of release 0.7.0 have their notes too.
+const WHOLE: &str = "whole";
 
 pub struct Fetched<'a> {
     reporter: &'a Reporter,
@@ -73,6 +77,7 @@ impl<'a> Fetched<'a> {
 
     /// Asks her usual bureau for the operator's disownings, and holds the items to them.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
+        self.note_released().context(UNASKED)?;
         if self.notes()?.is_empty() {
             return Ok(());
         }
@@ -99,6 +104,7 @@ impl<'a> Fetched<'a> {
 
     /// Asks about each that has yet to be held to these `disownings`. That avoids what either the profile or the item forbids.
     pub(super) async fn heed(&self, disownings: Hash, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
+        self.note_released().context(UNASKED)?;
         let (mut groups, mut outcome) = (Vec::<(Policy, Vec<Note>)>::new(), Ok(()));
         for note in self.notes()?.into_iter().filter(|note| note.judged_by != disownings) {
             let mut policy = profile.policy.clone();
@@ -149,6 +155,24 @@ impl<'a> Fetched<'a> {
         let note = Note { tag: item.tag, posted_ms: item.posted_ms, judged_by: Hash::ZERO, has_fallen };
         make_folder(&self.folder)?;
         write(&self.path_of(&note), &item.policy().cloned().unwrap_or_default())
+    }
+
+    /// Makes up, once, for the notes that release 0.7.0 did not keep.
+    pub(super) fn note_released(&self) -> anyhow::Result<()> {
+        if self.folder.join(WHOLE).exists() {
+            return Ok(());
+        }
+        // An item gets its note before it leaves the outbox, so in this order none is missed.
+        let uploads = released::uploads(self.reporter)?;
+        let known = BTreeSet::from_iter([Outbox::of(self.reporter).ids()?, self.ids()?].concat());
+        make_folder(&self.folder)?;
+        for Uploaded { tag, sent_ms, policy } in uploads {
+            let note = Note { tag, posted_ms: sent_ms, judged_by: Hash::ZERO, has_fallen: false };
+            if !known.contains(&self.id_of(&note)) {
+                write(&self.path_of(&note), &policy)?;
+            }
+        }
+        set_mark(&self.folder.join(WHOLE), true)
     }
 
     pub(super) fn forget(&self, id: ItemId) -> anyhow::Result<()> {

@@ -101,7 +101,12 @@ impl<'a> Mailbox<'a> {
     }
 
     pub(super) fn posted_to(&self) -> Vec<String> {
-        self.posted().unwrap_or_default().bureaus.into_keys().collect()
+        self.posted_under().into_keys().collect()
+    }
+
+    /// The policy of her latest item at each bureau.
+    pub(super) fn posted_under(&self) -> BTreeMap<String, Policy> {
+        self.posted().unwrap_or_default().bureaus
     }
 
     /// Whether an item of hers has ever left.

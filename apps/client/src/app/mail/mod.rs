@@ -7,6 +7,7 @@ mod fetched;
 mod mailbox;
 mod outbox;
 mod proved;
+mod released;
 mod roster;
 mod sending;
 
@@ -18,6 +19,7 @@ use alibi_proof::Policy;
 use alibi_records::masthead::Masthead;
 use anyhow::Context;
 
+pub use asking::Unjudged;
 pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
 pub use fetched::{Fallen, Fetched};

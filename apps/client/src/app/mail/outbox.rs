@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
 use super::asking::{Counter, Spent, Unjudged, disowned, in_session, is_cleared, is_spent, masthead};
-use super::entry::{self, Entry, TURN_POLL, UNASKED};
+use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
 use super::sending::{Attempt, Wanted};
 use super::{
     Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
@@ -57,7 +57,7 @@ struct Standing {
     disowned: HashMap<ItemId, Attempts>,
     /// Their disowning has been corrected.
     cleared: BTreeSet<ItemId>,
-    /// They keep their facts as last judged, and her next run asks again.
+    /// The log has not said whether a disowned anchor timed them.
     unjudged: BTreeSet<ItemId>,
 }
 
@@ -109,6 +109,8 @@ impl<'a> Outbox<'a> {
     /// This and the next two block until any program that is sending the item has let go of it.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
         let fetched = Fetched::of(self.reporter);
+        // Otherwise that would bring it back. She may be removing it because her disk is full.
+        fetched.note_released().ok();
         let id = ItemId::pick(typed, BTreeSet::from_iter([self.ids()?, fetched.ids()?].concat()), "in the outbox")?;
         let folder = self.folder.join(id.to_string());
         if let Some(_lock) = entry::seize(&folder)? {
@@ -156,7 +158,7 @@ impl<'a> Outbox<'a> {
     pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
         while let Some(mut entry) = self.take(id, true, host).await? {
-            match entry.item().state {
+            match entry.item().state_to_show() {
                 State::Stored { facts, .. } => return Ok(Some(facts)),
                 State::Stopped => return Err(Stuck::Stopped.into()),
                 State::Waiting { .. } => {}
@@ -302,8 +304,9 @@ impl<'a> Outbox<'a> {
             },
             Err(why) => return Err(why),
         };
+        let mut unjudged = standing.unjudged;
         for item in items {
-            if standing.unjudged.contains(&item.id) {
+            if unjudged.contains(&item.id) {
                 host.tell(item, News::Delayed(&Unjudged.into()));
             }
             let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
@@ -322,7 +325,11 @@ impl<'a> Outbox<'a> {
                 }
                 true => continue,
             };
-            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
+                // Its facts cannot be changed just now.
+                unjudged.extend(standing.disowned.contains_key(&item.id).then_some(item.id));
+                continue;
+            };
             match news {
                 News::Fetched => {
                     let had_fallen = item.undisowned.is_some() && !standing.cleared.contains(&item.id);
@@ -344,7 +351,7 @@ impl<'a> Outbox<'a> {
             }
             host.tell(item, news);
         }
-        Ok(())
+        items.iter().try_for_each(|item| self.mark(item.id, UNJUDGED, unjudged.contains(&item.id)))
     }
 
     /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
@@ -412,7 +419,7 @@ impl<'a> Outbox<'a> {
     }
 
     /// In order.
-    fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
+    pub(super) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
         let mut ids = ids_in(&self.folder, "").with_context(|| self.folder.display().to_string())?;
         ids.sort();
         Ok(ids)

@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{CLOSE_PATIENCE, Counter, Spent, hang_up, is_spent, masthead};
 use super::entry::Entry;
-use super::{Facts, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
+use super::{Facts, Fetched, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Upload};
 use crate::transfer::{Account, Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
@@ -182,6 +182,8 @@ impl<H: Host> Attempt<'_, H> {
             (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
         line.client().keep_to(bureau.clone());
         profile.bureaus = Bureaus::one(&bureau);
+        // The next step replaces the policy that those notes need.
+        Fetched::of(self.reporter).note_released().ok();
         mailbox.expect_replies_at(&bureau, &profile.policy)?;
         self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;

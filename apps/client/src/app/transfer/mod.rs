@@ -10,7 +10,7 @@ mod estimate;
 mod headway;
 mod line;
 pub mod proxy;
-mod record;
+pub(crate) mod record;
 mod tally;
 mod untagged;
 pub mod upload;

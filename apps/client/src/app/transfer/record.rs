@@ -1,10 +1,12 @@
 //! What her home keeps of one item: its attempts, and the bureau at which it began.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{DirBuilder, File};
+use std::fmt::Display;
+use std::fs::{DirBuilder, DirEntry, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use alibi_base::{Home, files};
 use alibi_records::receipts::{ItemTag, SessionId};
@@ -34,6 +36,20 @@ pub fn folder(home: &Home) -> anyhow::Result<PathBuf> {
     let folder = home.path().join("uploads");
     DirBuilder::new().recursive(true).mode(0o700).create(&folder).with_context(|| folder.display().to_string())?;
     Ok(folder)
+}
+
+/// A key of [`Kept::bureaus`].
+pub fn choice(service: &str, bureaus: impl Display) -> String {
+    format!("{service} at {bureaus}")
+}
+
+/// Each that can be read, with the time of its last change.
+pub fn all(home: &Home) -> anyhow::Result<Vec<(ItemTag, Kept, SystemTime)>> {
+    let read = |entry: DirEntry| {
+        let item = entry.file_name().to_str()?.strip_prefix("item-")?.strip_suffix(".toml")?.parse().ok()?;
+        Some((item, files::read_toml(&entry.path()).ok()?, entry.metadata().ok()?.modified().ok()?))
+    };
+    Ok(folder(home)?.read_dir()?.flatten().filter_map(read).collect())
 }
 
 impl Record {

@@ -110,7 +110,7 @@ impl Upload {
             .then(|| Record::open(&reporter.home, as_typed).map(|record| (as_typed, record)))
             .transpose()?;
         let item = *profile.item.get_or_insert(own);
-        let (record, choice) = (Record::open(&reporter.home, item)?, format!("{service} at {}", profile.bureaus));
+        let (record, choice) = (Record::open(&reporter.home, item)?, record::choice(&service, &profile.bureaus));
         let fresh = || (secret(reporter, item, &manifest), None);
         let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
