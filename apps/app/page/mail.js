@@ -25,6 +25,10 @@ export function showMail(view, home) {
 
   redraw(byId("replies", HTMLElement), [...home.replies].reverse(), drawReply);
   byId("no-replies", HTMLElement).hidden = home.replies.length > 0;
+  Object.assign(byId("replies-policy", HTMLElement), {
+    hidden: JSON.stringify(home.replies_policy) === JSON.stringify(home.policy),
+    textContent: `Until you choose countries, replies come as your latest item went: ${inWords(home.replies_policy)}.`,
+  });
   showAsking(view.asking);
 }
 

@@ -11,7 +11,7 @@ import { el } from "../../web/page/web.js";
  * @typedef {{id: string, posted_ms: number}} Fallen
  * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
- * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided,
+ * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided, replies_policy: Avoided,
  *            items: Posted[], fallen: Fallen[], replies: Reply[], unreadable: [string, string][], damaged: string[]}} Stored
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending

@@ -173,8 +173,8 @@ impl Office {
 
     async fn collect(&self, reporter: &Reporter) {
         self.show(|view| view.asking.is_under_way = true);
+        let host = UnderPolicy(self, Avoided::for_replies(reporter));
         self.look();
-        let host = UnderPolicy(self, Avoided::of(reporter.settings.policy.as_ref()));
         let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, &host).await {
             Ok(mut collected) => {
                 if !collected.new.is_empty() {
@@ -204,12 +204,12 @@ impl Office {
     }
 }
 
-/// For work under her saved policy, which must stop when she changes that.
+/// For work under her policy for replies, which must stop when she changes that.
 struct UnderPolicy<'a>(&'a Office, Avoided);
 
 impl UnderPolicy<'_> {
     fn is_outdated(&self, view: &View) -> bool {
-        view.home.as_ref().is_some_and(|home| home.policy != self.1)
+        view.home.as_ref().is_some_and(|home| home.replies_policy != self.1)
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Stored {
     town: Option<String>,
     has_passphrase: bool,
     pub policy: Avoided,
+    /// That of her latest item, if she has saved none.
+    pub replies_policy: Avoided,
     pub items: Vec<Posted>,
     pub fallen: Vec<Fallen>,
     replies: Vec<Reply>,
@@ -105,6 +107,10 @@ impl Avoided {
         let mut rest = policy.cloned().unwrap_or_default();
         Self { never: std::mem::take(&mut rest.never), more: describe(&rest) }
     }
+
+    pub fn for_replies(reporter: &Reporter) -> Self {
+        Self::of(Mailbox::of(reporter).settings().unwrap_or_default().policy.as_ref())
+    }
 }
 
 impl Posted {
@@ -150,6 +156,7 @@ impl Stored {
             town: reporter.town()?.map(|town| town.name.0),
             has_passphrase: passphrase::is_locked(&reporter.home),
             policy: Avoided::of(reporter.settings.policy.as_ref()),
+            replies_policy: Avoided::for_replies(reporter),
             items: listing.items.iter().map(posted).collect(),
             fallen: Fetched::of(reporter).fallen()?,
             replies,

@@ -127,8 +127,7 @@ fn trying_an_item_now_lifts_no_stop_of_replies() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_page_shows_what_replies_avoid_once_she_has_removed_her_last_country() {
+fn the_page_shows_what_replies_avoid_once_she_has_removed_her_last_country() {
     let room = Newsroom::start();
     let item = room.seal("--message news --never NZ");
     room.tend_outbox();
@@ -138,6 +137,8 @@ fn known_issue_the_page_shows_what_replies_avoid_once_she_has_removed_her_last_c
     let ana = eventually("she has no policy", || {
         Reporter::open(Home::new(room.path("ana"))).ok().filter(|ana| ana.settings.policy.is_none()).ok_or(())
     });
-    let is_shown = page.tab.eval("document.body.innerText.includes('New Zealand')") == true;
-    assert!(is_shown || Mailbox::of(&ana).settings().unwrap().policy.is_none(), "a known issue");
+    assert!(Mailbox::of(&ana).settings().unwrap().policy.is_some());
+    page.tab.shows("#replies-policy", "New Zealand");
+    page.tab.fill("#country", "Samoa");
+    page.tab.until("document.getElementById('replies-policy').hidden");
 }
