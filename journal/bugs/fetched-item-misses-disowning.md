@@ -14,4 +14,4 @@ The outbox also says so when the log gives no answer about a stored item.
 
 **Cost.** `outbox` opens one session even if it is empty, and so waits for up to 10 s when she is offline. Her home shows how many items editors have, and their times, as its records of uploads already did.
 
-**Left.** Nothing can be learned of an item whose receipts are pruned, or that left the outbox under 0.7.0.
+**Left.** Nothing can be learned of an item whose receipts are pruned.
