@@ -173,5 +173,5 @@ fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_releas
     disown_the_tower(&room);
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
     room.run(&format!("outbox --home ana --remove {item}")).ok();
-    assert_eq!(ids(&room.until("outbox --home ana", |told| told["is_fallen_whole"] == true)["fallen"]), [""; 0]);
+    assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
 }

@@ -137,17 +137,16 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         false => Ok(true),
     };
     let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
-    let mut is_judged = false;
+    let mut unjudged = None;
     if sends && tended.is_ok() && !has_stopped {
-        let judged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await;
-        is_judged = judged.inspect_err(|why| eprintln!("alibi: {why:#}")).is_ok();
+        unjudged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await.err();
     }
     let listing = outbox.list()?;
     asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
     if !asked.json.wanted {
         listing.items.iter().for_each(|item| println!("{}", in_words(item)));
     }
-    tell_fallen(&reporter, is_judged, &asked.json)?;
+    tell_fallen(&reporter, unjudged, &asked.json)?;
     for why in &listing.damaged {
         eprintln!("alibi: {why}; `alibi outbox --remove {:.8}` gives it up", why.id);
     }
@@ -190,8 +189,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
     passed_over.iter().for_each(|why| eprintln!("Passed over: {why}"));
-    collected.unjudged.iter().for_each(|why| eprintln!("alibi: {why:#}"));
-    tell_fallen(&reporter, collected.is_judged, &asked.json)?;
+    tell_fallen(&reporter, collected.unjudged.take(), &asked.json)?;
     eprintln!("Bureaus asked: {}", collected.asked.join(", "));
     eprintln!("New replies: {}", collected.new.len());
     if terminal.has_connected.get() && !collected.has_stopped {
@@ -210,9 +208,10 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     Err(last)
 }
 
-fn tell_fallen(reporter: &Reporter, is_judged: bool, json: &Json) -> anyhow::Result<()> {
+fn tell_fallen(reporter: &Reporter, unjudged: Option<anyhow::Error>, json: &Json) -> anyhow::Result<()> {
     let fallen = Fetched::of(reporter).fallen()?;
-    json.note(json!({ "fallen": fallen, "is_fallen_whole": is_judged }));
+    let unjudged = unjudged.map(|why| format!("{why:#}")).inspect(|why| eprintln!("alibi: {why}"));
+    json.note(json!({ "fallen": fallen, "unjudged": unjudged }));
     for Fallen { id, posted_ms } in fallen {
         eprintln!(
             "The operator has disowned a machine that timed {id:.8}, which you sent at {}, so its \

@@ -49,8 +49,6 @@ pub struct Collected {
     pub troubles: Vec<anyhow::Error>,
     /// Why it is not known whether a disowned anchor timed an item that an editor has.
     pub unjudged: Option<anyhow::Error>,
-    /// Whether that is known of every such item.
-    pub is_judged: bool,
     /// Why each other bureau is of no use to her.
     pub passed_over: Vec<anyhow::Error>,
     roster: Option<roster::Roster>,
@@ -171,7 +169,6 @@ impl Mailbox<'_> {
             collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
             collected.has_stopped = collected.unjudged.as_ref().is_some_and(|why| why.is::<Spent>());
         }
-        collected.is_judged = collected.roster.is_some() && collected.unjudged.is_none() && !collected.has_stopped;
         if collected.has_stopped {
             collected.troubles.extend(self.note_stop().err());
             collected
