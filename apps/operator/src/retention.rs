@@ -193,19 +193,21 @@ impl Retention<'_> {
     ) -> anyhow::Result<bool> {
         let (_, holds) = self.spread().await?;
         ensure!(!Hold::stands_in(&holds), "the log may have lost a hold. {ADVICE_ON_LOST_HOLDS}");
-        for doomed in self.prunable(shard, age, &holds).await? {
+        let doomed = self.prunable(shard, age, &holds).await?.into_iter();
+        let orders = doomed.map(|doomed| (Some(doomed.leaves.start), Retain::Prune(doomed)));
+        for (start, order) in orders.chain([(None, Retain::PruneStrays(*age))]) {
             // The other shards were asked about these holds only. And one that was placed without the directory may
             // not have reached a new shard.
             if self.shards.len() > 1 && self.call(0, &Retain::Look).await?.holds != holds {
                 return Ok(false);
             }
-            let start = doomed.leaves.start;
-            let state = match self.call(shard, &Retain::Prune(doomed)).await {
+            let state = match self.call(shard, &order).await {
                 Err(why) if why.downcast_ref() == Some(&Refusal::Changed) => return Ok(false),
                 other => other?,
             };
             self.session.folder.record(|orders| orders.log.learn(std::slice::from_ref(&state)))?;
-            state.pruned.iter().map(|it| &it.record).filter(|pruned| pruned.leaves.start == start).for_each(&mut *done);
+            let records = state.pruned.iter().map(|it| &it.record);
+            records.filter(|pruned| Some(pruned.leaves.start) == start).for_each(&mut *done);
         }
         Ok(true)
     }

@@ -187,3 +187,22 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     audit.fails(1, crate::losing::LOST);
     network.run(&["admin", "backup", "backup"]).ok();
 }
+
+#[test]
+fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.archive_in(["a", "b"]);
+    network.send_to_archive("later");
+    network.stop("log");
+    let stores = ["a", "b"].map(|store| (network.path(store), network.path(&format!("unmounted {store}"))));
+    stores.iter().for_each(|(store, away)| fs::rename(store, away).unwrap());
+    let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    stores.iter().for_each(|(store, away)| fs::rename(away, store).unwrap());
+    network.start_listed(&told);
+    let left = || stores.each_ref().map(|(store, _)| chunks_in(store)).concat();
+    assert!(!left().is_empty());
+    network.prune_everything();
+    eventually("the stores are swept", || left().pop().map_or(Ok(()), Err));
+}

@@ -246,6 +246,8 @@ pub enum Retain {
         hold: Hold,
     },
     Prune(Doomed),
+    /// The segments of those days that the shard has lost leave its stores, unless they are held.
+    PruneStrays(FindPrunable),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

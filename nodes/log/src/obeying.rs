@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use alibi_base::PublicKey;
 use alibi_records::receipts::{Day, SessionId};
+use alibi_replica::Unavailable;
 
 use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use crate::keeping::{followed, older, unheld, without};
-use crate::machine::{Command, Log, Outcome};
+use crate::machine::{Archival, Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
 
@@ -16,9 +17,16 @@ pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Re
     let command = match order {
         Retain::Look => None,
         Retain::Hold { name, hold } => Some(Command::Hold { name, hold }),
+        Retain::PruneStrays(_) if !may_have_strays(&log).await? => None,
         // It may have lost a hold.
-        Retain::Prune(_) if log.replica.read(Log::has_gone_back).await? => return Ok(Err(Refusal::Behind(log.shard))),
+        Retain::Prune(_) | Retain::PruneStrays(_) if log.replica.read(Log::has_gone_back).await? => {
+            return Ok(Err(Refusal::Behind(log.shard)));
+        }
         Retain::Prune(doomed) => Some(Command::Prune { doomed, operator, today: log.calendar.today().await? }),
+        Retain::PruneStrays(age) => match first_kept(age, log.calendar.today().await?) {
+            Ok(before) => Some(Command::Archive(Archival::PruneStrays(before))),
+            Err(why) => return Ok(Err(why)),
+        },
     };
     if let Some(command) = command
         && let Outcome::Refused(why) = log.replica.propose_to_free(&command).await?
@@ -35,13 +43,27 @@ pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Re
     log.replica.read_witnessed(retained).await.map(Ok)
 }
 
-/// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
-pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }: FindPrunable) -> Reply<Vec<Doomed>> {
-    let today = log.calendar.today().await?;
-    let before = keep_days.map_or(before, |days| before.min(Day(today.0.saturating_sub(days))));
-    if before.0.saturating_sub(1) > today.0 {
-        return Ok(Err(Refusal::InTheFuture { today }));
+async fn may_have_strays(log: &Reading) -> Result<bool, Unavailable> {
+    let now = |state: &Log| (state.losses().next().is_some(), state.catalogue().is_some());
+    match log.replica.read(now).await? {
+        // It was restored from a copy that had no archive, and its leader is about to begin one.
+        (true, false) if log.archive.is_some() => Err(Unavailable::CatchingUp),
+        (has_lost, has_archive) => Ok(has_lost && has_archive),
     }
+}
+
+fn first_kept(FindPrunable { before, keep_days }: FindPrunable, today: Day) -> Result<Day, Refusal> {
+    let before = keep_days.map_or(before, |days| before.min(Day(today.0.saturating_sub(days))));
+    if before.0.saturating_sub(1) > today.0 { Err(Refusal::InTheFuture { today }) } else { Ok(before) }
+}
+
+/// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
+pub async fn find_prunable(log: Arc<Reading>, age: FindPrunable) -> Reply<Vec<Doomed>> {
+    let today = log.calendar.today().await?;
+    let before = match first_kept(age, today) {
+        Ok(before) => before,
+        Err(why) => return Ok(Err(why)),
+    };
     let holds = |state: &Log| (state.holds(), state.holds_mark());
     search(&log, holds, move |files, segments, (holds, mark)| {
         let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));

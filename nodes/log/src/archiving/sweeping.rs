@@ -1,7 +1,7 @@
 //! Deleting from a store what the shard has pruned.
 //!
 //! A store can also have *strays*: segments that the shard had archived, and then lost by a restore. Each may be the last
-//! copy of saved receipts, so it goes only as a segment of the shard would: once its day is pruned, unless a hold needs it.
+//! copy of saved receipts, so it goes only if a pruning names it, or its day is pruned after that loss, and no hold needs it.
 
 use std::io;
 use std::sync::Arc;
@@ -20,17 +20,18 @@ pub(crate) fn sweep<'a>(
     inventory: &Inventory,
     files: &Files,
 ) -> io::Result<()> {
-    // A segment that never had files here came with a restore. Its prune may have spared any stray, so it names only itself.
-    let pruned_here = inventory.segments.iter().filter(|it| it.pruned.is_some() && it.runs_bytes > 0);
-    let last_pruned = pruned_here.map(|it| it.day).max();
     for path in paths {
         let Some(object) = Object::of_path(path) else { continue };
         let Contents::Segment(named) = &object.contents else { continue };
         let is_pruned = match inventory.segment(named.leaves.start).filter(|own| own.day == named.day) {
             Some(own) if own.pruned.is_none() => false,
             _ if inventory.catalogue.pruned.contains(&object.hash) => true,
-            Some(own) if own.end() == named.end() => !is_kept(archive, &object, inventory, files),
-            _ => Some(named.day) <= last_pruned && !is_kept(archive, &object, inventory, files),
+            // A restored shard may have had only the start of the segment that was pruned.
+            Some(_) => !is_kept(archive, &object, inventory, files),
+            _ => {
+                Some(named.day) < inventory.catalogue.strays_pruned_before
+                    && !is_kept(archive, &object, inventory, files)
+            }
         };
         if is_pruned {
             archive.stores[store].remove_all(&inventory.catalogue.key.folder.path(path))?;

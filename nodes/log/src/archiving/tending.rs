@@ -99,7 +99,10 @@ impl Keeper {
     ///
     /// A store that is too full to take a mark is not left out, since pruning is how it gets room.
     pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
-        let pruned = |log: &Log| log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
+        let pruned = |log: &Log| {
+            let own = log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
+            (own, log.catalogue().and_then(|catalogue| catalogue.strays_pruned_before))
+        };
         let (known, mut calls) = (self.local(pruned), 0);
         for store in self.stores_that(|found| found.answers) {
             calls = self.take_stock_of(store).await?.max(calls);

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_records::receipts::Attempt;
+use alibi_records::receipts::{Attempt, Day};
 use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -37,6 +37,8 @@ pub enum Archival {
     Adopt(Box<Adoption>),
     /// The next bytes of a file of the segment that is about to be adopted.
     Bring(String, ByteBuf),
+    /// The operator has pruned the days before this, so their [strays](crate::archiving::sweeping) may go.
+    PruneStrays(Day),
 }
 
 impl Archival {
@@ -121,6 +123,11 @@ impl Log {
             }
             Archival::Adopt(adoption) => self.adopt(*adoption)?,
             Archival::Bring(name, bytes) => _ = self.files.append(&name, &bytes),
+            Archival::PruneStrays(before) => {
+                if let Some(catalogue) = self.state.catalogue.as_mut().map(Arc::make_mut) {
+                    catalogue.strays_pruned_before = catalogue.strays_pruned_before.max(Some(before));
+                }
+            }
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));
                 if let Some(entry) = entry.filter(|entry| entry.custody != Custody::Copied) {
@@ -129,6 +136,11 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// For a loss, which can make a stray of a segment that the earlier prunes had kept.
+    pub(super) fn spare_strays(&mut self) {
+        self.state.catalogue.iter_mut().for_each(|catalogue| Arc::make_mut(catalogue).strays_pruned_before = None);
     }
 
     /// One whose files were brought is archived and dropped as any other is.

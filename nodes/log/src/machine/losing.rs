@@ -47,6 +47,7 @@ impl Log {
                 "this shard has gone back together with its witnesses, and lacks receipts that it had saved"
             );
             self.fork(false);
+            self.spare_strays();
             self.state.has_gone_back = true;
         }
         self.note_lacking(spans);

@@ -169,6 +169,7 @@ impl Machine for Log {
                 let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
                 let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
                 self.fork(true);
+                self.spare_strays();
                 self.state.has_gone_back = false;
                 self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)

@@ -46,13 +46,21 @@ pub struct State {
 impl State {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode(&(if self.has_gone_back { GONE_BACK } else { FORMAT }, self));
-        self.catalogue.iter().for_each(|catalogue| codec::encode_into(&mut bytes, catalogue));
+        if let Some(catalogue) = &self.catalogue {
+            codec::encode_into(&mut bytes, catalogue);
+            catalogue.strays_pruned_before.iter().for_each(|day| codec::encode_into(&mut bytes, day));
+        }
         bytes
     }
 
     /// Reads what follows the format's number.
     pub fn decode_present(saved: &[u8]) -> Result<Self, codec::Malformed> {
         let (state, rest) = codec::decode_prefix(saved)?;
-        Ok(Self { catalogue: (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?, ..state })
+        if rest.is_empty() {
+            return Ok(state);
+        }
+        let (catalogue, rest) = codec::decode_prefix(rest)?;
+        let strays_pruned_before = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
+        Ok(Self { catalogue: Some(Catalogue { strays_pruned_before, ..catalogue }.into()), ..state })
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::Hash;
+use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use super::{Cut, Key, Keyed, Object, ObjectId};
@@ -16,6 +17,9 @@ pub struct Catalogue {
     pub entries: BTreeMap<ObjectId, Entry>,
     /// The objects whose segments were pruned. One that a restore lost may have the same day and leaves.
     pub pruned: BTreeSet<Hash>,
+    /// How far the operator has pruned since the shard last lost receipts. It is saved after the rest.
+    #[serde(skip)]
+    pub strays_pruned_before: Option<Day>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +39,7 @@ pub enum Custody {
 
 impl Catalogue {
     pub fn new(key: Key, cut: Cut) -> Self {
-        Self { key, cut, entries: BTreeMap::new(), pruned: BTreeSet::new() }
+        Self { key, cut, entries: BTreeMap::new(), pruned: BTreeSet::new(), strays_pruned_before: None }
     }
 
     pub fn prune(&mut self, id: ObjectId) {

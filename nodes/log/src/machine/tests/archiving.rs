@@ -76,6 +76,7 @@ impl Stores {
             log.apply(order_to_prune(Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() }))
                 .unwrap();
         }
+        log.apply(Command::Archive(Archival::PruneStrays(before))).unwrap();
     }
 
     /// Sweeps the first store, and returns the day of each segment that is left there.
@@ -261,6 +262,53 @@ async fn a_restore_that_sees_no_store_has_them_swept_of_what_was_pruned_and_of_n
         copy.apply(begin()).unwrap();
         carry_out(&mut copy, None, &orders, 0, log.spans()).unwrap();
         assert_eq!(stores.swept(&copy), [2, 6]);
+    })
+    .await;
+}
+
+/// As a restore that sees no store does, with the orders that this log has had.
+fn restore_blind(copy: &mut Log, log: &Log) {
+    let mut orders = Orders::default();
+    orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
+    copy.apply(begin()).unwrap();
+    carry_out(copy, None, &orders, 0, log.spans()).unwrap();
+}
+
+#[tokio::test]
+async fn a_pruned_segment_of_a_restored_copy_takes_no_other_of_its_day_out_of_the_stores() {
+    let days = [(4, 2), (4, 1), (1, 2), (9, 9)];
+    let mut copy = log_of_days(&days[..1]).await;
+    with_archived_days(&days, move |mut log, stores, _| {
+        hold(&mut log, "case", 1, Some(story(1)));
+        stores.prune(&mut log, Day(5));
+        hold(&mut log, "case", 2, None);
+        restore_blind(&mut copy, &log);
+        assert_eq!(stores.swept(&copy), [2]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_prune_from_before_the_copy_takes_nothing_that_was_archived_later_out_of_the_stores() {
+    let mut copy = log_of_days(&[(4, 2)]).await;
+    with_archived_days(&[(4, 2), (1, 1), (9, 9)], move |log, stores, _| {
+        copy.apply(begin()).unwrap();
+        stores.prune(&mut copy, Day(5));
+        restore_blind(&mut copy, &log);
+        assert_eq!(stores.swept(&copy), [1]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_prune_of_days_that_only_the_stores_have_outlasts_a_restart_and_a_shorter_prune() {
+    let mut copy = log_of_days(&[]).await;
+    with_archived_days(&[(4, 1), (1, 2), (2, 3), (2, 4), (9, 9)], move |log, stores, _| {
+        restore_blind(&mut copy, &log);
+        hold(&mut copy, "case", 1, Some(story(1)));
+        [4, 2].into_iter().for_each(|before| stores.prune(&mut copy, Day(before)));
+        let restarted = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
+        assert_eq!(stores.swept(&restarted), [2, 4]);
     })
     .await;
 }
