@@ -172,14 +172,15 @@ impl Admin {
     /// The same for a machine that moves files elsewhere. `take_over` is given its saved state and the files of the
     /// earlier backup, and may block. It backs up what was moved, and names those of the files that this has made needless.
     ///
-    /// A new backup is encrypted for the `holders`, if there are any. One that was begun in the clear stays so.
+    /// It is encrypted for the `holders`, if there are any. One that was begun in the clear is then fetched anew, and
+    /// stays whole until that is done.
     pub async fn backup_with(
         &self,
         folder: &Path,
         holders: &[Identity],
         take_over: impl Fn(&[u8], &crate::Files) -> std::io::Result<Vec<String>> + Clone + Send + 'static,
     ) -> Result<u64, AdminError> {
-        let mut disk = Disk::open(folder)?;
+        let disk = Disk::open(folder)?;
         if disk.wal().read_dir()?.next().is_some() {
             return Err(AdminError::Refused(format!("{} is a replica's own folder", folder.display())));
         }
@@ -189,13 +190,14 @@ impl Admin {
             return refused("has a damaged manifest, so it may hold what the group does not");
         }
         let (mut held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
-        let is_new = held.applied.is_none() && !holders.is_empty();
-        let first_key = folder.join("first-key");
-        disk.cipher = Cipher::unseal(&mut held, holders)?;
-        if is_new && disk.cipher.is_none() {
-            disk.cipher = Some(Cipher::kept_in(&first_key, holders)?);
-        }
-        let disk = Arc::new(disk);
+        let (first_key, old_cipher) = (folder.join("first-key"), Cipher::unseal(&mut held, holders)?);
+        let (cipher, reused) = if old_cipher.is_none() && !holders.is_empty() {
+            (Some(Cipher::kept_in(&first_key, holders, held.applied.is_some())?), Manifest::default())
+        } else {
+            (old_cipher, held.clone())
+        };
+        let (old_disk, disk) = (Arc::new(disk.under(old_cipher)), Arc::new(Disk::as_it_is(folder).under(cipher)));
+        disk.make_folders()?;
         let mut save = loop {
             let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
                 // Its disk is slow, and the next call goes to another.
@@ -206,7 +208,7 @@ impl Admin {
                 saved => saved?,
             };
             let (take_over, blob, files) =
-                (take_over.clone(), save.blob.clone(), crate::backup::files_of(disk.clone(), &held));
+                (take_over.clone(), save.blob.clone(), crate::backup::files_of(old_disk.clone(), &held));
             let moved = blocking(move || blob.map_or(Ok(Vec::new()), |blob| take_over(&blob, &files))).await;
             let (moved, mut needed) = (moved.map_err(|why| AdminError::Refused(why.to_string()))?, held.clone());
             needed.files.retain(|name, _| !moved.contains(name));
@@ -215,7 +217,7 @@ impl Admin {
             let copy = Copy { node: &self.node, from, disk: &disk, save: &save };
             let copied = match copy.extends(&needed).await {
                 Ok(false) => return refused("holds what the group does not, and may be its only copy"),
-                Ok(true) => copy.all_files(&held).await,
+                Ok(true) => copy.all_files(&reused).await,
                 Err(error) => Err(error),
             };
             match copied {
@@ -226,8 +228,12 @@ impl Admin {
             }
         };
         let entries = save.applied.next_index();
-        disk.cipher.iter().for_each(|cipher| cipher.seal(&mut save, holders));
+        cipher.iter().for_each(|cipher| cipher.seal(&mut save, holders));
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
+        if cipher.is_some_and(|cipher| cipher.is_apart) {
+            let in_the_clear = Disk::as_it_is(folder);
+            blocking(move || Manifest::default().sweep(&in_the_clear)).await?;
+        }
         // The manifest has the key now, for today's holders.
         if first_key.try_exists()? {
             std::fs::remove_file(first_key)?;

@@ -48,8 +48,8 @@ impl Source {
 
     /// It may be encrypted for any one of these holders.
     pub fn open(folder: &Path, holders: &[Identity]) -> io::Result<Self> {
-        let (mut source, mut disk) = (Self::unopened(folder)?, Disk::as_it_is(folder));
-        disk.cipher = Cipher::unseal(&mut source.save, holders)?;
+        let mut source = Self::unopened(folder)?;
+        let disk = Disk::as_it_is(folder).under(Cipher::unseal(&mut source.save, holders)?);
         Ok(Self { disk: disk.into(), ..source })
     }
 

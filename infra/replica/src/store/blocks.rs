@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const CRC: u64 = 4;
-const BLOCK: u64 = 4096;
+pub const BLOCK: u64 = 4096;
 /// The data in one block.
 const DATA: u64 = BLOCK - CRC;
 /// The data that is sent, repaired or scrubbed at once.
@@ -43,6 +43,13 @@ pub fn extend_crc(crc: u32, data: &[u8]) -> u32 {
 /// The bytes on disk that hold a file's first `len` bytes of data.
 pub fn stored_len(len: u64) -> u64 {
     len + CRC * len.div_ceil(DATA)
+}
+
+/// Takes the next block's CRC, if they end with one, off the bytes of a range that [`Extent::stored`] gave.
+pub fn cut_next_crc(stored: &mut Vec<u8>) {
+    if stored.len() as u64 % BLOCK == CRC {
+        stored.truncate(stored.len() - CRC as usize);
+    }
 }
 
 /// Whether a name can stand for a file in the folder, and for nothing outside it.

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::blocks;
 use super::cipher::Cipher;
 use super::watchdog::Watchdog;
 use crate::Unavailable;
@@ -33,7 +34,7 @@ const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
 pub struct Disk {
     folder: PathBuf,
     /// If it is an encrypted backup.
-    pub cipher: Option<Cipher>,
+    cipher: Option<Cipher>,
     patient: AtomicBool,
     failing_writes: AtomicUsize,
     writes: Watchdog,
@@ -86,7 +87,11 @@ impl Disk {
         disk
     }
 
-    fn make_folders(&self) -> io::Result<()> {
+    pub fn under(self, cipher: Option<Cipher>) -> Self {
+        Self { cipher, ..self }
+    }
+
+    pub fn make_folders(&self) -> io::Result<()> {
         for inner in [self.files(), self.wal()] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(inner)?;
         }
@@ -128,7 +133,7 @@ impl Disk {
     }
 
     pub fn files(&self) -> PathBuf {
-        self.folder.join("files")
+        self.folder.join(if self.cipher.is_some_and(|cipher| cipher.is_apart) { "encrypted" } else { "files" })
     }
 
     pub fn wal(&self) -> PathBuf {
@@ -212,16 +217,26 @@ impl Disk {
 
     /// Fills `bytes` from one of the machine's files. A missing, short or unreadable file is damage like any other.
     pub fn read_stored(&self, path: &Path, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        if !bytes.is_empty() {
-            File::open(path)?.read_exact_at(bytes, offset)?;
-            self.cipher.iter().for_each(|cipher| cipher.apply(path, offset, bytes));
+        if bytes.is_empty() {
+            return Ok(());
         }
+        let file = File::open(path)?;
+        let Some(cipher) = self.cipher else { return file.read_exact_at(bytes, offset) };
+        let place = Cipher::covering(offset..offset + bytes.len() as u64);
+        let mut all = vec![0; (place.end - place.start) as usize];
+        file.read_exact_at(&mut all, place.start)?;
+        cipher.decrypt(path, place.start, &mut all);
+        bytes.copy_from_slice(&all[(offset - place.start) as usize..][..bytes.len()]);
         Ok(())
     }
 
-    /// Durably puts bytes where [`Self::read_stored`] finds them.
+    /// Durably puts whole blocks where [`Self::read_stored`] finds them.
     pub fn write_stored(&self, path: &Path, offset: u64, mut bytes: Vec<u8>) -> io::Result<()> {
-        self.cipher.iter().for_each(|cipher| cipher.apply(path, offset, &mut bytes));
+        if let Some(cipher) = self.cipher {
+            // That is encrypted with the rest of its block, by whoever writes it.
+            blocks::cut_next_crc(&mut bytes);
+            cipher.encrypt(path, offset, &mut bytes);
+        }
         self.write_at(path, offset, &bytes)
     }
 

@@ -125,6 +125,28 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
     restore_on_spares(&mut cluster, &backup, &history).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_was_begun_in_the_clear_stays_whole_until_it_is_encrypted_and_is_then_extended_and_mended() {
+    let (cluster, history) = filled().await;
+    let (admin, backup, holders) = (cluster.admin(), cluster.path("backup"), [Identity::generate()]);
+    let encrypt = || admin.backup_with(&backup, &holders, |_, _| Ok(Vec::new()));
+    admin.backup(&backup).await.unwrap();
+    let file = backup.join("encrypted/rows-0");
+    std::fs::create_dir_all(&file).unwrap();
+    assert!(encrypt().await.is_err(), "nothing was to be encrypted");
+    Source::read(&backup).unwrap().verify().unwrap();
+
+    std::fs::remove_dir(&file).unwrap();
+    for place in [0.0, 0.5, 0.99] {
+        history.fill(&cluster.group(), 3, 7).await;
+        encrypt().await.unwrap();
+        assert_eq!(backup.join("files").read_dir().unwrap().count(), 0);
+        Source::open(&backup, &holders).unwrap().verify().unwrap();
+        corrupt(&file, place);
+        assert!(Source::open(&backup, &holders).unwrap().verify().is_err());
+    }
+}
+
 /// A failed sync leaves them so: sound to read, and under no manifest. Only a write has the system try again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_writes_again_all_that_a_failed_one_has_left() {
